@@ -1,21 +1,29 @@
 # Deletions can reach 24 MiB before their garbage is freed
 
-**Status:** open.
+**Status:** open for files that exceed the free space; the other causes are fixed.
 
 **Who found it:** a model testing full disks, with [bug-disks2-refused-deletions-fill-disk.md](bug-disks2-refused-deletions-fill-disk.md). This part remained after that fix.
 
-**How it shows:** one store had 920 MiB of run files, and another program left it 27 MiB. After 3,000 of 40,000 deletions it had 22 MiB free and 20 MiB of garbage, and admitted no deletion for 90 s. No data is lost, but the operator must add space.
+**How it showed:** one store had 920 MiB of run files, and another program left it 27 MiB. After 3,000 of 40,000 deletions it had 22 MiB free and 20 MiB of garbage, and admitted no deletion for 90 s. No data was lost, but the operator had to add space.
 
-**Cause:** a low disk collects once a sixteenth of its run files is garbage. In a large store, the space above 24 MiB can hold too few deletions for that.
+| Cause | Fix, on a disk with under 28 MiB |
+|---|---|
+| A low disk collects once a sixteenth of its run files is garbage, and a pruning must free a sixteenth of its file. | All garbage is due, and a pruning must free 1/1024. |
+| The log keeps its retention. | [It is truncated](bug-last2-expire-stalls-small-exhausted-store.md). |
+| A file that two shards share gets half the space above 24 MiB, which is none. | It gets the space above 16 MiB. |
+| The estimate samples blocks at a fixed stride, and so can miss all of a periodic pattern of deletions. | On any disk, each sample has a pseudorandom offset in its stride. |
 
-**What failed,** in one run each. Neither change was kept.
+**What failed:** lower thresholds alone admitted 7,500 deletions instead of 3,000, and then deferred over 100 compactions. A trace of the prunings showed why: the files with garbage had 46 to 212 MiB, and the disk and half the ballast held about 41 MiB.
 
-| Change on an exhausted disk | Deletions admitted | Free | Garbage | Deferred compactions |
-|---|---|---|---|---|
-| None | 3,000 | 22 MiB | 20 MiB | 0 |
-| Any garbage is due | 7,500 | 23 MiB | 30 MiB | 115 |
-| That, and a pruning needs to free only 1/256 of a file instead of 1/16 | 7,500 | 20 MiB | 29 MiB | 154 |
+**Result:** a store with 850 to 900 MiB of run files and 27 MiB free admitted all 40,000 deletions in three runs; without the fix, the hardest of them stalled after 7,500. In each, the log's space came first: it shrank by 15 MiB or more. In the hardest run that let files of 50 MiB be rewritten.
 
-So the threshold is not the only cause: the compactions that became due were deferred for lack of space. Which files or partitions did not fit was not examined.
+**What stays open:** a file is freed only as a whole, so one whose live rest exceeds the free space and half the ballast keeps its garbage. If that holds for all files, deletions still take the disk to 24 MiB. Two fixes were weighed, and not built:
 
-**Test:** `TestSparseGarbageIsFreedOnDiskThatRefusesDeletions`, marked as expected to fail. It shows only the threshold, so a fix must also be checked on a store of the size above.
+| Option | Why not |
+|---|---|
+| Rewrite a part of a file, and punch a hole in it | Runs of several shards, open reads and transfers share a file, and references count whole files. A wrong hole loses data. |
+| Files of at most 32 MiB | A partition of 2 GiB would have more runs than a merge allows, and existing files would stay large. |
+
+**Tests:** `TestSparseGarbageIsFreedOnDiskThatRefusesDeletions`, `TestGarbageOfFilesThatTwoShardsShareIsFreedOnDiskThatRefusesDeletions` and `TestSamplesCoverThePhasesOfAPeriodicPattern`. `TestGarbageIsFreedFromFileThatExceedsFreeSpace` is expected to fail.
+
+**Cost:** such a disk rewrites whole files for little garbage, and may release its ballast for that.

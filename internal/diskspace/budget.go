@@ -68,6 +68,8 @@ const (
 	// minFloorBytes is left to the writes that do not ask: votes and the catalog. Deleting
 	// a replica needs those.
 	minFloorBytes = 4 << 20
+	// criticalSpareBytes is the space for deletions below which their steps hold only a few requests.
+	criticalSpareBytes = 4 << 20
 	// refreshIntervalBytes is how much the node writes between two readings of the free space.
 	refreshIntervalBytes = minFloorBytes / 4
 	// pollInterval is how soon the node notices what other programs write or delete.
@@ -170,6 +172,10 @@ func (b *Budget) GetSpareBytes(purpose Purpose) int64 {
 
 // IsExhausted reports whether accepted work is refused.
 func (b *Budget) IsExhausted() bool { return b.GetSpareBytes(AcceptedWork) < 0 }
+
+// IsCritical reports whether deletions are refused, or nearly so. The node then frees whatever it
+// can at any cost in rewriting, since no further garbage can arise.
+func (b *Budget) IsCritical() bool { return b.GetSpareBytes(Deletion) < criticalSpareBytes }
 
 // SetDeletionOnly tells whether the cluster's leaders refuse all writes but deletions.
 func (b *Budget) SetDeletionOnly(isDeletionOnly bool) { b.isDeletionOnly.Store(isDeletionOnly) }

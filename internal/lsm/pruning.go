@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// minPrunedShare is the least share of a file that its pruning must free.
-	minPrunedShare = 1.0 / 16
+	// minPrunedShare is the least share of a file that its pruning must free, and
+	// minCriticalPrunedShare that on a critical disk.
+	minPrunedShare, minCriticalPrunedShare = 1.0 / 16, 1.0 / 1024
 	// maxPruningReadFactor bounds the bytes that a pruning reads for each byte of its inputs,
 	// since it reads the whole partitions that a file spans.
 	maxPruningReadFactor = 256
@@ -121,13 +122,17 @@ func (p *pruner) estimateRemainder(ctx context.Context, candidate *pruningCandid
 func (p *pruner) selectTasks(ctx context.Context) (tasks []task, err error) {
 	isSelected := map[*file]bool{}
 	var batchBytes int64
+	disk, minShare := p.options.Disk, minPrunedShare
+	sharedLimitBytes := max(disk.GetSpareBytes(diskspace.AcceptedWork), disk.GetSpareBytes(diskspace.Deletion)/2)
+	if disk.IsCritical() {
+		minShare, sharedLimitBytes = minCriticalPrunedShare, disk.GetSpareBytes(diskspace.DeletionReplication)
+	}
 	for _, candidate := range p.listCandidates() {
-		disk := p.options.Disk
 		limitBytes := disk.GetSpareBytes(diskspace.Reclamation)
 		// A file that a split has shared stays until the other tree has rewritten its runs too. The
 		// remainder includes those runs, so the space for them is left after this step.
 		if candidate.runs.summarize().Total.ByteCount < candidate.file.liveBytes.Load() {
-			limitBytes = max(disk.GetSpareBytes(diskspace.AcceptedWork), disk.GetSpareBytes(diskspace.Deletion)/2)
+			limitBytes = sharedLimitBytes
 		}
 		if len(isSelected) > 0 {
 			// The output must be small enough for a later pruning.
@@ -139,7 +144,7 @@ func (p *pruner) selectTasks(ctx context.Context) (tasks []task, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if remainderBytes <= limitBytes && float64(remainderBytes) <= (1-minPrunedShare)*float64(candidate.file.diskBytes) {
+		if remainderBytes <= limitBytes && float64(remainderBytes) <= (1-minShare)*float64(candidate.file.diskBytes) {
 			isSelected[candidate.file], batchBytes = true, batchBytes+remainderBytes
 		}
 	}

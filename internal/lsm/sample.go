@@ -2,6 +2,7 @@ package lsm
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sort"
 )
@@ -13,21 +14,23 @@ func getMinKey(keys ...[]byte) []byte { return slices.MinFunc(keys, bytes.Compar
 func getMaxKey(keys ...[]byte) []byte { return slices.MaxFunc(keys, bytes.Compare) }
 
 // sampleRows returns sampleCount spans of whole rows, sorted by their starts. Each covers
-// one block, and the blocks are evenly spaced over the bytes of all runs. So a row is
-// sampled in proportion to its size, and a span may repeat. It reads only section indexes.
+// one block, from each of sampleCount equal parts of the bytes of all runs. So a row is sampled in
+// proportion to its size, and a span may repeat. The offset in each part is pseudorandom, since a
+// fixed one can miss all rows of a periodic pattern. It reads only section indexes.
 func (r Runs) sampleRows(schema *Schema, sampleCount int) (spans []keySpan, err error) {
-	stride := float64(r.summarize().Total.ByteCount) / float64(sampleCount)
-	position := stride / 2
+	totalBytes := r.summarize().Total.ByteCount
+	stride, random := float64(totalBytes)/float64(sampleCount), rand.New(rand.NewPCG(uint64(totalBytes), 0))
+	position, runStart := stride*random.Float64(), 0.0
 	for _, run := range r {
 		runBytes := float64(run.Summary.Total.ByteCount)
-		for ; position < runBytes; position += stride {
-			span, err := run.findBlockSpan(position / runBytes)
+		for ; position < runStart+runBytes; position = stride * (float64(len(spans)) + random.Float64()) {
+			span, err := run.findBlockSpan((position - runStart) / runBytes)
 			if err != nil {
 				return nil, err
 			}
 			spans = append(spans, schema.extendToRows(span))
 		}
-		position -= runBytes
+		runStart += runBytes
 	}
 	slices.SortFunc(spans, func(first, second keySpan) int { return bytes.Compare(first.lower, second.lower) })
 	return spans, nil

@@ -80,6 +80,8 @@ type Group struct {
 	checksums []positionChecksum
 	// checkpoints has the applied index at the recent log checkpoints.
 	checkpoints []uint64
+	// releasedIndex is the last entry that is exempt from the retention.
+	releasedIndex uint64
 	// snapshotIndexes has, by replica, the last snapshot begun for it.
 	snapshotIndexes   map[uint64]uint64
 	snapshotSendCount int

@@ -143,6 +143,8 @@ type Host struct {
 	refusals map[uint64]spaceRefusal
 	// isTruncationDue is set while a log may be longer than the retention.
 	isTruncationDue, isTruncating bool
+	// releaseTime is that of the last pass of releaseAppliedEntries.
+	releaseTime time.Time
 }
 
 // NewHost starts a host with no groups.

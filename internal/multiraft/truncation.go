@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -16,6 +17,10 @@ const (
 	retainedCheckpointCount = 4
 	// maxCheckpointCount bounds how long a live follower can delay truncation.
 	maxCheckpointCount = 4 * retainedCheckpointCount
+	// A release of entries costs a flush in each group. So it happens at most once in
+	// releaseInterval, and only if the entries of all groups have minReleaseBytes.
+	releaseInterval = 5 * time.Second
+	minReleaseBytes = 128 << 10
 )
 
 func (h *Host) takeCheckpoint() {
@@ -38,6 +43,7 @@ func (g *Group) estimateCheckpoints() {
 // truncateLogs is called at each tick too. A flush or a follower that delays a truncation then
 // costs only the log that is written meanwhile, and the log shrinks without further writes.
 func (h *Host) truncateLogs() {
+	h.releaseAppliedEntries()
 	if !h.isTruncationDue || h.isTruncating {
 		return
 	}
@@ -72,12 +78,32 @@ func (h *Host) truncateLogs() {
 	})
 }
 
-// getRetainedIndex returns the last index that is older than the retention.
+// releaseAppliedEntries suspends the retention on a critical disk, which may take no further
+// write that would cause a checkpoint. Control entries are not refused there.
+func (h *Host) releaseAppliedEntries() {
+	if h.config.HasOnlyControlEntries || !h.config.Disk.IsCritical() {
+		return
+	}
+	if time.Since(h.releaseTime) < releaseInterval || h.config.Log.GetLiveBytes() < minReleaseBytes {
+		return
+	}
+	h.releaseTime = time.Now()
+	for _, g := range h.groups {
+		index := g.appliedIndex
+		if g.leadership != nil {
+			// A follower that is down keeps the retention, since no snapshot may fit on its disk.
+			g.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { index = min(index, progress.Match) })
+		}
+		g.releasedIndex, h.isTruncationDue = max(g.releasedIndex, index), true
+	}
+}
+
+// getRetainedIndex returns the last index that is older than the retention, or released.
 func (g *Group) getRetainedIndex() uint64 {
 	if len(g.checkpoints) < retainedCheckpointCount {
-		return 0
+		return g.releasedIndex
 	}
-	return g.checkpoints[len(g.checkpoints)-retainedCheckpointCount]
+	return max(g.releasedIndex, g.checkpoints[len(g.checkpoints)-retainedCheckpointCount])
 }
 
 func (g *Group) getTruncationIndex() uint64 {

@@ -18,6 +18,8 @@ const (
 	maxGarbageShare = 0.25
 	// lowDiskGarbageShare trades five times the rewriting for a fifth of the garbage.
 	lowDiskGarbageShare = 1.0 / 16
+	// criticalDiskGarbageShare makes all garbage due.
+	criticalDiskGarbageShare = 0
 	// A partition with urgentGarbageShare of its bytes or keys is collected even if the store
 	// has little garbage: that is cheap, and scans step over the deleted keys until then.
 	urgentGarbageShare = 0.5

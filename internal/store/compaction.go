@@ -71,7 +71,9 @@ func (c *compactionScheduler) runRound(replicas []replicaStatus) {
 
 func (c *compactionScheduler) surveyPartitions(replicas []replicaStatus) {
 	changeCount, garbageShare := c.directory.GetChangeCount(), maxGarbageShare
-	if c.getDiskLevel(0) != pb.DiskStatus_OK {
+	if c.Disk.IsCritical() {
+		garbageShare = criticalDiskGarbageShare
+	} else if c.getDiskLevel(0) != pb.DiskStatus_OK {
 		garbageShare = lowDiskGarbageShare
 	}
 	hasNewReplica := slices.ContainsFunc(replicas, func(r replicaStatus) bool { return r.survey.partitions == nil })

@@ -3,12 +3,25 @@ package raftlog
 // The slack and the spare files of a log are several segments, which can exceed what a nearly full
 // disk has left. During a shortage of space a log therefore has short segments, and keeps neither.
 
-// shortSegmentDivisor divides limits.segmentBytes during a shortage.
-const shortSegmentDivisor = 8
+const (
+	// shortSegmentDivisor divides limits.segmentBytes during a shortage.
+	shortSegmentDivisor = 8
+	// shortageSlackDivisor divides it into the garbage that a log without entries may then keep.
+	shortageSlackDivisor = 64
+	// checkpointBytesPerID is more than an ID takes in the checkpoint at the start of a segment.
+	checkpointBytesPerID = 128
+)
 
 // WithShortageCheck makes the log as small as it can be while isShortOfSpace holds. That must not block.
 func WithShortageCheck(isShortOfSpace func() bool) Option {
 	return func(l *Log) { l.isShortOfSpace = isShortOfSpace }
+}
+
+// GetLiveBytes returns the size of the stored entries of all IDs.
+func (l *Log) GetLiveBytes() int64 {
+	l.indexMutex.RLock()
+	defer l.indexMutex.RUnlock()
+	return l.index.usage.totalLiveBytes
 }
 
 func (l *Log) hasShortage() bool { return l.isShortOfSpace != nil && l.isShortOfSpace() }
@@ -16,7 +29,7 @@ func (l *Log) hasShortage() bool { return l.isShortOfSpace != nil && l.isShortOf
 // getRotationBytes returns the length from which the next record starts a new segment.
 func (l *Log) getRotationBytes() uint32 {
 	if l.hasShortage() {
-		return l.limits.segmentBytes / shortSegmentDivisor
+		return uint32(min(int64(l.limits.segmentBytes/shortSegmentDivisor), l.getShortageLimitBytes()))
 	}
 	return l.limits.segmentBytes
 }
@@ -28,5 +41,10 @@ func (l *Log) isWorthRelocatingInShortage(segments []*segment) bool {
 	for _, s := range segments[:len(segments)-1] {
 		sealedBytes += s.fileBytes
 	}
-	return usage.liveBytes[segments[0].number] <= 2*shortBytes && sealedBytes > 2*usage.totalLiveBytes+shortBytes
+	return usage.liveBytes[segments[0].number] <= 2*shortBytes && sealedBytes > l.getShortageLimitBytes()
+}
+
+// getShortageLimitBytes returns the size above which segments are mostly garbage.
+func (l *Log) getShortageLimitBytes() int64 {
+	return 2*l.index.usage.totalLiveBytes + int64(l.limits.segmentBytes/shortageSlackDivisor) + int64(checkpointBytesPerID*len(l.index.groups))
 }

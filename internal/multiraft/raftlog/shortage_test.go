@@ -35,3 +35,16 @@ func TestLogReleasesItsSlackDuringShortage(t *testing.T) {
 		require.Equal(t, []string{data}, readData(t, recovered, testID))
 	}
 }
+
+// Failure: the last segment keeps its garbage until it is full, although no further entry may fit on the disk.
+func TestLogWithoutEntriesReleasesItsLastSegmentDuringShortage(t *testing.T) {
+	fs := vfs.NewMem()
+	shortageLimits := limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10}
+	l, err := openWithLimits(fs, testDirectory, shortageLimits, WithShortageCheck(func() bool { return true }))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, l.Close()) }()
+	require.NoError(t, l.Write(newAppend(testID, 1, strings.Repeat("a", 3<<19)), true))
+	require.NoError(t, l.Write([]Update{{ID: testID, TruncateThrough: 1}}, true))
+	require.NoError(t, l.Write(newAppend(testID, 2, "safe point"), true))
+	require.Less(t, measureDiskBytes(t, fs), 1<<19)
+}
