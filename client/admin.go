@@ -73,6 +73,8 @@ func (c *Client) listBoundaries(ctx context.Context, start, end []byte) (boundar
 // takes no replica again; start it with an empty directory to reuse the machine.
 func (c *Client) Drain(ctx context.Context, storeName string) error {
 	var requestedHistoryStart Timestamp
+	// target becomes the ID, since another store can take over the name.
+	target := storeName
 	for isRequested := false; ; isRequested = true {
 		cluster, err := c.getClusterStatus(ctx)
 		if err != nil {
@@ -85,15 +87,19 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 		}
 		if historyStart := c.GetHistoryStart(); !isRequested || historyStart != requestedHistoryStart {
 			requestedHistoryStart = historyStart
-			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName}); err != nil {
+			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: target}); err != nil {
 				return err
 			}
 			continue
 		}
-		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool {
-			return (store.Name == storeName || store.ID == storeName) && store.State != "drained"
-		}) {
+		remaining := slices.DeleteFunc(cluster.Stores, func(store StoreStatus) bool {
+			return (store.Name != target && store.ID != target) || store.State == "drained"
+		})
+		if len(remaining) == 0 {
 			return nil
+		}
+		if len(remaining) == 1 && remaining[0].State == "draining" {
+			target = remaining[0].ID
 		}
 		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
 			return fmt.Errorf("store %q still has replicas, or not every shard has confirmed that none is on its way: %w", storeName, err)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -72,5 +73,26 @@ func TestDrainContinuesAfterRebuild(t *testing.T) {
 		f.waitUntil("the drain ends", func() bool { return len(drain) > 0 })
 		require.NoError(t, <-drain)
 		require.Nil(t, f.getShard(leftRow).Membership.FindNode(drainedID))
+	})
+}
+
+// Failure: the drain waits for the new store of that name, and drains it in a later history.
+func TestDrainEndsOnceNamesakeHasReplacedItsStore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.workload.verifyReplicas()
+		replaced := f.StoreNodes[2]
+		replacedID := f.getStoreID(replaced)
+		f.getStoreID(f.AddStore())
+		f.advanceTime(3 * time.Second)
+		drain := startCall(func() error { return f.client.Drain(f.ctx, replaced.Name) })
+		f.waitUntil("the store is draining", func() bool { return f.getStoreState(replacedID) == "draining" })
+		f.advanceTime(time.Second)
+		restartWithDisk(replaced, vfs.NewCrashableMem())
+		f.enableBalancer()
+		f.waitUntil("the drain ends", func() bool { return len(drain) > 0 })
+		require.NoError(t, <-drain)
+		require.Nil(t, f.getShard(leftRow).Membership.FindNode(replacedID))
+		require.Equal(t, "live", f.getStoreState(f.getStoreID(replaced)))
 	})
 }
