@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -76,10 +77,11 @@ func startGateway(t *testing.T, cluster *clustertest.Cluster, limits ingestLimit
 func openTestIndex(t testing.TB, cluster *clustertest.Cluster) (*client.Client, *linkindex.Index) {
 	t.Helper()
 	clusterClient := cluster.NewClient()
-	ctx, cancel := context.WithTimeout(t.Context(), conditionTimeout)
-	defer cancel()
+	index, err := linkindex.Open(t.Context(), clusterClient)
 	// The first transaction can outlast a short retention, and is then repeated, as in a worker.
-	index, err := linkindex.OpenWhenAvailable(ctx, clusterClient, slog.New(slog.DiscardHandler))
+	for deadline := time.Now().Add(conditionTimeout); errors.Is(err, client.ErrSnapshotTooOld) && time.Now().Before(deadline); {
+		index, err = linkindex.Open(t.Context(), clusterClient)
+	}
 	require.NoError(t, err)
 	return clusterClient, index
 }
