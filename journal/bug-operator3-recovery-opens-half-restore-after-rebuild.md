@@ -6,8 +6,8 @@
 
 **Cause:** any history that started at or after the restore's timestamp counted as evidence that all chunks were imported. A rebuild also starts one.
 
-**Fix:** the history must start exactly at that timestamp, or some replica must have finished that restore. The history is read from the status, so the refusal also comes during a rebuild, where a request for a timestamp waited.
+**Fix:** the coordinators must have recorded that the restore imported every chunk, or some replica must have finished it. A first fix required a history that starts exactly at the restore's timestamp, which [the recovery's own fence ends](bug-input4-recovery-refuses-after-its-own-fence.md). The record is read from the status, so the refusal also comes during a rebuild, where a request for a timestamp waited.
 
 **Test:** `TestSalvageRefusesAnIncompleteRestore`. `TestSalvageRefusesARestoreThatHasOpenedNoIntactShard` now starts the history at the restore's real timestamp, so that it still reaches its own check.
 
-**Cost:** if every surviving replica missed the end of a complete restore and a later history has started, the backup must be restored again. Those replicas hold nothing else.
+**Cost:** if every surviving replica missed the end of a complete restore and the coordinators were rebuilt or upgraded since, the backup must be restored again. Those replicas hold nothing else.

@@ -21,13 +21,19 @@ func (l *leader) getHistory() *pb.History {
 	return history
 }
 
-// StartHistory implements pb.CoordinatorServer.
+func (r *replica) getImportedRestoreTimestamp() uint64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.ImportedRestoreTimestamp
+}
+
+// StartHistory implements pb.CoordinatorServer. A restore calls it once it has imported every chunk.
 func (c *coordinator) StartHistory(_ context.Context, request *pb.StartHistoryRequest) (*pb.Empty, error) {
 	l, err := c.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	return &pb.Empty{}, l.startHistory(request.Timestamp)
+	return &pb.Empty{}, l.propose(&pb.CoordinatorCommand{HistoryStartTimestamp: request.Timestamp, ImportedRestoreTimestamp: request.Timestamp}, nil)
 }
 
 // startHistory returns once every later timestamp is delivered with a history that

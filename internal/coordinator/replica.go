@@ -100,6 +100,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
+	state.ImportedRestoreTimestamp = max(state.ImportedRestoreTimestamp, command.ImportedRestoreTimestamp)
 	if command.Collector != nil {
 		state.Collector = command.Collector
 	}

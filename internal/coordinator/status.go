@@ -48,6 +48,7 @@ func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, 
 func (l *leader) buildStatus() *pb.ClusterStatus {
 	c := l.coordinator
 	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Pins: l.collector.pins.listHolding(), Workers: l.workers.ListWorkers(time.Now())}
+	cluster.ImportedRestoreTimestamp = l.replica.getImportedRestoreTimestamp()
 	cluster.IsLeaderNew = time.Since(l.startTime) < suspectTimeout
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	stores, hasReplicas := l.replica.getDirectory().GetStores(), collectMemberNodeIDs(cluster.Shards)

@@ -16,25 +16,25 @@ func (s *survey) checkNoRestoreIsIncomplete(ctx context.Context) error {
 	// Unlike a timestamp, the status is available while the coordinators are being rebuilt.
 	cluster, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
 	if err != nil {
-		return fmt.Errorf("read the cluster's history: %w", err)
+		return fmt.Errorf("read the cluster's status: %w", err)
 	}
 	for _, r := range s.replicas {
 		restore := r.State.Restore
 		if restore.GetPhase() != pb.RestoreState_IMPORTING {
 			continue
 		}
-		if s.staysImporting(r.State.Shard.Start) || !s.hasImportedAllChunks(restore, cluster.History.GetStartTimestamp()) {
+		if s.staysImporting(r.State.Shard.Start) || !s.hasImportedAllChunks(restore, cluster.ImportedRestoreTimestamp) {
 			return fmt.Errorf("the cluster lost a quorum during the restore of backup %q, and has no other data; "+
-				"restore it again into empty data directories; nothing was changed", restore.BackupId)
+				"restore it again into empty data directories", restore.BackupId)
 		}
 	}
 	return nil
 }
 
-// hasImportedAllChunks needs the restore's own history, or a replica that has finished it.
-// A rebuild of the coordinators also starts a later history.
-func (s *survey) hasImportedAllChunks(restore *pb.RestoreState, historyStart uint64) bool {
-	return historyStart == restore.Timestamp || slices.ContainsFunc(s.replicas, func(r *replica) bool {
+// hasImportedAllChunks needs the coordinators' record of restore, which a rebuild loses,
+// or a replica that has finished it.
+func (s *survey) hasImportedAllChunks(restore *pb.RestoreState, importedTimestamp uint64) bool {
+	return importedTimestamp == restore.Timestamp || slices.ContainsFunc(s.replicas, func(r *replica) bool {
 		return r.State.Restore.GetPhase() == pb.RestoreState_FINISHED && r.State.Restore.BackupId == restore.BackupId
 	})
 }

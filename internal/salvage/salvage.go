@@ -85,7 +85,7 @@ func Run(ctx context.Context, router *routing.Router) ([]Range, error) {
 			break
 		}
 		if s, err = surveyCluster(ctx, router); err != nil {
-			return nil, err
+			return nil, fmt.Errorf("the lost stores are barred, but no shard was recovered: %w", err)
 		}
 	}
 	if err := s.createShards(ctx, fenced.Timestamp); err != nil {

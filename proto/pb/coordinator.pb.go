@@ -2393,9 +2393,11 @@ type ClusterStatus struct {
 	LinkFaults []*LinkFault  `protobuf:"bytes,70,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
 	History    *History      `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
 	// Stores and workers may not have reported to this leader yet.
-	IsLeaderNew   bool `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsLeaderNew bool `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
+	// As in CoordinatorState.
+	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2489,6 +2491,13 @@ func (x *ClusterStatus) GetIsLeaderNew() bool {
 		return x.IsLeaderNew
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetImportedRestoreTimestamp() uint64 {
+	if x != nil {
+		return x.ImportedRestoreTimestamp
+	}
+	return 0
 }
 
 type WorkerStatus struct {
@@ -2820,6 +2829,8 @@ type CoordinatorState struct {
 	StoreIncarnations map[uint64]uint64 `protobuf:"bytes,90,rep,name=store_incarnations,json=storeIncarnations,proto3" json:"store_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in History.
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	// The timestamp of the last restore that has imported every chunk.
+	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	// The latest, oldest first. Unlike the other messages here, they are modified.
 	OracleEpochs []*OracleEpoch `protobuf:"bytes,240,rep,name=oracle_epochs,json=oracleEpochs,proto3" json:"oracle_epochs,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
@@ -2956,6 +2967,13 @@ func (x *CoordinatorState) GetStoreIncarnations() map[uint64]uint64 {
 func (x *CoordinatorState) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
+	}
+	return 0
+}
+
+func (x *CoordinatorState) GetImportedRestoreTimestamp() uint64 {
+	if x != nil {
+		return x.ImportedRestoreTimestamp
 	}
 	return 0
 }
@@ -3145,19 +3163,20 @@ func (x *Rebuild) GetReplacedGeneration() uint64 {
 
 // CoordinatorCommand is an entry of the coordinator's Raft log.
 type CoordinatorCommand struct {
-	state                 protoimpl.MessageState  `protogen:"open.v1"`
-	TimestampCeiling      uint64                  `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
-	AllocatesShardId      bool                    `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
-	Stores                []*StoreRecord          `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	FirstShard            *ShardDescriptor        `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	Shards                []*ShardDescriptor      `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	ShardTerms            map[uint64]uint64       `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Commits               *RegisterCommitsRequest `protobuf:"bytes,210,opt,name=commits,proto3" json:"commits,omitempty"`
-	Rebuild               *Rebuild                `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	StoreIncarnation      *IncarnationRequest     `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
-	TimestampLimit        uint64                  `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	HistoryStartTimestamp uint64                  `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	OracleEpoch           *OracleEpoch            `protobuf:"bytes,240,opt,name=oracle_epoch,json=oracleEpoch,proto3" json:"oracle_epoch,omitempty"`
+	state                    protoimpl.MessageState  `protogen:"open.v1"`
+	TimestampCeiling         uint64                  `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
+	AllocatesShardId         bool                    `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
+	Stores                   []*StoreRecord          `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	FirstShard               *ShardDescriptor        `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	Shards                   []*ShardDescriptor      `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	ShardTerms               map[uint64]uint64       `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Commits                  *RegisterCommitsRequest `protobuf:"bytes,210,opt,name=commits,proto3" json:"commits,omitempty"`
+	Rebuild                  *Rebuild                `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	StoreIncarnation         *IncarnationRequest     `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
+	TimestampLimit           uint64                  `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	HistoryStartTimestamp    uint64                  `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	ImportedRestoreTimestamp uint64                  `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
+	OracleEpoch              *OracleEpoch            `protobuf:"bytes,240,opt,name=oracle_epoch,json=oracleEpoch,proto3" json:"oracle_epoch,omitempty"`
 	// Raises OracleEpoch.last_checkpoint.
 	Checkpoint       uint64             `protobuf:"varint,241,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
@@ -3269,6 +3288,13 @@ func (x *CoordinatorCommand) GetTimestampLimit() uint64 {
 func (x *CoordinatorCommand) GetHistoryStartTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryStartTimestamp
+	}
+	return 0
+}
+
+func (x *CoordinatorCommand) GetImportedRestoreTimestamp() uint64 {
+	if x != nil {
+		return x.ImportedRestoreTimestamp
 	}
 	return 0
 }
@@ -3575,7 +3601,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xb0\x03\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xef\x03\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -3588,7 +3614,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vlink_faults\x18F \x03(\v2\x13.cutwater.LinkFaultR\n" +
 	"linkFaults\x12+\n" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
-	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\"\xcf\x01\n" +
+	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\x12=\n" +
+	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
@@ -3620,7 +3647,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xda\t\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x99\n" +
+	"\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
@@ -3639,7 +3667,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rshard_commits\x18\xd2\x01 \x03(\v2,.cutwater.CoordinatorState.ShardCommitsEntryR\fshardCommits\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12;\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
+	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12;\n" +
 	"\roracle_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.OracleEpochR\foracleEpochs\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
@@ -3673,7 +3702,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x8f\a\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xce\a\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3687,7 +3716,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
 	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
-	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x129\n" +
+	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
+	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x129\n" +
 	"\foracle_epoch\x18\xf0\x01 \x01(\v2\x15.cutwater.OracleEpochR\voracleEpoch\x12\x1f\n" +
 	"\n" +
 	"checkpoint\x18\xf1\x01 \x01(\x04R\n" +

@@ -797,6 +797,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.SafePoint = m.SafePoint
 	r.History = m.History.CloneVT()
 	r.IsLeaderNew = m.IsLeaderNew
+	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
 		for k, v := range rhs {
@@ -954,6 +955,7 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 	r.FirstShard = m.FirstShard.CloneVT()
 	r.Rebuild = m.Rebuild.CloneVT()
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
+	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.TimestampLimit = m.TimestampLimit
 	r.Collector = m.Collector.CloneVT()
 	if rhs := m.FounderNodeIds; rhs != nil {
@@ -1092,6 +1094,7 @@ func (m *CoordinatorCommand) CloneVT() *CoordinatorCommand {
 	r.StoreIncarnation = m.StoreIncarnation.CloneVT()
 	r.TimestampLimit = m.TimestampLimit
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
+	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.OracleEpoch = m.OracleEpoch.CloneVT()
 	r.Checkpoint = m.Checkpoint
 	r.Collector = m.Collector.CloneVT()
@@ -2392,6 +2395,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			}
 		}
 	}
+	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2678,6 +2684,9 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 			}
 		}
 	}
+	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2883,6 +2892,9 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 		return false
 	}
 	if this.Checkpoint != that.Checkpoint {
+		return false
+	}
+	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5100,6 +5112,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportedRestoreTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.LinkFaults) > 0 {
 		for iNdEx := len(m.LinkFaults) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LinkFaults[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5535,6 +5554,13 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportedRestoreTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.OracleEpochs) > 0 {
 		for iNdEx := len(m.OracleEpochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OracleEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5928,6 +5954,13 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ImportedRestoreTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Checkpoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
@@ -6962,6 +6995,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ImportedRestoreTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7178,6 +7214,9 @@ func (m *CoordinatorState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ImportedRestoreTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7318,6 +7357,9 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 	}
 	if m.Checkpoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
+	}
+	if m.ImportedRestoreTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13030,6 +13072,25 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
+			}
+			m.ImportedRestoreTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14678,6 +14739,25 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
+			}
+			m.ImportedRestoreTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15607,6 +15687,25 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
+			}
+			m.ImportedRestoreTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21404,6 +21503,25 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
+			}
+			m.ImportedRestoreTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23084,6 +23202,25 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
+			}
+			m.ImportedRestoreTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24013,6 +24150,25 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
+			}
+			m.ImportedRestoreTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedRestoreTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -118,3 +118,19 @@ func TestSalvageRefusesARestoreThatHasOpenedNoIntactShard(t *testing.T) {
 		})
 	})
 }
+
+// Failure: the history that the fence starts hides that of the restore, so the recovery
+// refuses once it has barred the lost stores.
+func TestSalvageContinuesAfterItsFenceIfSurvivorMissedTheEndOfARestore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		f.isolateSurvivor()
+		require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+		// An interrupted recovery leaves this history.
+		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{})
+		require.NoError(t, err)
+		f.loseStores(f.StoreNodes[:2]...)
+		f.setCell(leftRow, "later")
+	})
+}
