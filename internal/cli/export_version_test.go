@@ -2,8 +2,10 @@ package cli
 
 import (
 	"encoding/json"
+	"io"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,7 +19,8 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	gateway, err := api.NewClient(system.endpoint)
 	require.NoError(t, err)
 	defer gateway.Close()
-	run := &exportRun{connection: &connection{gateway: gateway}, stagingDirectory: t.TempDir(), options: api.ExportOptions{Format: api.FormatJSONLines}}
+	retrying := &connection{connectionOptions: connectionOptions{retryTimeout: time.Minute}, gateway: gateway, stderr: newConsole(io.Discard)}
+	run := &exportRun{connection: retrying, stagingDirectory: t.TempDir(), options: api.ExportOptions{Format: api.FormatJSONLines}}
 	require.NoError(t, run.planFiles(t.Context()))
 	isResumed, err := run.loadCheckpoint(t.Context())
 	require.NoError(t, err)
