@@ -111,9 +111,15 @@ func (e *Exchange) listIDKeys(isRequest bool) (keys []pairingKey) {
 	return keys
 }
 
+// isMatchedOnlyByID reports whether e is a response of GNU Wget that names its request. Another
+// request for its URI belongs to another attempt, which may differ in its Range.
+func (e *Exchange) isMatchedOnlyByID() bool {
+	return e.isFromWget && !e.isRequest && len(e.concurrentIDs) > 0
+}
+
 // listURIKeys is listIDKeys for halves of which neither names the other.
 func (e *Exchange) listURIKeys(isRequest bool) []pairingKey {
-	if e.targetURI == "" {
+	if e.targetURI == "" || e.isMatchedOnlyByID() {
 		return nil
 	}
 	return []pairingKey{{isRequest: isRequest, targetURI: e.targetURI, date: e.date}, {isRequest: isRequest, targetURI: e.targetURI}}
@@ -248,7 +254,7 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 		if last := p.lastEntry; last != nil && last.startsWgetFile && !exchange.isRequest && !p.mayLackRequest {
 			last.requestKind = RequestUnrecorded
 		}
-		entry.startsWgetFile = p.lastEntry == nil && !exchange.isRequest && exchange.isFromWget && len(exchange.concurrentIDs) > 0
+		entry.startsWgetFile = p.lastEntry == nil && exchange.isMatchedOnlyByID()
 		if entry.startsWgetFile || p.mayLackRequest && !exchange.isRequest && !exchange.isWgetPage {
 			entry.requestKind = RequestMissing // Unless it is matched.
 		}
@@ -286,7 +292,7 @@ func (p *Pairer[Item]) indexEntry(entry *pairingEntry[Item]) {
 	exchange := &entry.exchange
 	// A match by target URI is a guess, so a later record can still name this one.
 	keys := exchange.listIDKeys(exchange.isRequest)
-	if !p.matchByID(entry) && !p.matchByURI(entry) && !entry.startsWgetFile {
+	if !p.matchByID(entry) && !p.matchByURI(entry) {
 		keys = append(keys, exchange.listURIKeys(exchange.isRequest)...)
 	}
 	if p.entryByKey == nil {

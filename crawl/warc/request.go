@@ -122,7 +122,7 @@ func (e *Exchange) ListIndexKeys() (keys []string) {
 		}
 	}
 	date, err := time.Parse(exchangeDateLayout, e.date)
-	if err != nil {
+	if err != nil || e.isMatchedOnlyByID() {
 		return keys
 	}
 	keys = append(keys, "url "+e.date+" "+e.targetURI)
