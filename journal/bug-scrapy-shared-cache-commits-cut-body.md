@@ -8,6 +8,6 @@
 
 A lock would not bind a crawl without the pipeline. Making every entry without a digest a miss would discard existing caches.
 
-**Test.** `test_entry_that_another_crawl_writes_replaces_no_page` and `test_whole_entry_without_digest_is_cache_hit` in `test/clients/test_scrapy_pipeline.py`.
+**Test.** `test_entry_that_another_crawl_writes_replaces_no_page` in `test/clients/test_scrapy_pipeline.py`.
 
-**Cost.** One more file for each entry, and a hash of each stored or retrieved response. An entry that a crawl without the pipeline has replaced is downloaded again. An entry that only such crawls have written has just its modification times as evidence, so two of them that write it at once can still leave a cut body that looks whole.
+**Cost.** One more file for each entry, and a hash of each stored or retrieved response. An entry that a crawl without the pipeline has replaced is downloaded again. An entry that only such crawls had written had just its modification times as evidence, so two of them that wrote it at once could still leave a cut body that looked whole. [A later fix](bug-scrapy-cache-entry-without-digest.md) makes such entries misses.

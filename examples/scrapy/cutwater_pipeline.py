@@ -27,7 +27,7 @@ from scrapy import Request, Spider, signals
 from scrapy.crawler import Crawler
 from scrapy.downloadermiddlewares.httpcache import HttpCacheMiddleware
 from scrapy.exceptions import DropItem
-from scrapy.extensions.httpcache import FilesystemCacheStorage
+from scrapy.extensions.httpcache import DbmCacheStorage, FilesystemCacheStorage
 from scrapy.http import Response
 from scrapy.utils.request import fingerprint
 from twisted.internet.error import ConnectionDone
@@ -51,8 +51,10 @@ FORWARDED_REQUEST_HEADERS = ("Sec-Fetch-Mode", "X-Requested-With", "X-PJAX", "HX
 INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
 # The coarsest modification time among file systems, that of FAT.
 MTIME_RESOLUTION_SECONDS = 2
-# The pipeline adds this file to each entry of the HTTP cache.
+# The pipeline adds this file or DBM key to each entry of the HTTP cache.
 CACHE_DIGEST_NAME = "cutwater_digest"
+# The header of a TLS record ends with the length of its payload, in 2 bytes.
+TLS_HEADER_BYTES = 5
 
 # Scrapy decompresses as much of a damaged body as it can, and reports no error. The gateway
 # therefore gets the Content-Encoding values and the body as they were downloaded.
@@ -61,23 +63,44 @@ encoded_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] =
 cached_body_by_request: WeakKeyDictionary[Request, tuple[list[bytes], bytes]] = WeakKeyDictionary()
 # The requests that a 304 has answered, which shows that a cached response is still current.
 revalidated_requests: WeakSet[Request] = WeakSet()
-# Set while Twisted reports a TLS connection that ended with a TCP FIN and no close_notify, as those of many servers do.
+# Set while Twisted reports a TLS connection that ended with a close_notify, or with a TCP FIN between records, as those of many servers do.
 is_tls_end_of_file: ContextVar[bool] = ContextVar("is_tls_end_of_file", default=False)
+
+
+def normalize_url(url: str) -> str:
+    parts = urlsplit(url)
+    return parts._replace(netloc=parts.netloc.lower(), path=parts.path or "/", fragment="").geturl()
 
 
 class ExactURLFingerprinter:
     """Distinguishes URLs as the index does. Scrapy's default merges those that differ in the order or spelling of their query."""
 
     def fingerprint(self, request: Request) -> bytes:
-        parts = urlsplit(request.url)
-        url = parts._replace(netloc=parts.netloc.lower(), path=parts.path or "/", fragment="").geturl()
-        return fingerprint(request.replace(url=url, meta=request.meta | {"verbatim_url": True}))
+        return fingerprint(request.replace(url=normalize_url(request.url), meta=request.meta | {"verbatim_url": True}))
+
+
+def strip_complete_tls_records(data: bytes) -> bytes:
+    """Return the incomplete last record of data, which starts at a record boundary."""
+    offset = 0
+    while len(data) >= (header_end := offset + TLS_HEADER_BYTES):
+        record_end = header_end + int.from_bytes(data[header_end - 2 : header_end])
+        if len(data) < record_end:
+            break
+        offset = record_end
+    return data[offset:]
 
 
 @functools.cache
 def report_resets_as_data_loss() -> None:
     """Patch Twisted once. It discards the reason why a body without a length or chunks has ended, and no signal has it."""
     close_parser, close_tls = HTTPClientParser.connectionLost, TLSMemoryBIOProtocol.connectionLost
+    receive_tls = TLSMemoryBIOProtocol.dataReceived
+    # OpenSSL reports the same error for a FIN inside a record and between records.
+    partial_record_by_protocol: WeakKeyDictionary[TLSMemoryBIOProtocol, bytes] = WeakKeyDictionary()
+
+    def receive_tls_and_track_records(protocol: Any, data: bytes) -> None:
+        partial_record_by_protocol[protocol] = strip_complete_tls_records(partial_record_by_protocol.get(protocol, b"") + data)
+        receive_tls(protocol, data)
 
     def close_parser_with_reason(parser: Any, reason: Any = None) -> None:
         # After a complete response on a connection that stays open, reason is no Failure.
@@ -87,13 +110,19 @@ def report_resets_as_data_loss() -> None:
         close_parser(parser, reason)
 
     def close_tls_with_reason(protocol: Any, reason: Failure) -> None:
-        token = is_tls_end_of_file.set(bool(reason.check(ConnectionDone)) and not protocol._lostTLSConnection)
+        if protocol._lostTLSConnection:
+            # Only a close_notify sets no _reason. Twisted discards the data that arrives after an abort.
+            is_orderly = protocol._reason is None and not protocol._aborted
+        else:
+            is_orderly = bool(reason.check(ConnectionDone)) and not partial_record_by_protocol.get(protocol)
+        token = is_tls_end_of_file.set(is_orderly)
         try:
             close_tls(protocol, reason)
         finally:
             is_tls_end_of_file.reset(token)
 
     HTTPClientParser.connectionLost = close_parser_with_reason  # type: ignore[method-assign, assignment]
+    TLSMemoryBIOProtocol.dataReceived = receive_tls_and_track_records  # type: ignore[method-assign, assignment]
     TLSMemoryBIOProtocol.connectionLost = close_tls_with_reason  # type: ignore[method-assign, assignment]
 
 
@@ -135,57 +164,59 @@ def compute_response_digest(response: Response) -> bytes:
     # The cache does not keep the white space around header values.
     header_words = response.headers.to_string().split()
     digest = hashlib.sha256(b"%d %d %s\n" % (response.status, INCOMPLETE_FLAGS.isdisjoint(response.flags), b" ".join(header_words)))
+    digest.update(normalize_url(response.url).encode() + b"\n")
     digest.update(response.body)
     return digest.hexdigest().encode()
 
 
-def get_entry_version(entry_directory: Path) -> set[tuple[str, int, int]]:
-    """Return the name, size and modification time of each file of a cache entry."""
-    stats = {path.name: path.stat() for path in entry_directory.glob("*")}
-    return {(name, stat.st_size, stat.st_mtime_ns) for name, stat in stats.items()}
-
-
-def guard_against_concurrent_writes(storage: FilesystemCacheStorage) -> None:
-    """Make an entry a miss if another crawl was writing it during the read. Scrapy takes no lock."""
+def require_entry_digests(storage: FilesystemCacheStorage | DbmCacheStorage) -> None:
+    """Make an entry a miss unless it has the digest that this pipeline has stored. Scrapy takes no lock."""
     store_response, retrieve_response = storage.store_response, storage.retrieve_response
 
+    def get_digest_key(request: Request) -> str:
+        return f"{storage._fingerprinter.fingerprint(request).hex()}_{CACHE_DIGEST_NAME}"
+
     def store_response_with_digest(spider: Spider, request: Request, response: Response) -> None:
-        entry_directory = Path(storage._get_request_path(spider, request))
-        entry_directory.mkdir(parents=True, exist_ok=True)
-        # The digest is written first and read last, so a read that sees a part of this response sees it too.
-        (entry_directory / CACHE_DIGEST_NAME).write_bytes(compute_response_digest(response))
+        if isinstance(storage, DbmCacheStorage):
+            storage.db[get_digest_key(request)] = compute_response_digest(response)
+        else:
+            entry_directory = Path(storage._get_request_path(spider, request))
+            entry_directory.mkdir(parents=True, exist_ok=True)
+            (entry_directory / CACHE_DIGEST_NAME).write_bytes(compute_response_digest(response))
         store_response(spider, request, response)
 
-    def retrieve_consistent_response(spider: Spider, request: Request) -> Response | None:
+    def read_digest(spider: Spider, request: Request) -> bytes | None:
+        if isinstance(storage, DbmCacheStorage):
+            return storage.db.get(get_digest_key(request))
         entry_directory = Path(storage._get_request_path(spider, request))
-        initial_version = get_entry_version(entry_directory)
-        response = retrieve_response(spider, request)
-        if response is None or is_cache_write_unfinished(entry_directory, request.meta["cache_timestamp"]):
-            return None
         digest_path = entry_directory / CACHE_DIGEST_NAME
-        if digest_path.exists():
-            is_consistent = digest_path.read_bytes() == compute_response_digest(response)
-        else:  # A crawl without this pipeline has written the entry.
-            is_consistent = get_entry_version(entry_directory) == initial_version
-        return response if is_consistent else None
+        # A crawl without this pipeline can leave its timestamp beside the previous response and digest.
+        if not digest_path.exists() or is_cache_write_unfinished(entry_directory, request.meta["cache_timestamp"]):
+            return None
+        return digest_path.read_bytes()
+
+    def retrieve_verified_response(spider: Spider, request: Request) -> Response | None:
+        response = retrieve_response(spider, request)
+        return response if response is not None and read_digest(spider, request) == compute_response_digest(response) else None
 
     storage.store_response = store_response_with_digest  # type: ignore[method-assign]
-    storage.retrieve_response = retrieve_consistent_response  # type: ignore[method-assign]
+    storage.retrieve_response = retrieve_verified_response  # type: ignore[method-assign]
 
 
 def check_cache_reads(spider: Spider) -> None:
-    """Make a cut entry of the HTTP cache a miss. No signal shows an entry before it is decompressed."""
+    """Make an entry of the HTTP cache a miss if it is cut or for another URL. No signal shows an entry before it is decompressed."""
     middleware = spider.crawler.get_downloader_middleware(HttpCacheMiddleware)
     if middleware is None:
         return
     storage = middleware.storage
-    if isinstance(storage, FilesystemCacheStorage):
-        guard_against_concurrent_writes(storage)
+    if isinstance(storage, FilesystemCacheStorage | DbmCacheStorage):
+        require_entry_digests(storage)
     retrieve_response = storage.retrieve_response
 
     def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
         response = retrieve_response(spider, request)
-        if response is None or is_cache_entry_cut(request, response):
+        # Another fingerprinter may have stored the response for another URL under the key of request.
+        if response is None or is_cache_entry_cut(request, response) or normalize_url(response.url) != normalize_url(request.url):
             return None
         if encodings := response.headers.getlist("Content-Encoding"):
             cached_body_by_request[request] = (list(encodings), response.body)

@@ -31,6 +31,8 @@ from test_crawlers import run_crawler
 EXAMPLE_DIRECTORY = REPOSITORY_ROOT / "examples" / "scrapy"
 LINK_COUNT = 100
 DOCUMENT = "".join(f'<a href="/{index}">{hashlib.sha256(bytes([index])).hexdigest()}</a>' for index in range(LINK_COUNT)).encode()
+# The header of a record with 256 bytes of application data, and the first of them.
+PARTIAL_TLS_RECORD = b"\x17\x03\x03\x01\x00\x00"
 INGEST_RESULT = {"committed": 1, "skipped": 1, "rejected": 0, "rejections": []}
 SECOND_REQUESTS = {
     "/post": {"method": "POST"},
@@ -59,6 +61,16 @@ class RefetchSpider(scrapy.Spider):
         yield FetchedPage.from_response(response)
         if options is not None:
             yield scrapy.Request(response.url, dont_filter=True, **options)
+"""
+SPIDER_WITHOUT_PIPELINE = """
+import scrapy
+
+class PlainSpider(scrapy.Spider):
+    name = "site"
+    custom_settings = {"TELNETCONSOLE_ENABLED": False, "REMOTE_CONTROL_ENABLED": False}
+
+    async def start(self):
+        yield scrapy.Request(self.url, callback=lambda response: None)
 """
 # Reads the start of a body, as during a write of another crawl that ends just after the read.
 RACING_STORAGE = """
@@ -95,6 +107,8 @@ class Handler(BaseHTTPRequestHandler):
         if self.path == "/short":
             body = gzip.compress(b'<a href="/a"></a>', compresslevel=0)
             self.send_body(body, {"Content-Encoding": "gzip", "Content-Length": len(body)})
+        elif self.path == "/order?b=&a=":
+            self.send_body(b"", {"Location": "/order?a=&b="}, 301)
         elif self.path.startswith("/end-"):
             self.send_body(DOCUMENT[:1000] if self.path == "/end-reset" else DOCUMENT, {})
             self.end_connection()
@@ -114,15 +128,18 @@ class Handler(BaseHTTPRequestHandler):
             self.send_body(DOCUMENT[:1000], {"Content-Length": len(DOCUMENT)} if self.path == "/cut-length" else {})
 
     def end_connection(self):
-        """A TLS connection gets a close_notify only for /end-alert."""
-        if self.path == "/end-reset":
+        """A TLS connection gets a close_notify only for a path that starts with /end-alert."""
+        if self.path.endswith("-reset"):
             self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
-            os.close(self.connection.detach())
-        elif self.path == "/end-alert" and isinstance(self.connection, ssl.SSLSocket):
+        if self.path.startswith("/end-alert") and isinstance(self.connection, ssl.SSLSocket):
             # Close without a wait for the client's alert.
             self.connection.setblocking(False)
             with contextlib.suppress(OSError):
                 self.connection.unwrap()
+        if self.path.startswith("/end-record-"):
+            os.write(self.connection.fileno(), PARTIAL_TLS_RECORD[: int(self.path.removeprefix("/end-record-"))])
+        if self.path.endswith("-reset"):
+            os.close(self.connection.detach())
 
     def do_HEAD(self):
         self.send_body(b"", {})
@@ -215,12 +232,13 @@ class PipelineTest(unittest.TestCase):
 
     def test_cut_cache_entry_replaces_no_page(self) -> None:
         cluster = self.enterContext(run_cluster())
-        # Scrapy writes request_body last. A cut entry is downloaded again, or skipped if only its gzip data shows the cut.
-        for path, damage_last_file, link_count in (
-            ("/cache-length", Path.touch, LINK_COUNT),
-            ("/cache-first-write", Path.unlink, LINK_COUNT),
-            ("/cache-overwrite", lambda last_path: os.utime(last_path, (0, 0)), LINK_COUNT),
-            ("/cache-gzip", Path.touch, None),
+        # Scrapy writes request_body last. Another writer that finishes does so even if the body is cut.
+        for path, damage_last_file in (
+            ("/cache-length", Path.touch),
+            ("/cache-first-write", Path.unlink),
+            ("/cache-overwrite", lambda last_path: os.utime(last_path, (0, 0))),
+            ("/cache-gzip", Path.touch),
+            ("/cache-two-writers", Path.touch),
         ):
             with self.subTest(path):
                 entry_directory = self.fill_cache_entry(path, has_digest=False)
@@ -228,7 +246,7 @@ class PipelineTest(unittest.TestCase):
                 damage_last_file(entry_directory / "request_body")
                 self.crawl_with_cache(path, cluster.endpoint, "DummyPolicy")
                 cluster.run_command("wait")
-                self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count") or None, link_count)
+                self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count"), LINK_COUNT)
 
     def test_entry_that_another_crawl_writes_replaces_no_page(self) -> None:
         cluster = self.enterContext(run_cluster())
@@ -237,7 +255,7 @@ class PipelineTest(unittest.TestCase):
         for path, has_digest, last_file_age in (
             ("/cache-two-writers", True, -1),
             ("/cache-quick-overwrite", False, 0.5),
-            ("/cache-write-during-read", False, None),
+            ("/cache-write-during-read", True, None),
         ):
             with self.subTest(path):
                 entry_directory, arguments = self.fill_cache_entry(path, has_digest), []
@@ -252,10 +270,31 @@ class PipelineTest(unittest.TestCase):
                 cluster.run_command("wait")
                 self.assertEqual(cluster.run_command("page", self.site_url + path).get("link_count"), LINK_COUNT)
 
-    def test_whole_entry_without_digest_is_cache_hit(self) -> None:
-        self.fill_cache_entry("/cache-whole", has_digest=False)
-        self.crawl_with_cache("/cache-whole", self.site_url, "DummyPolicy")
-        self.assertEqual(self.server.request_counts["/cache-whole"], 1)
+    def test_only_entry_with_digest_is_cache_hit(self) -> None:
+        (self.work_directory / "plain_spider.py").write_text(SPIDER_WITHOUT_PIPELINE)
+        for storage in ("FilesystemCacheStorage", "DbmCacheStorage"):
+            with self.subTest(storage):
+                path, request_counts = f"/cache-{storage}", []
+                arguments = ["-s", f"HTTPCACHE_STORAGE=scrapy.extensions.httpcache.{storage}"]
+                cache_arguments = ["-s", "HTTPCACHE_ENABLED=True", "-s", f"HTTPCACHE_DIR={self.work_directory}/cache"]
+                self.run_spider("plain_spider.py", self.site_url, ["-a", f"url={self.site_url}{path}", *cache_arguments, *arguments], 0)
+                for _ in range(2):
+                    self.crawl_with_cache(path, self.site_url, "DummyPolicy", *arguments)
+                    request_counts.append(self.server.request_counts[path])
+                self.assertEqual(request_counts, [2, 2])
+
+    def test_entry_with_timestamp_of_unfinished_write_is_cache_miss(self) -> None:
+        os.utime(self.fill_cache_entry("/cache-timestamp", has_digest=True) / "request_body", (0, 0))
+        self.crawl_with_cache("/cache-timestamp", self.site_url, "DummyPolicy")
+        self.assertEqual(self.server.request_counts["/cache-timestamp"], 2)
+
+    def test_entry_of_another_url_is_cache_miss(self) -> None:
+        # Scrapy's default key of the redirect is the exact key of its target.
+        default_fingerprinter = "REQUEST_FINGERPRINTER_CLASS=scrapy.utils.request.RequestFingerprinter"
+        self.crawl_with_cache("/order?b=&a=", self.site_url, "DummyPolicy", "-s", default_fingerprinter)
+        for _ in range(2):
+            self.crawl_with_cache("/order?a=&b=#fragment", self.site_url, "DummyPolicy")
+        self.assertEqual(self.server.request_counts, {"/order?b=&a=": 1, "/order?a=&b=": 1})
 
     def start_tls_site(self) -> str:
         certificate_path = self.work_directory / "site.pem"
@@ -285,6 +324,12 @@ class PipelineTest(unittest.TestCase):
         urls = [site_url + path for site_url in (self.site_url, self.start_tls_site()) for path in ("/end-reset", "/end-fin", "/end-alert")]
         link_counts = self.crawl_link_counts(urls, "-s", "DOWNLOAD_VERIFY_CERTIFICATES=False")
         self.assertEqual(link_counts, [None, LINK_COUNT, LINK_COUNT] * 2)
+
+    def test_tls_body_without_length_needs_record_boundary_or_close_notify(self) -> None:
+        site_url = self.start_tls_site()
+        expected_counts = {"/end-record-0": LINK_COUNT, "/end-alert-reset": LINK_COUNT} | {f"/end-record-{size}": None for size in (1, 5, 6)}
+        link_counts = self.crawl_link_counts([site_url + path for path in expected_counts], "-s", "DOWNLOAD_VERIFY_CERTIFICATES=False")
+        self.assertEqual(dict(zip(expected_counts, link_counts, strict=True)), expected_counts)
 
     def test_spider_fetches_each_url_that_index_distinguishes(self) -> None:
         paths = ["/p?a=1&b=2", "/p?b=2&a=1", "/p?a", "/p?a=", "/p?a=x+y", "/p?a=x%20y"]
