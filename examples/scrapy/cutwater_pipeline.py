@@ -19,7 +19,7 @@ from dataclasses import dataclass, field
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any, Self
-from urllib.parse import urlsplit
+from urllib.parse import urlparse, urlsplit
 from weakref import WeakKeyDictionary, WeakSet
 
 import urllib3
@@ -70,6 +70,12 @@ is_tls_end_of_file: ContextVar[bool] = ContextVar("is_tls_end_of_file", default=
 def normalize_url(url: str) -> str:
     parts = urlsplit(url)
     return parts._replace(netloc=parts.netloc.lower(), path=parts.path or "/", fragment="").geturl()
+
+
+def has_empty_url_component(url: str) -> bool:
+    """Report whether url has a ';' without parameters or a '?' without a query. Twisted omits these from its request."""
+    parts = urlparse(url)
+    return (not parts.params and urlsplit(url).path.endswith(";")) or (not parts.query and url.partition("#")[0].endswith("?"))
 
 
 class ExactURLFingerprinter:
@@ -338,6 +344,9 @@ class CutwaterPipeline:
     async def process_item(self, item: Any) -> Any:
         if not isinstance(item, FetchedPage):
             return item
+        if has_empty_url_component(item.url):
+            self.crawler.stats.inc_value("cutwater/rejected")
+            raise DropItem(f"The response for {item.url} is that of another URL, since Twisted omits its empty ';' or '?' component")
         try:
             result = await asyncio.to_thread(self.post_record, format_warc_record(item))
         except (urllib3.exceptions.HTTPError, ValueError):

@@ -337,6 +337,12 @@ class PipelineTest(unittest.TestCase):
         self.assertEqual(self.crawl_link_counts(urls), [LINK_COUNT] * len(urls))
         self.assertEqual(self.server.request_counts, Counter(paths))
 
+    def test_response_is_not_committed_under_url_that_was_not_requested(self) -> None:
+        expected_counts = {"/a;": None, "/b;?c": None, "/d;e": LINK_COUNT, "/f;g;": LINK_COUNT, "/h;/i": LINK_COUNT, "/j?k;": LINK_COUNT}
+        link_counts = self.crawl_link_counts([self.site_url + path for path in expected_counts])
+        self.assertEqual(self.server.request_counts, Counter(["/a", "/b?c", "/d;e", "/f;g;", "/h;/i", "/j?k;"]))
+        self.assertEqual(dict(zip(expected_counts, link_counts, strict=True)), expected_counts)
+
     def test_json_of_another_service_fails_spider(self) -> None:
         self.server.ingest_result = {"status": "ok"}
         (self.work_directory / "urls.txt").write_text(self.site_url + "/short")
