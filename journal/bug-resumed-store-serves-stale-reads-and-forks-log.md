@@ -43,7 +43,7 @@
 
 **Cost:** 10 bytes, one copy and one hash for each entry.
 
-**Open** as `resumed-leader-keeps-truncated-entry` (`TestResumedLeaderKeepsNoEntryThatItsSuccessorHasTruncated`, which erases the checksum in the message). A leader remembers the checksums of its last 64 applied entries, and reads others from its log. If that was truncated exactly at one of the resumed leader's new entries, and the leader has restarted or moved on since, it sends none, and the follower's entry passes. The follower holds what one holds that merely lacks the commit index, which is plain use. Sending a snapshot in both cases does not work: a follower ignores one whose position it has. A fix has to store the checksum atomically with the applied position of every checkpoint and snapshot, which changes those formats, and is left open.
+This left a gap at [the start of a truncated log](bug-resumed-leader-keeps-truncated-entry.md).
 
 ## A former sole voter
 

@@ -52,7 +52,9 @@ func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
 	// RegisteredShards omits the descriptors that the shard map has.
 	r.applyRegisteredShards(slices.Concat(state.RegisteredShards, state.Shards))
 	state.Shards, state.RegisteredShards = nil, nil
-	r.group, err = c.host.NewGroup(multiraft.GroupConfig{GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), StateMachine: r})
+	r.group, err = c.host.NewGroup(multiraft.GroupConfig{
+		GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), AppliedChecksum: state.AppliedChecksum, StateMachine: r,
+	})
 	if err != nil {
 		return err
 	}
@@ -88,7 +90,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 		if shardID, isProposer := entry.Attachment.(*uint64); isProposer {
 			*shardID = r.state.LastShardId
 		}
-		r.state.AppliedTerm, r.state.AppliedIndex = entry.Position.Term, entry.Position.Index
+		r.state.AppliedTerm, r.state.AppliedIndex, r.state.AppliedChecksum = entry.Position.Term, entry.Position.Index, entry.Checksum
 	}
 	return nil
 }

@@ -43,6 +43,8 @@ func GetAppliedPosition(state AppliedState) raftlog.Position {
 // Entry is a committed log entry. At most one of Command and Membership is set.
 type Entry struct {
 	Position raftlog.Position
+	// Checksum is stored with Position, for GroupConfig.AppliedChecksum.
+	Checksum uint64
 	Command  []byte
 	// Membership is the group's next membership. It takes effect unless Apply
 	// sets Result.
@@ -131,6 +133,7 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 	for index, source := range committed {
 		entry := &entries[index]
 		entry.Position = raftlog.Position{Term: source.GetTerm(), Index: source.GetIndex()}
+		entry.Checksum = getChecksum(source.Data)
 		entry.IsFirstApplication = entry.Position.Index >= task.firstNewIndex
 		if index >= firstProposed {
 			entry.Attachment = task.proposals[index-firstProposed].attachment

@@ -17,7 +17,8 @@ import (
 // Raft takes two entries with one term and index for equal. A leader that resumes from a VM
 // snapshot breaks that rule: it appends again where it has forgotten its entries. So each proposal
 // ends with a checksum of its data and of the preceding proposal of its term, and replicas compare
-// those wherever Raft compares positions. Equal checksums then imply equal logs.
+// those wherever Raft compares positions. Equal checksums then imply equal logs. The checksum of
+// a log's base outlives its entry: in the log after a truncation, and in the state of a snapshot.
 
 const (
 	// checksumFieldNumber is unknown to every command and membership change, whose decoders skip it.
@@ -73,7 +74,7 @@ func (g *Group) recordChecksums(entries []*raftpb.Entry) {
 	g.checksums = kept
 }
 
-// findChecksum returns zero if the entry at position is empty, truncated or not in the log.
+// findChecksum returns zero if the entry at position is empty, or neither in the log nor its base.
 func (g *Group) findChecksum(position raftlog.Position) uint64 {
 	if len(g.checksums) > 0 && position.Index >= g.checksums[0].position.Index {
 		if offset := position.Index - g.checksums[0].position.Index; offset < uint64(len(g.checksums)) && g.checksums[offset].position == position {
@@ -84,12 +85,32 @@ func (g *Group) findChecksum(position raftlog.Position) uint64 {
 	if term, err := g.host.config.Log.GetTerm(g.id, position.Index); err != nil || term != position.Term {
 		return 0
 	}
-	entries, err := logStorage{g}.Entries(position.Index, position.Index+1, math.MaxUint64)
+	stored, err := g.readChecksum(position.Index)
+	if err != nil {
+		panic(readFailure{g, err})
+	}
 	// The log writer may have replaced the entry since its term was read.
-	if err != nil || entries[0].GetTerm() != position.Term {
+	if stored.position != position {
 		return 0
 	}
-	return getChecksum(entries[0].Data)
+	return stored.checksum
+}
+
+// readChecksum describes the stored entry or the base at index, and returns the zero value if the
+// log has neither. Any goroutine may call it.
+func (g *Group) readChecksum(index uint64) (positionChecksum, error) {
+	log := g.host.config.Log
+	entries, err := log.GetEntries(g.id, index, index+1, math.MaxUint64)
+	if isReadFailure(err) {
+		return positionChecksum{}, err
+	}
+	if err == nil {
+		return positionChecksum{raftlog.Position{Term: entries[0].GetTerm(), Index: index}, getChecksum(entries[0].Data)}, nil
+	}
+	if state, _ := log.GetState(g.id); state.Base.Index == index {
+		return positionChecksum{state.Base, state.BaseChecksum}, nil
+	}
+	return positionChecksum{}, nil
 }
 
 // hasOtherEntry reports whether the log has an entry at position whose checksum is not the given
@@ -100,6 +121,12 @@ func (g *Group) hasOtherEntry(position raftlog.Position, checksum uint64) bool {
 	}
 	own := g.findChecksum(position)
 	return own != 0 && own != checksum
+}
+
+// HasOtherStoredEntry is hasOtherEntry for the written part of the log. Any goroutine may call it.
+func (g *Group) HasOtherStoredEntry(position raftlog.Position, checksum uint64) (bool, error) {
+	stored, err := g.readChecksum(position.Index)
+	return stored.position == position && stored.checksum != 0 && checksum != 0 && stored.checksum != checksum, err
 }
 
 // getLastChecksum describes the last entry of the log.
@@ -127,6 +154,12 @@ func (g *Group) addChecksums(message *pb.RaftMessage) {
 	for index := firstIndex; index <= message.Index; index++ {
 		message.Checksums = append(message.Checksums, g.findChecksum(raftlog.Position{Term: term, Index: index}))
 	}
+}
+
+// lacksPredecessorChecksum reports whether message is an append whose predecessor was truncated after
+// Raft had created it. The follower could not compare that entry, so the message must be dropped.
+func (g *Group) lacksPredecessorChecksum(message *pb.RaftMessage) bool {
+	return message.Type == int32(raftpb.MsgApp) && message.Checksums[0] == 0 && message.Index < g.getLogState().Base.Index
 }
 
 func isAcknowledgement(message *pb.RaftMessage) bool {

@@ -36,9 +36,11 @@ const (
 type GroupConfig struct {
 	GroupID uint64
 	// Membership must include this node.
-	Membership   *pb.Membership
-	Applied      raftlog.Position
-	StateMachine StateMachine
+	Membership *pb.Membership
+	Applied    raftlog.Position
+	// AppliedChecksum is the Entry.Checksum at Applied, or zero if that is unknown.
+	AppliedChecksum uint64
+	StateMachine    StateMachine
 	// CampaignsAtOnce skips the first election timeout.
 	CampaignsAtOnce bool
 }
@@ -128,7 +130,7 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		return nil, fmt.Errorf("the stored membership of group %d lacks node %x; the node's IDENTITY file is damaged, or belongs to another data directory", id.Group, h.config.NodeID)
 	}
 	isRestart := h.HasPosition(id, config.Applied)
-	hardState, err := h.reconcileLog(id, config.Applied)
+	hardState, err := h.reconcileLog(id, config.Applied, config.AppliedChecksum)
 	if err != nil {
 		return nil, err
 	}
@@ -318,6 +320,9 @@ func (g *Group) send(message *pb.RaftMessage) {
 		return
 	}
 	g.addChecksums(message)
+	if g.lacksPredecessorChecksum(message) {
+		return
+	}
 	message.GroupId, message.From = g.id.Group, g.id.Replica
 	g.host.transport.enqueue(g.probe.FindNodeID(message.To), message)
 }

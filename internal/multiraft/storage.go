@@ -174,7 +174,7 @@ func (h *Host) RemoveLog(id raftlog.ID) error {
 // reconcileLog makes the log continue from the state machine's position. The
 // state machine is always written first, so the two need no atomic update: this
 // step completes a split or a snapshot, and is repeated after a crash.
-func (h *Host) reconcileLog(id raftlog.ID, applied raftlog.Position) (raftlog.HardState, error) {
+func (h *Host) reconcileLog(id raftlog.ID, applied raftlog.Position, appliedChecksum uint64) (raftlog.HardState, error) {
 	state, _ := h.config.Log.GetState(id)
 	if applied.Index < state.Base.Index {
 		// The state machine alone was rolled back, and the reset drops acknowledged entries.
@@ -186,7 +186,7 @@ func (h *Host) reconcileLog(id raftlog.ID, applied raftlog.Position) (raftlog.Ha
 	update := &raftlog.Update{ID: id, HardState: &hardState}
 	hardState.Commit = max(hardState.Commit, applied.Index)
 	if applied.Index < state.Base.Index || !h.HasPosition(id, applied) {
-		update.Reset, hardState.Commit = &applied, applied.Index
+		update.Reset, update.BaseChecksum, hardState.Commit = &applied, appliedChecksum, applied.Index
 	}
 	if hardState.Term < applied.Term {
 		hardState.Term, hardState.Vote = applied.Term, 0
@@ -207,11 +207,16 @@ func (s logStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error)
 
 func (s logStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	entries, err := s.host.config.Log.GetEntries(s.id, low, high, maxBytes)
-	if err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable) {
+	if isReadFailure(err) {
 		// Raft has no result for a failed read, and would panic with a value of its own.
 		panic(readFailure{s.Group, err})
 	}
 	return entries, err
+}
+
+// isReadFailure reports whether err, from Log.GetEntries, means more than that the log lacks the entries.
+func isReadFailure(err error) bool {
+	return err != nil && !errors.Is(err, raft.ErrCompacted) && !errors.Is(err, raft.ErrUnavailable)
 }
 
 // readFailure is the value of a panic that unwinds Raft's stack up to runGuarded.

@@ -67,15 +67,30 @@ func (h *Host) truncateLogs() {
 	h.isTruncating = true
 	h.tasks.Go(func() {
 		for group, index := range targets {
-			if index, err := group.stateMachine.MakeDurable(index); err != nil {
-				h.config.Owner.Fail(fmt.Errorf("flush group %d: %w", group.id.Group, err))
-			} else {
-				group.post(func() { group.writeLog(logWrite{update: &raftlog.Update{ID: group.id, TruncateThrough: index}}) })
+			if err := group.truncateLog(index); err != nil {
+				h.config.Owner.Fail(err)
 			}
 			group.tasks.Done()
 		}
 		h.events.Push(func() { h.isTruncating = false })
 	})
+}
+
+// truncateLog queues the removal of the entries up to maxIndex that the state machine can do
+// without. It blocks, so it must not run on the event loop.
+func (g *Group) truncateLog(maxIndex uint64) error {
+	index, err := g.stateMachine.MakeDurable(maxIndex)
+	if err != nil {
+		return fmt.Errorf("flush group %d: %w", g.id.Group, err)
+	}
+	base, err := g.readChecksum(index)
+	if err != nil {
+		return fmt.Errorf("read the Raft log of group %d: %w", g.id.Group, err)
+	}
+	g.post(func() {
+		g.writeLog(logWrite{update: &raftlog.Update{ID: g.id, TruncateThrough: index, BaseChecksum: base.checksum}})
+	})
+	return nil
 }
 
 // releaseAppliedEntries suspends the retention on a critical disk, which may take no further

@@ -21,6 +21,7 @@ type applier struct {
 	state *pb.ShardState
 	// previousPosition precedes the entry that is being applied.
 	previousPosition raftlog.Position
+	previousChecksum uint64
 	// leaderUpdates wait for the publication: a lock must not leave the leader's index
 	// before its data can be read.
 	leaderUpdates []func(*leader)
@@ -40,8 +41,8 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 	a.begin()
 	for index := range entries {
 		entry := &entries[index]
-		a.previousPosition = multiraft.GetAppliedPosition(a.state)
-		a.setPosition(entry.Position)
+		a.previousPosition, a.previousChecksum = multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
+		setPosition(a.state, entry.Position, entry.Checksum)
 		var err error
 		if entry.Membership != nil {
 			err = a.applyMembership(entry)
@@ -60,8 +61,8 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 	return nil
 }
 
-func (a *applier) setPosition(position raftlog.Position) {
-	a.state.AppliedTerm, a.state.AppliedIndex = position.Term, position.Index
+func setPosition(state *pb.ShardState, position raftlog.Position, checksum uint64) {
+	state.AppliedTerm, state.AppliedIndex, state.AppliedChecksum = position.Term, position.Index, checksum
 }
 
 // begin copies the state shallowly: a field that changes is replaced, not modified.
@@ -71,7 +72,7 @@ func (a *applier) begin() {
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
 		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, RestoreAbortTimestamp: old.RestoreAbortTimestamp, Spills: old.Spills, Gaps: old.Gaps,
-		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals,
+		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals, AppliedChecksum: old.AppliedChecksum,
 	}
 }
 

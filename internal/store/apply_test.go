@@ -20,7 +20,7 @@ func TestApplierStartsFromEveryFieldOfTheState(t *testing.T) {
 			message.Mutable(field).List().AppendMutable()
 		case field.Message() != nil && !field.IsMap():
 			message.Mutable(field)
-		case field.Kind() == protoreflect.Uint64Kind:
+		case field.Kind() == protoreflect.Uint64Kind, field.Kind() == protoreflect.Fixed64Kind:
 			message.Set(field, protoreflect.ValueOfUint64(1))
 		}
 		require.True(t, message.Has(field), "the test has no value for the type of %s", field.Name())

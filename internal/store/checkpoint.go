@@ -90,12 +90,12 @@ func (r *replica) flushTree(c checkpoint, commit lsm.Commit) error {
 // changeRange runs the change of a split or a merge under the lifecycle lock. It flushes the
 // preceding entries first: a flush waits for disk space, which only a holder of that lock frees.
 func (a *applier) changeRange(change func() error) error {
-	position := multiraft.GetAppliedPosition(a.state)
-	a.setPosition(a.previousPosition)
+	position, checksum := multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
+	setPosition(a.state, a.previousPosition, a.previousChecksum)
 	a.publish()
 	c := checkpoint{a.writer.GetCheckpoint(a.state), a.tree.Freeze()}
 	a.begin()
-	a.setPosition(position)
+	setPosition(a.state, position, checksum)
 
 	flushed := make(chan error, 1)
 	go func() { flushed <- a.storeCheckpoint(c) }()

@@ -98,7 +98,7 @@ func (s *store) startReplica(shardID uint64, campaignsAtOnce bool) error {
 	r.storedState.Store(state)
 	r.group, err = s.host.NewGroup(multiraft.GroupConfig{
 		GroupID: shardID, Membership: state.Shard.Membership, Applied: multiraft.GetAppliedPosition(state),
-		StateMachine: r, CampaignsAtOnce: campaignsAtOnce,
+		AppliedChecksum: state.AppliedChecksum, StateMachine: r, CampaignsAtOnce: campaignsAtOnce,
 	})
 	if err != nil {
 		return err

@@ -44,6 +44,9 @@ func (r *replica) requireSplitApplied(pending *pb.PendingSplit) error {
 	if r.state.Load().AppliedIndex >= position.Index || !r.store.host.HasPosition(r.id, position) {
 		return nil
 	}
+	if isOther, err := r.group.HasOtherStoredEntry(position, pending.GetChecksum()); err != nil || isOther {
+		return err
+	}
 	r.group.CommitPosition(position)
 	return errSplitNotApplied
 }

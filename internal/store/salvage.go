@@ -138,7 +138,7 @@ func (s *store) replaceBySalvagedShards(source *replica, request *pb.SalvageRequ
 func newSalvagedState(source *pb.ShardState, shard *pb.ShardDescriptor, request *pb.SalvageRequest) *pb.ShardState {
 	state := source.CloneVT()
 	state.Shard, state.Merge, state.Freeze, state.PendingSplit = shard.CloneVT(), nil, nil, nil
-	state.AppliedTerm, state.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
+	setPosition(state, multiraft.InitialPosition, 0)
 	state.Fence, state.SafePoint = max(state.Fence, request.Fence), max(state.SafePoint, request.SafePoint)
 	return state
 }

@@ -71,11 +71,11 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		}
 		left := a.advanceEpoch()
 		right := a.state.CloneVT()
-		right.AppliedTerm, right.AppliedIndex = multiraft.InitialPosition.Term, multiraft.InitialPosition.Index
+		setPosition(right, multiraft.InitialPosition, 0)
 		right.Shard.Id, right.Shard.Start, right.Shard.IsStartPinned = command.RightShardId, command.Row, command.IsPinned
 		left.End = command.Row
 		if command.AwaitsConfirmation {
-			a.state.PendingSplit = &pb.PendingSplit{Row: command.Row, Term: entry.Position.Term, Index: entry.Position.Index}
+			a.state.PendingSplit = &pb.PendingSplit{Row: command.Row, Term: entry.Position.Term, Index: entry.Position.Index, Checksum: entry.Checksum}
 		}
 		if entry.IsFirstApplication && !a.store.hasHeldShard(command.RightShardId) {
 			if err := a.store.host.DeclareNewGroup(command.RightShardId, right.Shard.Membership); err != nil {

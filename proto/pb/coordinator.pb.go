@@ -2808,11 +2808,13 @@ func (x *ShardStatus) GetLeaderNodeId() uint64 {
 
 // CoordinatorState is the replicated state of the coordinator, stored on disk.
 type CoordinatorState struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	AppliedTerm    uint64                 `protobuf:"varint,1,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex   uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Membership     *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	FounderNodeIds []uint64               `protobuf:"fixed64,4,rep,packed,name=founder_node_ids,json=founderNodeIds,proto3" json:"founder_node_ids,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedTerm  uint64                 `protobuf:"varint,1,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// That of the entry at applied_index. Zero is unknown. See internal/multiraft/entry_checksum.go.
+	AppliedChecksum uint64      `protobuf:"fixed64,260,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
+	Membership      *Membership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	FounderNodeIds  []uint64    `protobuf:"fixed64,4,rep,packed,name=founder_node_ids,json=founderNodeIds,proto3" json:"founder_node_ids,omitempty"`
 	// No timestamp above the ceiling has been allocated.
 	TimestampCeiling uint64             `protobuf:"varint,5,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
 	LastShardId      uint64             `protobuf:"varint,6,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
@@ -2883,6 +2885,13 @@ func (x *CoordinatorState) GetAppliedTerm() uint64 {
 func (x *CoordinatorState) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *CoordinatorState) GetAppliedChecksum() uint64 {
+	if x != nil {
+		return x.AppliedChecksum
 	}
 	return 0
 }
@@ -3647,11 +3656,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x99\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc5\n" +
 	"\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x124\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
+	"\x10applied_checksum\x18\x84\x02 \x01(\x06R\x0fappliedChecksum\x124\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12(\n" +

@@ -948,6 +948,7 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 	r := new(CoordinatorState)
 	r.AppliedTerm = m.AppliedTerm
 	r.AppliedIndex = m.AppliedIndex
+	r.AppliedChecksum = m.AppliedChecksum
 	r.Membership = m.Membership.CloneVT()
 	r.TimestampCeiling = m.TimestampCeiling
 	r.LastShardId = m.LastShardId
@@ -2685,6 +2686,9 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 		}
 	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
+		return false
+	}
+	if this.AppliedChecksum != that.AppliedChecksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5554,6 +5558,14 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedChecksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AppliedChecksum))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.ImportedRestoreTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
 		i--
@@ -7216,6 +7228,9 @@ func (m *CoordinatorState) SizeVT() (n int) {
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
+	}
+	if m.AppliedChecksum != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14758,6 +14773,16 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChecksum", wireType)
+			}
+			m.AppliedChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23221,6 +23246,16 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChecksum", wireType)
+			}
+			m.AppliedChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -553,11 +553,13 @@ func (x *SpillSpan) GetFirstVersion() uint64 {
 
 // ShardState is the replicated state of a shard apart from its rows.
 type ShardState struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Shard           *ShardDescriptor       `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	AppliedTerm     uint64                 `protobuf:"varint,2,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex    uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	ObservedColumns []*ObservedColumn      `protobuf:"bytes,4,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Shard        *ShardDescriptor       `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	AppliedTerm  uint64                 `protobuf:"varint,2,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// That of the entry at applied_index. Zero is unknown. See internal/multiraft/entry_checksum.go.
+	AppliedChecksum uint64            `protobuf:"fixed64,260,opt,name=applied_checksum,json=appliedChecksum,proto3" json:"applied_checksum,omitempty"`
+	ObservedColumns []*ObservedColumn `protobuf:"bytes,4,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
 	// Prewrites with a start timestamp below the fence are refused.
 	Fence uint64 `protobuf:"varint,5,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Reads below the safe point are refused.
@@ -633,6 +635,13 @@ func (x *ShardState) GetAppliedTerm() uint64 {
 func (x *ShardState) GetAppliedIndex() uint64 {
 	if x != nil {
 		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ShardState) GetAppliedChecksum() uint64 {
+	if x != nil {
+		return x.AppliedChecksum
 	}
 	return 0
 }
@@ -730,10 +739,12 @@ func (x *ShardState) GetObserverRemovals() []*RemoveObserverCommand {
 
 // PendingSplit is a split's boundary, and its position in the left shard's log.
 type PendingSplit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Row           []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// That of the entry, as in ShardState.applied_checksum.
+	Checksum      uint64 `protobuf:"fixed64,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +796,13 @@ func (x *PendingSplit) GetTerm() uint64 {
 func (x *PendingSplit) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *PendingSplit) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
 	}
 	return 0
 }
@@ -2693,12 +2711,13 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xfd\x05\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xa9\x06\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12C\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12*\n" +
+	"\x10applied_checksum\x18\x84\x02 \x01(\x06R\x0fappliedChecksum\x12C\n" +
 	"\x10observed_columns\x18\x04 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x14\n" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12\x1d\n" +
 	"\n" +
@@ -2712,11 +2731,12 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x17restore_abort_timestamp\x18\x15 \x01(\x04R\x15restoreAbortTimestamp\x12!\n" +
 	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\x12;\n" +
 	"\rpending_split\x18( \x01(\v2\x16.cutwater.PendingSplitR\fpendingSplit\x12L\n" +
-	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"J\n" +
+	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"f\n" +
 	"\fPendingSplit\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x9d\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\x06R\bchecksum\"\x9d\x01\n" +
 	"\x03Gap\x12\x1a\n" +
 	"\bselector\x18\x01 \x01(\fR\bselector\x12\x14\n" +
 	"\x05lower\x18\x02 \x01(\fR\x05lower\x12\x14\n" +

@@ -173,6 +173,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Shard = m.Shard.CloneVT()
 	r.AppliedTerm = m.AppliedTerm
 	r.AppliedIndex = m.AppliedIndex
+	r.AppliedChecksum = m.AppliedChecksum
 	r.Fence = m.Fence
 	r.SafePoint = m.SafePoint
 	r.MaxTimestamp = m.MaxTimestamp
@@ -222,6 +223,7 @@ func (m *PendingSplit) CloneVT() *PendingSplit {
 	r := new(PendingSplit)
 	r.Term = m.Term
 	r.Index = m.Index
+	r.Checksum = m.Checksum
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1288,6 +1290,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 	if !this.PendingSplit.EqualVT(that.PendingSplit) {
 		return false
 	}
+	if this.AppliedChecksum != that.AppliedChecksum {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1311,6 +1316,9 @@ func (this *PendingSplit) EqualVT(that *PendingSplit) bool {
 		return false
 	}
 	if this.Index != that.Index {
+		return false
+	}
+	if this.Checksum != that.Checksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2865,6 +2873,14 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedChecksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AppliedChecksum))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.PendingSplit != nil {
 		size, err := m.PendingSplit.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3040,6 +3056,12 @@ func (m *PendingSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Checksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
@@ -5022,6 +5044,9 @@ func (m *ShardState) SizeVT() (n int) {
 		l = m.PendingSplit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AppliedChecksum != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5041,6 +5066,9 @@ func (m *PendingSplit) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.Checksum != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7310,6 +7338,16 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChecksum", wireType)
+			}
+			m.AppliedChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7433,6 +7471,16 @@ func (m *PendingSplit) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13181,6 +13229,16 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 260:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedChecksum", wireType)
+			}
+			m.AppliedChecksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13301,6 +13359,16 @@ func (m *PendingSplit) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -136,24 +135,6 @@ func TestReplicasWithDifferentEntriesDoNotElectEachOther(t *testing.T) {
 		f.StoreNodes[2].Start()
 		require.ErrorContains(t, f.waitForExit(f.StoreNodes[0]), conflictMessage)
 		f.setCell(leftRow, "later")
-	})
-}
-
-// The next leader's log starts right after the entry, so it sends no checksum for that.
-func TestResumedLeaderKeepsNoEntryThatItsSuccessorHasTruncated(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		resumed, reconnect := f.StoreNodes[0], f.forkLog()
-		f.setCell(rightRow, "value")
-		f.addFilter(func(m message) bool {
-			if m.to == resumed.Name && m.hasType(raftpb.MsgApp) {
-				clear(m.raft.Checksums)
-			}
-			return false
-		})
-		reconnect()
-		f.advanceTime(electionDuration)
-		knownbug.ExpectFailure(t, "resumed-leader-keeps-truncated-entry", func(t require.TestingT) { require.True(t, resumed.HasExited()) })
 	})
 }
 

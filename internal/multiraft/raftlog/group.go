@@ -92,7 +92,9 @@ func (g *group) discardAfter(index uint64) {
 		return
 	}
 	if index == g.Base.Index {
+		baseChecksum := g.BaseChecksum
 		g.reset(g.Base)
+		g.BaseChecksum = baseChecksum
 		return
 	}
 	retained := len(g.cached) - int(min(g.Last.Index-index, uint64(len(g.cached))))
@@ -117,7 +119,7 @@ func (g *group) discardThrough(index uint64) {
 		return
 	}
 	g.evictThrough(index)
-	g.Base = Position{Term: g.getTerm(index), Index: index}
+	g.Base, g.BaseChecksum = Position{Term: g.getTerm(index), Index: index}, 0
 	g.terms = g.terms[g.countTermRuns(index)-1:]
 
 	n := findExtent(g.extents, index+1)

@@ -58,6 +58,10 @@ func (x *logIndex) applyRecord(cursor *recordCursor, updates []Update) error {
 			if index := cursor.readUvarint(); g != nil {
 				g.discardThrough(index)
 			}
+		case opcode == opBaseChecksum:
+			if index, checksum := cursor.readUvarint(), cursor.readUvarint(); g != nil && g.Base.Index == index {
+				g.BaseChecksum = checksum
+			}
 		case g == nil:
 			return fmt.Errorf("opcode %d for the missing log %v", opcode, id)
 		case opcode == opAppend:

@@ -20,13 +20,14 @@ const testDirectory = "/node/log"
 // modelLog is the specification of one replica's log. Its slice is never
 // modified in place, so a shallow copy of a model is a snapshot.
 type modelLog struct {
-	hardState HardState
-	base      Position
-	entries   []*raftpb.Entry
+	hardState    HardState
+	base         Position
+	baseChecksum uint64
+	entries      []*raftpb.Entry
 }
 
 func (m modelLog) getState() State {
-	state := State{HardState: m.hardState, Base: m.base, Last: m.base}
+	state := State{HardState: m.hardState, Base: m.base, Last: m.base, BaseChecksum: m.baseChecksum}
 	if len(m.entries) > 0 {
 		last := m.entries[len(m.entries)-1]
 		state.Last = Position{Term: last.GetTerm(), Index: last.GetIndex()}
@@ -42,7 +43,7 @@ func (m model) applyUpdate(update Update) {
 	}
 	log, exists := m[update.ID]
 	if update.Reset != nil {
-		log.base, log.entries, exists = *update.Reset, nil, true
+		log.base, log.baseChecksum, log.entries, exists = *update.Reset, 0, nil, true
 	}
 	if len(update.Entries) > 0 {
 		retained := log.entries[:update.Entries[0].GetIndex()-log.base.Index-1]
@@ -53,7 +54,11 @@ func (m model) applyUpdate(update Update) {
 	}
 	for len(log.entries) > 0 && log.entries[0].GetIndex() <= update.TruncateThrough {
 		log.base = Position{Term: log.entries[0].GetTerm(), Index: log.entries[0].GetIndex()}
-		log.entries = log.entries[1:]
+		log.baseChecksum, log.entries = 0, log.entries[1:]
+	}
+	isBaseNamed := log.base.Index == update.TruncateThrough || (update.Reset != nil && update.TruncateThrough < update.Reset.Index)
+	if update.BaseChecksum != 0 && isBaseNamed {
+		log.baseChecksum = update.BaseChecksum
 	}
 	if exists {
 		m[update.ID] = log
@@ -97,6 +102,9 @@ func (m model) generateUpdate(random *rand.Rand) Update {
 	}
 	if random.IntN(5) == 0 {
 		update.TruncateThrough = index + 1 - random.Uint64N(min(index+2, 12))
+	}
+	if (update.Reset != nil || update.TruncateThrough > 0) && index%3 != 0 {
+		update.BaseChecksum = index<<32 | term
 	}
 	return update
 }

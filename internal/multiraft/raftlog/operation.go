@@ -5,14 +5,15 @@ import "encoding/binary"
 // The payload of a record is a sequence of operations: an opcode followed by
 // uvarint operands. A chunk is preceded by its length as a uint32.
 const (
-	opSelect    byte = iota + 1 // group, replica: the log that later operations change
-	opRemove                    // no operands
-	opReset                     // term, index
-	opAppend                    // count, chunk
-	opHardState                 // term, vote, commit
-	opTruncate                  // index
-	opDeclare                   // term, first index, count: entries whose chunks lie elsewhere
-	opRelocate                  // extent count, then (count, chunk) for each extent
+	opSelect       byte = iota + 1 // group, replica: the log that later operations change
+	opRemove                       // no operands
+	opReset                        // term, index
+	opAppend                       // count, chunk
+	opHardState                    // term, vote, commit
+	opTruncate                     // index
+	opDeclare                      // term, first index, count: entries whose chunks lie elsewhere
+	opRelocate                     // extent count, then (count, chunk) for each extent
+	opBaseChecksum                 // index, checksum: ignored unless index is Base.Index
 )
 
 func appendUvarints(buffer []byte, values ...uint64) []byte {
@@ -49,6 +50,13 @@ func appendUpdate(buffer []byte, update *Update, chunkBytes int) []byte {
 	if update.TruncateThrough > 0 {
 		buffer = appendOperation(buffer, opTruncate, update.TruncateThrough)
 	}
+	if update.BaseChecksum != 0 {
+		baseIndex := update.TruncateThrough
+		if update.Reset != nil {
+			baseIndex = max(baseIndex, update.Reset.Index)
+		}
+		buffer = appendOperation(buffer, opBaseChecksum, baseIndex, update.BaseChecksum)
+	}
 	return buffer
 }
 
@@ -56,7 +64,7 @@ func appendUpdate(buffer []byte, update *Update, chunkBytes int) []byte {
 // extents. Each segment starts with them, so replay can start at any segment.
 func appendCheckpoint(buffer []byte, groups map[ID]*group) []byte {
 	for id, g := range groups {
-		buffer = appendUpdate(buffer, &Update{ID: id, Reset: &g.Base, HardState: &g.HardState}, 0)
+		buffer = appendUpdate(buffer, &Update{ID: id, Reset: &g.Base, HardState: &g.HardState, BaseChecksum: g.BaseChecksum}, 0)
 		for i, run := range g.terms {
 			first, end := max(run.Index, g.Base.Index+1), g.Last.Index+1
 			if i+1 < len(g.terms) {

@@ -25,6 +25,8 @@ type HardState struct{ Term, Vote, Commit uint64 }
 type State struct {
 	HardState  HardState
 	Base, Last Position
+	// BaseChecksum is the Update.BaseChecksum that came with Base, or zero.
+	BaseChecksum uint64
 }
 
 // Update changes one replica's log. Its parts apply in the order of the fields.
@@ -46,6 +48,9 @@ type Update struct {
 	// TruncateThrough discards the entries at or below this index. A value of
 	// at most Base.Index discards nothing; one above Last.Index discards all.
 	TruncateThrough uint64
+	// BaseChecksum, if not zero, describes the entry that Reset or TruncateThrough
+	// names. It is stored for as long as that entry is Base.
+	BaseChecksum uint64
 }
 
 // indexRange holds Base.Index and Last.Index of a log.
