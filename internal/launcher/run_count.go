@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
+	storednode "github.com/cutwater/cutwater/internal/node"
 )
 
 // No node can tell a consistent copy from an earlier run from a directory that has since run on
@@ -23,14 +24,24 @@ const runCountFileName = "runs.json"
 
 // runCount is the content of runCountFileName.
 type runCount struct {
-	// DirectoryID is random, and tells a new cluster at the same path from an old copy.
+	// DirectoryID tells a new cluster at the same path from an old copy.
 	DirectoryID uint64 `json:"directory_id"`
 	Count       uint64 `json:"count"`
 }
 
-// readRunCount returns a count of zero and a new ID if path does not exist.
-func readRunCount(path string) (runCount, error) {
-	stored := runCount{DirectoryID: rand.Uint64()}
+// chooseID returns the DirectoryID of a directory without runCountFileName. One of an earlier release
+// takes the node ID of a store, so that its copies get the same. A new one gets a random ID.
+func (d *dataDirectory) chooseID() uint64 {
+	// The first store is the only one that every layout has.
+	if nodeID, err := storednode.ReadNodeID(filepath.Join(d.path, fmt.Sprintf("%s-1", RoleStore))); err == nil {
+		return nodeID
+	}
+	return rand.Uint64()
+}
+
+// readRunCount returns a count of zero and defaultID if path does not exist.
+func readRunCount(path string, defaultID uint64) (runCount, error) {
+	stored := runCount{DirectoryID: defaultID}
 	content, err := os.ReadFile(path)
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
@@ -44,7 +55,7 @@ func readRunCount(path string) (runCount, error) {
 // countRun reports whether the directory has missed a run at its path since this machine booted.
 // It then marks the directory for a rebuild. Like a restart record, the count in memory is optional.
 func (d *dataDirectory) countRun() (isRolledBack bool, err error) {
-	stored, err := readRunCount(filepath.Join(d.path, runCountFileName))
+	stored, err := readRunCount(filepath.Join(d.path, runCountFileName), d.chooseID())
 	absolutePath, pathErr := filepath.Abs(d.path)
 	if err := errors.Join(err, pathErr); err != nil {
 		return false, err
@@ -52,7 +63,7 @@ func (d *dataDirectory) countRun() (isRolledBack bool, err error) {
 	recordDirectory, recordErr := restart.PrepareDirectory(stored.DirectoryID^xxh3.HashString(absolutePath), d.path)
 	recordPath := filepath.Join(recordDirectory, runCountFileName)
 	if recordErr == nil {
-		recorded, err := readRunCount(recordPath)
+		recorded, err := readRunCount(recordPath, stored.DirectoryID)
 		if isRolledBack = err == nil && recorded.Count > stored.Count; isRolledBack {
 			if err := os.MkdirAll(d.getRebuildPath(), 0o700); err != nil {
 				return false, err

@@ -11,9 +11,21 @@ import (
 )
 
 func TestClusterStartsNewHistoryOnCopyOfEarlierRun(t *testing.T) {
+	requireRebuildOnCopy(t, func(string) {})
+}
+
+func TestClusterStartsNewHistoryOnCopyOfEarlierRelease(t *testing.T) {
+	requireRebuildOnCopy(t, func(dataDirectory string) {
+		require.NoError(t, os.Remove(filepath.Join(dataDirectory, "runs.json")))
+	})
+}
+
+// requireRebuildOnCopy calls prepareDirectory after the first run, before it copies the directory.
+func requireRebuildOnCopy(t *testing.T, prepareDirectory func(dataDirectory string)) {
 	config, copyDirectory := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1}), filepath.Join(t.TempDir(), "copy")
 	formerPath := filepath.Join(config.DataDirectory, "former-coordinators")
 	require.NoError(t, startCluster(t, config).Stop())
+	prepareDirectory(config.DataDirectory)
 	ballastPaths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*", "BALLAST"))
 	require.NoError(t, err)
 	for _, path := range ballastPaths {

@@ -128,6 +128,16 @@ func CheckFormats(parentDirectory string) error {
 	return nil
 }
 
+// ReadNodeID returns the ID of the node that owns dataDirectory. It writes nothing.
+func ReadNodeID(dataDirectory string) (uint64, error) {
+	data, err := os.ReadFile(filepath.Join(dataDirectory, identityFileName))
+	if err != nil {
+		return 0, err
+	}
+	identity, err := decodeIdentity(dataDirectory, data)
+	return identity.GetNodeId(), err
+}
+
 func computeIdentityChecksum(identity *pb.NodeIdentity) uint32 {
 	identity = identity.CloneVT()
 	identity.Checksum = nil
