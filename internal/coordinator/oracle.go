@@ -17,7 +17,7 @@ const (
 	ceilingWindow = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
 	// slowCommitDuration is half that window, which is what remains when a raise begins.
 	slowCommitDuration = 500 * time.Millisecond
-	// ceilingMargin keeps the ceiling ahead of the timestamps while the clock is behind them.
+	// ceilingMargin is the least distance of a new ceiling from the timestamps.
 	ceilingMargin = 10 << pb.TimestampCounterBits
 )
 
@@ -27,6 +27,8 @@ type oracle struct {
 	leader    *leader
 	isRaising atomic.Bool
 	relays    relayPlanner
+	// initialCeiling is that of the previous term.
+	initialCeiling uint64
 
 	mutex         sync.Mutex
 	last, ceiling uint64
@@ -39,7 +41,7 @@ type oracle struct {
 }
 
 func newOracle(l *leader, committedCeiling uint64) *oracle {
-	return &oracle{leader: l, last: committedCeiling, ceiling: committedCeiling}
+	return &oracle{leader: l, initialCeiling: committedCeiling, last: committedCeiling, ceiling: committedCeiling}
 }
 
 // allocate returns the first of count consecutive timestamps.
@@ -72,14 +74,15 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		if last > limit {
 			return 0, errTimestampLimit
 		}
-		nextCeiling := max(now+ceilingWindow, last+ceilingMargin)
+		margin := o.computeMargin(last, limit)
+		nextCeiling := max(now+ceilingWindow, last+margin)
 		if last > ceiling || !isEpochCommitted {
 			if err := o.raiseCeiling(nextCeiling, epoch); err != nil {
 				return 0, err
 			}
 			continue
 		}
-		if now+ceilingWindow/2 > ceiling && o.isRaising.CompareAndSwap(false, true) {
+		if max(now+ceilingWindow/2, last+margin/2) > ceiling && o.isRaising.CompareAndSwap(false, true) {
 			go func() {
 				defer o.isRaising.Store(false)
 				_ = o.raiseCeiling(nextCeiling, epoch)
@@ -87,6 +90,13 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		}
 		return first, nil
 	}
+}
+
+// computeMargin returns how far the ceiling is committed ahead of last, which matters while the
+// clock is behind. The next term skips the margin, so that grows only with this term's progress,
+// and leaves that term room below limit.
+func (o *oracle) computeMargin(last, limit uint64) uint64 {
+	return max(ceilingMargin, min(last-o.initialCeiling, ceilingWindow/2, (limit-last)/16))
 }
 
 func (o *oracle) raiseCeiling(ceiling uint64, epoch *pb.OracleEpoch) error {

@@ -238,7 +238,10 @@ func (l *leader) finishRebuild() error {
 			return errTermEndedInRebuild
 		}
 	}
-	floor := l.getTimestampFloor()
+	// The floor becomes the index ID. Without the random terms, two rebuilds from one copy would share it.
+	const maxOffsetMilliseconds = 256
+	floorMilliseconds := l.getTimestampFloor()>>pb.TimestampCounterBits + 1 + rand.Uint64N(maxOffsetMilliseconds)
+	floor := floorMilliseconds<<pb.TimestampCounterBits + rand.Uint64N(pb.AllocatedCounterCount)
 	rebuild := l.replica.getRebuild().CloneVT()
 	rebuild.IsComplete = true
 	// The former group may have recovered shards, and its record of that is gone.
