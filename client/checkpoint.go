@@ -13,7 +13,21 @@ import (
 // stores it. CheckTimestamp with the same tag refuses it in another cluster, and in this one after
 // all data directories have been rolled back to a copy from before the call.
 func (c *Client) NewCheckpoint(ctx context.Context, tag uint16) (*Snapshot, error) {
-	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CreateCheckpoint, &pb.CreateCheckpointRequest{Tag: uint32(tag)})
+	return c.createCheckpoint(ctx, &pb.CreateCheckpointRequest{Tag: uint32(tag)})
+}
+
+// NewCheckpointAt is NewSnapshotAt for a timestamp that the program may have computed.
+// CheckTimestamp with the same tag then accepts it in this cluster.
+func (c *Client) NewCheckpointAt(ctx context.Context, timestamp Timestamp, tag uint16) (*Snapshot, error) {
+	snapshot, err := c.NewSnapshotAt(ctx, timestamp)
+	if err != nil || c.isAcceptedWithoutCall(timestamp) {
+		return snapshot, err
+	}
+	return c.createCheckpoint(ctx, &pb.CreateCheckpointRequest{Tag: uint32(tag), Timestamp: uint64(timestamp)})
+}
+
+func (c *Client) createCheckpoint(ctx context.Context, request *pb.CreateCheckpointRequest) (*Snapshot, error) {
+	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CreateCheckpoint, request)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +45,7 @@ func (c *Client) CheckTimestamp(ctx context.Context, timestamp Timestamp, tag ui
 			return nil
 		}
 	}
-	if c.router.GetOracleEpoch().MayAllocate(uint64(timestamp)) {
+	if c.isAcceptedWithoutCall(timestamp) {
 		return nil
 	}
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CheckTimestamp, &pb.CheckTimestampRequest{Timestamp: uint64(timestamp), Tag: uint32(tag)})
@@ -44,3 +58,14 @@ func (c *Client) CheckTimestamp(ctx context.Context, timestamp Timestamp, tag ui
 	}
 	return fmt.Errorf("%w: timestamp %s is of another cluster, or of commits that a rollback has lost", ErrSnapshotTooOld, timestamp)
 }
+
+// isAcceptedWithoutCall reports whether the epoch of the client's last timestamp shows that the
+// coordinators would accept timestamp.
+func (c *Client) isAcceptedWithoutCall(timestamp Timestamp) bool {
+	_, isTagged := timestamp.GetTag()
+	return pb.IsMillisecondBoundary(uint64(timestamp)) || (!isTagged && pb.IsNearAllocation(uint64(timestamp), c.router.GetOracleEpoch().MayAllocate))
+}
+
+// GetCheckpointTagMask returns the value that NewCheckpoint XORs with its tag in the oracle's term
+// of the client's last timestamp. It is random for each term.
+func (c *Client) GetCheckpointTagMask() uint16 { return uint16(c.router.GetOracleEpoch().GetTagMask()) }

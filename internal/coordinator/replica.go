@@ -99,6 +99,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state := r.state
 	r.applyOracleEpoch(command.OracleEpoch)
 	r.applyCheckpoint(command.Checkpoint)
+	r.applyComputedCheckpoint(command.ComputedCheckpoint)
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)

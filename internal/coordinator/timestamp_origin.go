@@ -20,6 +20,10 @@ import (
 // maxEpochCount bounds the list. Timestamps that precede a full list are not checked.
 const maxEpochCount = 4096
 
+// maxComputedCheckpointCount bounds pb.CoordinatorState.ComputedCheckpoints. It allows for 100 new
+// ones a second during the default retention period.
+const maxComputedCheckpointCount = 1 << 16
+
 // epochList is ordered by StartTimestamp.
 type epochList []*pb.OracleEpoch
 
@@ -49,8 +53,7 @@ func (e epochList) isForeign(timestamp uint64, tag uint16) bool {
 	case isTagged:
 		return actualTag != tag || !e.mayHaveAllocated(timestamp)
 	default:
-		// A watermark precedes an allocated timestamp, and the start of a history follows one.
-		return !slices.ContainsFunc([]uint64{timestamp - 1, timestamp, timestamp + 1}, e.mayHaveAllocated)
+		return !pb.IsNearAllocation(timestamp, e.mayHaveAllocated)
 	}
 }
 
@@ -72,6 +75,20 @@ func (r *replica) applyCheckpoint(timestamp uint64) {
 	}
 }
 
+// applyComputedCheckpoint does nothing for a timestamp of zero.
+func (r *replica) applyComputedCheckpoint(timestamp uint64) {
+	if list := r.state.ComputedCheckpoints; timestamp != 0 {
+		r.state.ComputedCheckpoints = append(list[max(0, len(list)+1-maxComputedCheckpointCount):], timestamp)
+	}
+}
+
+// isForeign is epochList.isForeign, except for the checkpoints that clients have computed.
+func (r *replica) isForeign(timestamp uint64, tag uint16) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return epochList(r.state.OracleEpochs).isForeign(timestamp, tag) && !slices.Contains(r.state.ComputedCheckpoints, timestamp)
+}
+
 // CreateCheckpoint implements pb.CoordinatorServer.
 func (c *coordinator) CreateCheckpoint(ctx context.Context, request *pb.CreateCheckpointRequest) (*pb.CreateCheckpointResponse, error) {
 	l, err := c.getLeader()
@@ -81,6 +98,12 @@ func (c *coordinator) CreateCheckpoint(ctx context.Context, request *pb.CreateCh
 	now, err := l.oracle.allocate(1)
 	if err != nil {
 		return nil, err
+	}
+	if request.Timestamp != 0 {
+		if l.replica.isForeign(request.Timestamp, uint16(request.Tag)) {
+			err = l.propose(&pb.CoordinatorCommand{ComputedCheckpoint: request.Timestamp}, nil)
+		}
+		return &pb.CreateCheckpointResponse{Timestamp: request.Timestamp}, err
 	}
 	// The proposal below fails if this epoch is already that of a later term.
 	timestamp := pb.GetNextTaggedTimestamp(now, uint16(request.Tag^l.getHistory().Epoch.TagMask))
@@ -104,7 +127,5 @@ func (c *coordinator) CheckTimestamp(_ context.Context, request *pb.CheckTimesta
 	if _, err := l.oracle.allocate(1); err != nil {
 		return nil, err
 	}
-	l.replica.mutex.RLock()
-	defer l.replica.mutex.RUnlock()
-	return &pb.CheckTimestampResponse{IsForeign: epochList(l.replica.state.OracleEpochs).isForeign(request.Timestamp, uint16(request.Tag))}, nil
+	return &pb.CheckTimestampResponse{IsForeign: l.replica.isForeign(request.Timestamp, uint16(request.Tag))}, nil
 }

@@ -65,3 +65,29 @@ func TestEpochsWidenWithLoad(t *testing.T) {
 		})
 	}
 }
+
+// Two random ranges overlap, neighbors included, with a probability of 1 in 1,000.
+func TestFirstEpochsOfTwoClustersRarelyOverlap(t *testing.T) {
+	const pairCount = 100_000
+	overlapCount := 0
+	for range pairCount {
+		first, second := new(epochPlanner).selectEpoch(1, 1, math.MaxUint64), new(epochPlanner).selectEpoch(1, 1, math.MaxUint64)
+		require.EqualValues(t, 64, first.CounterCount)
+		if max(first.FirstCounter, second.FirstCounter)-min(first.FirstCounter, second.FirstCounter) <= first.CounterCount {
+			overlapCount++
+		}
+	}
+	// That is 10 standard deviations above the mean.
+	require.Less(t, overlapCount, pairCount/500)
+}
+
+func TestComputedCheckpointsEvictTheOldest(t *testing.T) {
+	r := &replica{state: &pb.CoordinatorState{OracleEpochs: epochList{{StartTimestamp: 1, FirstCounter: 100, CounterCount: 64}}}}
+	for index := range uint64(maxComputedCheckpointCount + 1) {
+		r.applyComputedCheckpoint(buildTimestamp(index, 500))
+	}
+	require.Len(t, r.state.ComputedCheckpoints, maxComputedCheckpointCount)
+	require.True(t, r.isForeign(buildTimestamp(0, 500), 0))
+	require.False(t, r.isForeign(buildTimestamp(1, 500), 0))
+	require.False(t, r.isForeign(buildTimestamp(maxComputedCheckpointCount, 500), 0))
+}

@@ -64,6 +64,9 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	}
 	s.cursorPins.extendJobPin(since)
 	chunk, nextCursor, err := s.cluster.ReadBackupChunk(ctx, cursor, since, snapshot)
+	if err == nil {
+		err = s.recheckSnapshotOrigin(ctx, "the snapshot of the chunk", max(since, snapshot), "start a new backup")
+	}
 	if err != nil {
 		return nil, err
 	}

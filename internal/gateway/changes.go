@@ -70,7 +70,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	defer cancel(nil)
 	defer context.AfterFunc(s.running, func() { cancel(errShuttingDown) })()
 
-	until, err := s.selectSnapshot(ctx, api.ReadOptions{Exact: options.Until}, stream.openBatchEnd)
+	until, err := stream.openFirstBatchEnd(ctx)
 	if err == nil {
 		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Timestamp()))
 	}
@@ -120,6 +120,15 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 	}
 }
 
+// openFirstBatchEnd accepts any past parameter until, since parameter since has identified the index.
+// A consumer that catches up in steps computes it, and passes it as since of its next request.
+func (c *changeStream) openFirstBatchEnd(ctx context.Context) (*client.Snapshot, error) {
+	if c.options.Until == 0 {
+		return c.selectSnapshot(ctx, api.ReadOptions{}, c.openBatchEnd)
+	}
+	return c.cluster.NewCheckpointAt(ctx, c.options.Until, computeIndexTag(c.index.GetCreationTimestamp()))
+}
+
 func (c *changeStream) openBatchEnd(ctx context.Context) (*client.Snapshot, error) {
 	snapshot, err := c.openTaggedSnapshot(ctx)
 	if err == nil {
@@ -153,9 +162,21 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		return err
 	})
 	if err == nil {
+		err = c.checkBatchOrigin(ctx, until.Timestamp())
+	}
+	if err == nil {
 		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), c.indexID, eventCount)
 	}
 	return err
+}
+
+// checkBatchOrigin refuses a batch if a rollback has lost either of its ends. The calls that created
+// until and read the batch are retried, so they may have continued on the restored directories.
+func (c *changeStream) checkBatchOrigin(ctx context.Context, until client.Timestamp) error {
+	if err := c.recheckSnapshotOrigin(ctx, "the end of the batch", until, restartAdvice); err != nil {
+		return err
+	}
+	return c.checkSnapshotOrigin(ctx, "the start of the batch", c.checkpoint, restartAdvice)
 }
 
 // checkFirstView is export.CheckRange for the export file that has the name of the first view.

@@ -92,6 +92,9 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if _, err = output.Write(nil); err == nil {
 		rowCount, err = file.WriteRange(ctx, export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}, rows, output)
 	}
+	if err == nil {
+		err = s.recheckSnapshotOrigin(ctx, "the snapshot", snapshot.Timestamp(), "start a new export")
+	}
 	if err == nil && endsWithRowCount {
 		_, err = fmt.Fprintf(output, `{"row_count":%d}`+"\n", rowCount)
 	}

@@ -27,13 +27,23 @@ func (s *service) ingestWithCheckpoint(ctx context.Context, incoming *request, i
 	if err != nil {
 		return nil, err
 	}
+	initialTagMask := s.cluster.GetCheckpointTagMask()
 	response, err := ingestBody(ctx, incoming)
 	if err != nil || !createsCheckpoint || response.Committed == 0 {
 		return response, err
 	}
-	snapshot, err := s.cluster.NewCheckpoint(ctx, computeIndexTag(response.IndexID))
+	indexTag := computeIndexTag(response.IndexID)
+	snapshot, err := s.cluster.NewCheckpoint(ctx, indexTag)
 	if err != nil {
 		return nil, fmt.Errorf("create a checkpoint for the committed records: %w", err)
+	}
+	// A new term may run on a copy without the commits, and their timestamps do not always show that.
+	if tag, _ := snapshot.Timestamp().GetTag(); tag != indexTag^initialTagMask {
+		// The new timestamp gives the repeated request the mask of the new term.
+		if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
+			return nil, err
+		}
+		return nil, newError(api.CodeUnavailable, "the coordinators elected a leader during the request, so a checkpoint might cover lost commits; send the request again")
 	}
 	response.Checkpoint = snapshot.Timestamp()
 	return response, nil

@@ -60,8 +60,32 @@ func (s *service) checkSnapshotOrigin(ctx context.Context, name string, timestam
 	case timestamp < indexID:
 		return newError(api.CodeSnapshotTooOld, "%s is %s, which precedes the creation of this index at %s; %s", name, timestamp, indexID, advice)
 	case errors.Is(err, client.ErrSnapshotTooOld):
-		return newError(api.CodeSnapshotTooOld, "%s is %s, which is a snapshot of another index than %s, or of commits that a rollback of the data directories has lost; %s",
+		return newError(api.CodeSnapshotTooOld, "%s is %s, which index %s has not returned: it is of another index, or of commits that a rollback of the data directories has lost, "+
+			"or was computed and is not the first or last timestamp of its millisecond; %s",
 			name, timestamp, indexID, advice)
+	}
+	return err
+}
+
+// recheckSnapshotOrigin is checkSnapshotOrigin after a long read, whose retries may have continued
+// on directories that were rolled back. The new timestamp updates the client's epoch.
+func (s *service) recheckSnapshotOrigin(ctx context.Context, name string, timestamp client.Timestamp, advice string) error {
+	if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
+		return err
+	}
+	return s.checkSnapshotOrigin(ctx, name, timestamp, advice)
+}
+
+// checkLowerBound is checkSnapshotOrigin for a lower bound of the snapshot. That may precede the
+// index, as a commit_timestamp from before a restore does.
+func (s *service) checkLowerBound(ctx context.Context, name string, timestamp client.Timestamp) error {
+	if timestamp <= s.index.GetCreationTimestamp() {
+		return nil
+	}
+	err := s.checkSnapshotOrigin(ctx, name, timestamp, "ingest the input again, or pass a timestamp that this cluster has returned")
+	// The check may have revealed a new history.
+	if timestamp <= s.index.GetCreationTimestamp() {
+		return nil
 	}
 	return err
 }

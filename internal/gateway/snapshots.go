@@ -54,6 +54,10 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 // changes committed at or below through. It may send no request, so its result
 // holds only in the history that the client knew of at the call.
 func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp) error {
+	const name = "the timestamp to wait for"
+	if err := s.checkLowerBound(ctx, name, through); err != nil {
+		return err
+	}
 	// A watermark from before a restore says nothing about the restored notifications.
 	if processed := s.processed.load(); through == 0 || (through <= processed && processed >= s.index.GetCreationTimestamp()) {
 		return nil
@@ -68,7 +72,16 @@ func (s *service) waitUntilIndexed(ctx context.Context, through client.Timestamp
 	s.floor.raise(watermark.Visible)
 	s.visible.raise(watermark.Visible)
 	s.processed.raise(watermark.Processed)
-	return nil
+	// The wait may have outlasted a rollback.
+	return s.checkLowerBound(ctx, name, through)
+}
+
+// waitForLowerBounds checks the lower bounds of options, and waits for options.IndexedThrough.
+func (s *service) waitForLowerBounds(ctx context.Context, options api.ReadOptions) error {
+	if err := s.checkLowerBound(ctx, "parameter min_snapshot", options.Minimum); err != nil {
+		return err
+	}
+	return s.waitUntilIndexed(ctx, options.IndexedThrough)
 }
 
 // raiseFloor makes default queries reflect every commit at or below timestamp. It first waits
@@ -114,7 +127,7 @@ func (s *service) selectSnapshot(ctx context.Context, options api.ReadOptions, o
 	if err := s.refuseFutureTimestamp(ctx, options.Minimum); err != nil {
 		return nil, err
 	}
-	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
+	if err := s.waitForLowerBounds(ctx, options); err != nil {
 		return nil, err
 	}
 	snapshot, err := openFresh(ctx)
@@ -156,7 +169,7 @@ func (s *service) readViewsOnce(ctx context.Context, options api.ReadOptions, re
 		err = read(snapshot)
 		return s.describeSnapshot(snapshot.Timestamp()), err
 	}
-	if err := s.waitUntilIndexed(ctx, options.IndexedThrough); err != nil {
+	if err := s.waitForLowerBounds(ctx, options); err != nil {
 		return api.Snapshot{}, err
 	}
 	timestamp, err := s.cluster.View(ctx, max(options.Minimum, s.floor.load()), read)

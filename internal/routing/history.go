@@ -44,13 +44,10 @@ func (r *Router) learnHistory(history *pb.History) error {
 		return context.Cause(r.ctx)
 	}
 	raiseTimestamp(&r.history.startTimestamp, history.StartTimestamp)
-	for known := r.history.epoch.Load(); known.GetStartTimestamp() < history.Epoch.GetStartTimestamp(); known = r.history.epoch.Load() {
-		r.history.epoch.CompareAndSwap(known, history.Epoch)
-	}
 	return nil
 }
 
-// GetOracleEpoch returns the latest epoch in any response so far, or nil. It must not be modified.
+// GetOracleEpoch returns the epoch of the last response with timestamps, or nil. It must not be modified.
 func (r *Router) GetOracleEpoch() *pb.OracleEpoch { return r.history.epoch.Load() }
 
 // BindCluster makes a new router belong to clusterID, unless that is zero.
@@ -73,6 +70,9 @@ func (r *Router) checkTimestamps(response *pb.TimestampResponse) error {
 	if start := r.GetHistoryStart(); response.First < start {
 		return status.Errorf(codes.Unavailable, "timestamp %d precedes the history that starts at %d; its coordinators may have been replaced", response.First, start)
 	}
+	// After a rollback the current epoch can start below the known one. The oracle has confirmed its
+	// leadership for this response, so only a concurrent response can be newer.
+	r.history.epoch.Store(response.History.GetEpoch())
 	return nil
 }
 

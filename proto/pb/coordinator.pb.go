@@ -2835,6 +2835,8 @@ type CoordinatorState struct {
 	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	// The latest, oldest first. Unlike the other messages here, they are modified.
 	OracleEpochs []*OracleEpoch `protobuf:"bytes,240,rep,name=oracle_epochs,json=oracleEpochs,proto3" json:"oracle_epochs,omitempty"`
+	// The latest timestamps that clients have made checkpoints, and that oracle_epochs would refuse.
+	ComputedCheckpoints []uint64 `protobuf:"fixed64,242,rep,packed,name=computed_checkpoints,json=computedCheckpoints,proto3" json:"computed_checkpoints,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
 	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// For each row, the newest descriptor that was reported or registered. One that later
@@ -2990,6 +2992,13 @@ func (x *CoordinatorState) GetImportedRestoreTimestamp() uint64 {
 func (x *CoordinatorState) GetOracleEpochs() []*OracleEpoch {
 	if x != nil {
 		return x.OracleEpochs
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetComputedCheckpoints() []uint64 {
+	if x != nil {
+		return x.ComputedCheckpoints
 	}
 	return nil
 }
@@ -3187,11 +3196,13 @@ type CoordinatorCommand struct {
 	ImportedRestoreTimestamp uint64                  `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	OracleEpoch              *OracleEpoch            `protobuf:"bytes,240,opt,name=oracle_epoch,json=oracleEpoch,proto3" json:"oracle_epoch,omitempty"`
 	// Raises OracleEpoch.last_checkpoint.
-	Checkpoint       uint64             `protobuf:"varint,241,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
-	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Checkpoint uint64 `protobuf:"varint,241,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// Is appended to CoordinatorState.computed_checkpoints.
+	ComputedCheckpoint uint64             `protobuf:"varint,242,opt,name=computed_checkpoint,json=computedCheckpoint,proto3" json:"computed_checkpoint,omitempty"`
+	RegisteredShards   []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	Collector          *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
@@ -3318,6 +3329,13 @@ func (x *CoordinatorCommand) GetOracleEpoch() *OracleEpoch {
 func (x *CoordinatorCommand) GetCheckpoint() uint64 {
 	if x != nil {
 		return x.Checkpoint
+	}
+	return 0
+}
+
+func (x *CoordinatorCommand) GetComputedCheckpoint() uint64 {
+	if x != nil {
+		return x.ComputedCheckpoint
 	}
 	return 0
 }
@@ -3656,7 +3674,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc5\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xf9\n" +
 	"\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
@@ -3679,7 +3697,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12;\n" +
-	"\roracle_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.OracleEpochR\foracleEpochs\x12'\n" +
+	"\roracle_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.OracleEpochR\foracleEpochs\x122\n" +
+	"\x14computed_checkpoints\x18\xf2\x01 \x03(\x06R\x13computedCheckpoints\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
@@ -3712,7 +3731,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xce\a\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x80\b\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3731,7 +3750,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\foracle_epoch\x18\xf0\x01 \x01(\v2\x15.cutwater.OracleEpochR\voracleEpoch\x12\x1f\n" +
 	"\n" +
 	"checkpoint\x18\xf1\x01 \x01(\x04R\n" +
-	"checkpoint\x12G\n" +
+	"checkpoint\x120\n" +
+	"\x13computed_checkpoint\x18\xf2\x01 \x01(\x04R\x12computedCheckpoint\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +

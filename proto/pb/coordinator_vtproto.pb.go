@@ -999,6 +999,11 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 		}
 		r.OracleEpochs = tmpContainer
 	}
+	if rhs := m.ComputedCheckpoints; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ComputedCheckpoints = tmpContainer
+	}
 	if rhs := m.RegisteredShards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -1098,6 +1103,7 @@ func (m *CoordinatorCommand) CloneVT() *CoordinatorCommand {
 	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.OracleEpoch = m.OracleEpoch.CloneVT()
 	r.Checkpoint = m.Checkpoint
+	r.ComputedCheckpoint = m.ComputedCheckpoint
 	r.Collector = m.Collector.CloneVT()
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
@@ -2685,6 +2691,15 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 			}
 		}
 	}
+	if len(this.ComputedCheckpoints) != len(that.ComputedCheckpoints) {
+		return false
+	}
+	for i, vx := range this.ComputedCheckpoints {
+		vy := that.ComputedCheckpoints[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
 		return false
 	}
@@ -2896,6 +2911,9 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 		return false
 	}
 	if this.Checkpoint != that.Checkpoint {
+		return false
+	}
+	if this.ComputedCheckpoint != that.ComputedCheckpoint {
 		return false
 	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
@@ -5573,6 +5591,17 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if len(m.ComputedCheckpoints) > 0 {
+		for iNdEx := len(m.ComputedCheckpoints) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ComputedCheckpoints[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ComputedCheckpoints)*8))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.OracleEpochs) > 0 {
 		for iNdEx := len(m.OracleEpochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.OracleEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5973,6 +6002,13 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0xd0
+	}
+	if m.ComputedCheckpoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComputedCheckpoint))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Checkpoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
@@ -7226,6 +7262,9 @@ func (m *CoordinatorState) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ComputedCheckpoints) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ComputedCheckpoints)*8)) + len(m.ComputedCheckpoints)*8
+	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
 	}
@@ -7372,6 +7411,9 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 	}
 	if m.Checkpoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
+	}
+	if m.ComputedCheckpoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ComputedCheckpoint))
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
@@ -14754,6 +14796,58 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 242:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ComputedCheckpoints) == 0 {
+					m.ComputedCheckpoints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoints", wireType)
+			}
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
@@ -15712,6 +15806,25 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoint", wireType)
+			}
+			m.ComputedCheckpoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComputedCheckpoint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23227,6 +23340,58 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 242:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ComputedCheckpoints) == 0 {
+					m.ComputedCheckpoints = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoints", wireType)
+			}
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
@@ -24185,6 +24350,25 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Checkpoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 242:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoint", wireType)
+			}
+			m.ComputedCheckpoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComputedCheckpoint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -28,3 +28,9 @@ func (e *OracleEpoch) MayAllocate(timestamp uint64) bool {
 func IsMillisecondBoundary(timestamp uint64) bool {
 	return (timestamp+1)%timestampsPerMillisecond <= 1
 }
+
+// IsNearAllocation reports whether isAllocated holds for timestamp or a neighbor. A watermark
+// precedes an allocated timestamp, and the start of a history follows one.
+func IsNearAllocation(timestamp uint64, isAllocated func(uint64) bool) bool {
+	return isAllocated(timestamp-1) || isAllocated(timestamp) || isAllocated(timestamp+1)
+}

@@ -320,8 +320,10 @@ func (x *OracleEpoch) GetLastCheckpoint() uint64 {
 }
 
 type CreateCheckpointRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tag           uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tag   uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// If not zero, this past timestamp becomes the checkpoint, instead of a new one.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
 func (x *CreateCheckpointRequest) GetTag() uint32 {
 	if x != nil {
 		return x.Tag
+	}
+	return 0
+}
+
+func (x *CreateCheckpointRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -638,9 +647,10 @@ const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\rfirst_counter\x18\x03 \x01(\rR\ffirstCounter\x12#\n" +
 	"\rcounter_count\x18\x04 \x01(\rR\fcounterCount\x12\x19\n" +
 	"\btag_mask\x18\x05 \x01(\rR\atagMask\x12'\n" +
-	"\x0flast_checkpoint\x18\x06 \x01(\x04R\x0elastCheckpoint\"+\n" +
+	"\x0flast_checkpoint\x18\x06 \x01(\x04R\x0elastCheckpoint\"I\n" +
 	"\x17CreateCheckpointRequest\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\rR\x03tag\"8\n" +
+	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"8\n" +
 	"\x18CreateCheckpointResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"G\n" +
 	"\x15CheckTimestampRequest\x12\x1c\n" +
