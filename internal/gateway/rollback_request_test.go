@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // hookedRecorder calls afterWrite, if that is not nil, with the content of each write.
@@ -211,5 +212,34 @@ func TestGatewayForgetsEpochOfLostTerm(t *testing.T) {
 		f.restartService()
 		require.Equal(t, f.isRefused(lostTimestamp), isRefusedBySurvivor)
 		require.Equal(t, f.service.cluster.GetCheckpointTagMask(), survivorTagMask)
+	})
+}
+
+// A consumer could have computed the same value of parameter until.
+func TestRepeatedBatchThatSpansCopyIsRefused(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		keptCheckpoint := f.createCheckpoint()
+		rollBack := f.copyBeforeClockStep()
+		lostCheckpoint := f.createCheckpoint()
+		rollBack()
+		incoming, _ := buildRecordedRequest(t, nil, "since=%s&until=%s", keptCheckpoint, lostCheckpoint)
+		_, err := f.service.handleChanges(t.Context(), incoming)
+		knownbug.ExpectFailure(t, "rollback-accepts-snapshot-near-copy", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
+// A query is checked only before its reads, which are retried.
+func TestRunningQueryFailsAfterUndetectedRollback(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		rollBack := f.copyBeforeClockStep()
+		_, err := f.service.readViews(t.Context(), api.ReadOptions{Exact: f.allocateTimestamp()}, func(reader client.Reader) error {
+			rollBack()
+			_, err := reader.Get(t.Context(), lockedKey)
+			require.NoError(t, err)
+			return nil
+		})
+		knownbug.ExpectFailure(t, "rollback-accepts-snapshot-near-copy", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
