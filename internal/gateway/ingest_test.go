@@ -31,6 +31,8 @@ const (
 
 func TestIngestCommitsValidRecordsAndReportsTheOthers(t *testing.T) {
 	gateway, _ := startSystem(t)
+	// The lines may commit in separate batches and in any order. The deletion loses to this version too.
+	gateway.ingestLines(formatLine("http://a.com/", 0, `"links":[]`))
 	response := gateway.ingestLines(
 		formatLine("http://a.com/", 1, `"links":["`+targetURL+`","mailto:a@a.com"]`),
 		"not JSON\n",
@@ -54,7 +56,7 @@ func TestIngestCommitsValidRecordsAndReportsTheOthers(t *testing.T) {
 
 	counters := gateway.getStatus().Ingest
 	require.Positive(t, counters.Transactions)
-	require.Equal(t, api.IngestStatus{Committed: 3, Unchanged: 1, Rejected: 4, DroppedLinks: 1, Transactions: counters.Transactions}, counters)
+	require.Equal(t, api.IngestStatus{Committed: 4, Unchanged: 1, Rejected: 4, DroppedLinks: 1, Transactions: counters.Transactions}, counters)
 
 	empty := gateway.ingestLines()
 	require.Zero(t, empty.Committed+empty.Rejected)
