@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,8 @@ type leader struct {
 	replica   *replica
 	term      uint64
 	startTime time.Time
+	// termID is the pb.CoordinatorCommand.TermId of the term's commands.
+	termID uint64
 	// ctx ends with the term.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -64,6 +67,7 @@ func startLeader(r *replica, term uint64) *leader {
 	c := r.coordinator
 	l := &leader{coordinator: c, replica: r, term: term, startTime: time.Now(), heartbeats: map[uint64]heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
+	l.termID = max(rand.Uint64(), 1)
 	l.oracle = newOracle(l, r.state.TimestampCeiling)
 	l.collector = &collector{leader: l, pins: newPinTable()}
 	l.isCurrent, l.limitSignal = make(chan struct{}), make(chan struct{}, 1)
@@ -88,7 +92,9 @@ func startLeader(r *replica, term uint64) *leader {
 
 // propose replicates a command, and returns once it is applied here.
 func (l *leader) propose(command *pb.CoordinatorCommand, attachment any) error {
-	if l.replica.group.Propose(l.term, pb.MustMarshal(command), attachment) != nil {
+	// Concatenated encodings merge, which leaves the caller's command unmodified.
+	encoded := append(pb.MustMarshal(command), pb.MustMarshal(&pb.CoordinatorCommand{TermId: l.termID})...)
+	if l.replica.group.Propose(l.term, encoded, attachment) != nil {
 		return errNotLeader
 	}
 	return nil

@@ -87,6 +87,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 			return fmt.Errorf("decode entry %d: %w", entry.Position.Index, err)
 		}
 		r.applyCommand(&command)
+		r.recordTermCommand(command.TermId, entry.Position.Index)
 		if shardID, isProposer := entry.Attachment.(*uint64); isProposer {
 			*shardID = r.state.LastShardId
 		}

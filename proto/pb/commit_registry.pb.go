@@ -334,9 +334,11 @@ func (x *RegisterCommitsResponse) GetCommits() []*ShardCommit {
 type CoordinatorPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in the NodeIdentity of the group's stores.
-	Generation    uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Term       uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index      uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The last command up to that entry. Unset if no command has had a term_id.
+	LastCommand   *TermCommand `protobuf:"bytes,4,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,68 @@ func (x *CoordinatorPosition) GetIndex() uint64 {
 	return 0
 }
 
+func (x *CoordinatorPosition) GetLastCommand() *TermCommand {
+	if x != nil {
+		return x.LastCommand
+	}
+	return nil
+}
+
+// TermCommand names a command in the coordinators' log. A group that runs on a copy
+// repeats term numbers and indexes, but no term_id.
+type TermCommand struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in CoordinatorCommand.
+	TermId        uint64 `protobuf:"fixed64,1,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	Index         uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermCommand) Reset() {
+	*x = TermCommand{}
+	mi := &file_cutwater_commit_registry_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermCommand) ProtoMessage() {}
+
+func (x *TermCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_commit_registry_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermCommand.ProtoReflect.Descriptor instead.
+func (*TermCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_commit_registry_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TermCommand) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
+	}
+	return 0
+}
+
+func (x *TermCommand) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 var File_cutwater_commit_registry_proto protoreflect.FileDescriptor
 
 const file_cutwater_commit_registry_proto_rawDesc = "" +
@@ -419,13 +483,17 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\x0eholder_node_id\x18\x02 \x01(\x06R\fholderNodeId\x12(\n" +
 	"\x10is_loss_accepted\x18\x03 \x01(\bR\x0eisLossAccepted\"J\n" +
 	"\x17RegisterCommitsResponse\x12/\n" +
-	"\acommits\x18\x01 \x03(\v2\x15.cutwater.ShardCommitR\acommits\"_\n" +
+	"\acommits\x18\x01 \x03(\v2\x15.cutwater.ShardCommitR\acommits\"\x99\x01\n" +
 	"\x13CoordinatorPosition\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05indexB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\x05index\x18\x03 \x01(\x04R\x05index\x128\n" +
+	"\flast_command\x18\x04 \x01(\v2\x15.cutwater.TermCommandR\vlastCommand\"<\n" +
+	"\vTermCommand\x12\x17\n" +
+	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05indexB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_commit_registry_proto_rawDescOnce sync.Once
@@ -439,25 +507,27 @@ func file_cutwater_commit_registry_proto_rawDescGZIP() []byte {
 	return file_cutwater_commit_registry_proto_rawDescData
 }
 
-var file_cutwater_commit_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cutwater_commit_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cutwater_commit_registry_proto_goTypes = []any{
 	(*CommitRegistration)(nil),      // 0: cutwater.CommitRegistration
 	(*ShardCommit)(nil),             // 1: cutwater.ShardCommit
 	(*RegisterCommitsRequest)(nil),  // 2: cutwater.RegisterCommitsRequest
 	(*RegisterCommitsResponse)(nil), // 3: cutwater.RegisterCommitsResponse
 	(*CoordinatorPosition)(nil),     // 4: cutwater.CoordinatorPosition
-	(*Member)(nil),                  // 5: cutwater.Member
+	(*TermCommand)(nil),             // 5: cutwater.TermCommand
+	(*Member)(nil),                  // 6: cutwater.Member
 }
 var file_cutwater_commit_registry_proto_depIdxs = []int32{
-	5, // 0: cutwater.CommitRegistration.holders:type_name -> cutwater.Member
-	5, // 1: cutwater.ShardCommit.holders:type_name -> cutwater.Member
+	6, // 0: cutwater.CommitRegistration.holders:type_name -> cutwater.Member
+	6, // 1: cutwater.ShardCommit.holders:type_name -> cutwater.Member
 	0, // 2: cutwater.RegisterCommitsRequest.registrations:type_name -> cutwater.CommitRegistration
 	1, // 3: cutwater.RegisterCommitsResponse.commits:type_name -> cutwater.ShardCommit
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: cutwater.CoordinatorPosition.last_command:type_name -> cutwater.TermCommand
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_commit_registry_proto_init() }
@@ -472,7 +542,7 @@ func file_cutwater_commit_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_commit_registry_proto_rawDesc), len(file_cutwater_commit_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2837,6 +2837,8 @@ type CoordinatorState struct {
 	OracleEpochs []*OracleEpoch `protobuf:"bytes,240,rep,name=oracle_epochs,json=oracleEpochs,proto3" json:"oracle_epochs,omitempty"`
 	// The latest timestamps that clients have made checkpoints, and that oracle_epochs would refuse.
 	ComputedCheckpoints []uint64 `protobuf:"fixed64,242,rep,packed,name=computed_checkpoints,json=computedCheckpoints,proto3" json:"computed_checkpoints,omitempty"`
+	// The last command of each of the latest terms that had one, oldest first.
+	LastTermCommands []*TermCommand `protobuf:"bytes,270,rep,name=last_term_commands,json=lastTermCommands,proto3" json:"last_term_commands,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
 	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// For each row, the newest descriptor that was reported or registered. One that later
@@ -2999,6 +3001,13 @@ func (x *CoordinatorState) GetOracleEpochs() []*OracleEpoch {
 func (x *CoordinatorState) GetComputedCheckpoints() []uint64 {
 	if x != nil {
 		return x.ComputedCheckpoints
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetLastTermCommands() []*TermCommand {
+	if x != nil {
+		return x.LastTermCommands
 	}
 	return nil
 }
@@ -3198,11 +3207,13 @@ type CoordinatorCommand struct {
 	// Raises OracleEpoch.last_checkpoint.
 	Checkpoint uint64 `protobuf:"varint,241,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	// Is appended to CoordinatorState.computed_checkpoints.
-	ComputedCheckpoint uint64             `protobuf:"varint,242,opt,name=computed_checkpoint,json=computedCheckpoint,proto3" json:"computed_checkpoint,omitempty"`
-	RegisteredShards   []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
-	Collector          *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	ComputedCheckpoint uint64 `protobuf:"varint,242,opt,name=computed_checkpoint,json=computedCheckpoint,proto3" json:"computed_checkpoint,omitempty"`
+	// A random number that the leader draws for its term. Zero in entries of earlier versions.
+	TermId           uint64             `protobuf:"fixed64,270,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
+	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
+	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
@@ -3336,6 +3347,13 @@ func (x *CoordinatorCommand) GetCheckpoint() uint64 {
 func (x *CoordinatorCommand) GetComputedCheckpoint() uint64 {
 	if x != nil {
 		return x.ComputedCheckpoint
+	}
+	return 0
+}
+
+func (x *CoordinatorCommand) GetTermId() uint64 {
+	if x != nil {
+		return x.TermId
 	}
 	return 0
 }
@@ -3674,8 +3692,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xf9\n" +
-	"\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xbf\v\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -3698,7 +3715,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12;\n" +
 	"\roracle_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.OracleEpochR\foracleEpochs\x122\n" +
-	"\x14computed_checkpoints\x18\xf2\x01 \x03(\x06R\x13computedCheckpoints\x12'\n" +
+	"\x14computed_checkpoints\x18\xf2\x01 \x03(\x06R\x13computedCheckpoints\x12D\n" +
+	"\x12last_term_commands\x18\x8e\x02 \x03(\v2\x15.cutwater.TermCommandR\x10lastTermCommands\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
@@ -3731,7 +3749,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x80\b\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x9a\b\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3751,7 +3769,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"checkpoint\x18\xf1\x01 \x01(\x04R\n" +
 	"checkpoint\x120\n" +
-	"\x13computed_checkpoint\x18\xf2\x01 \x01(\x04R\x12computedCheckpoint\x12G\n" +
+	"\x13computed_checkpoint\x18\xf2\x01 \x01(\x04R\x12computedCheckpoint\x12\x18\n" +
+	"\aterm_id\x18\x8e\x02 \x01(\x06R\x06termId\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
@@ -3855,16 +3874,17 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*Membership)(nil),               // 56: cutwater.Membership
 	(*LinkFault)(nil),                // 57: cutwater.LinkFault
 	(*OracleEpoch)(nil),              // 58: cutwater.OracleEpoch
-	(*RegisterCommitsRequest)(nil),   // 59: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),              // 60: cutwater.ShardCommit
-	(*TimestampRequest)(nil),         // 61: cutwater.TimestampRequest
-	(*CreateCheckpointRequest)(nil),  // 62: cutwater.CreateCheckpointRequest
-	(*CheckTimestampRequest)(nil),    // 63: cutwater.CheckTimestampRequest
-	(*LinkReport)(nil),               // 64: cutwater.LinkReport
-	(*TimestampResponse)(nil),        // 65: cutwater.TimestampResponse
-	(*CreateCheckpointResponse)(nil), // 66: cutwater.CreateCheckpointResponse
-	(*CheckTimestampResponse)(nil),   // 67: cutwater.CheckTimestampResponse
-	(*RegisterCommitsResponse)(nil),  // 68: cutwater.RegisterCommitsResponse
+	(*TermCommand)(nil),              // 59: cutwater.TermCommand
+	(*RegisterCommitsRequest)(nil),   // 60: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),              // 61: cutwater.ShardCommit
+	(*TimestampRequest)(nil),         // 62: cutwater.TimestampRequest
+	(*CreateCheckpointRequest)(nil),  // 63: cutwater.CreateCheckpointRequest
+	(*CheckTimestampRequest)(nil),    // 64: cutwater.CheckTimestampRequest
+	(*LinkReport)(nil),               // 65: cutwater.LinkReport
+	(*TimestampResponse)(nil),        // 66: cutwater.TimestampResponse
+	(*CreateCheckpointResponse)(nil), // 67: cutwater.CreateCheckpointResponse
+	(*CheckTimestampResponse)(nil),   // 68: cutwater.CheckTimestampResponse
+	(*RegisterCommitsResponse)(nil),  // 69: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
@@ -3927,69 +3947,70 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	39, // 57: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
 	48, // 58: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
 	58, // 59: cutwater.CoordinatorState.oracle_epochs:type_name -> cutwater.OracleEpoch
-	55, // 60: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 61: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	49, // 62: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 63: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	55, // 64: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	55, // 65: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	50, // 66: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	59, // 67: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39, // 68: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	28, // 69: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	58, // 70: cutwater.CoordinatorCommand.oracle_epoch:type_name -> cutwater.OracleEpoch
-	55, // 71: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 72: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	60, // 73: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,  // 74: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	61, // 75: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,  // 76: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 77: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	13, // 78: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	15, // 79: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	18, // 80: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	19, // 81: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	62, // 82: cutwater.Coordinator.CreateCheckpoint:input_type -> cutwater.CreateCheckpointRequest
-	63, // 83: cutwater.Coordinator.CheckTimestamp:input_type -> cutwater.CheckTimestampRequest
-	20, // 84: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	21, // 85: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	23, // 86: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	22, // 87: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	25, // 88: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	59, // 89: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26, // 90: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 91: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	64, // 92: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28, // 93: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	28, // 94: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 95: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 96: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	65, // 97: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,  // 98: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10, // 99: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	14, // 100: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	17, // 101: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 102: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 103: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	66, // 104: cutwater.Coordinator.CreateCheckpoint:output_type -> cutwater.CreateCheckpointResponse
-	67, // 105: cutwater.Coordinator.CheckTimestamp:output_type -> cutwater.CheckTimestampResponse
-	1,  // 106: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 107: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	24, // 108: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 109: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	25, // 110: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	68, // 111: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26, // 112: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27, // 113: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 114: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29, // 115: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	29, // 116: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32, // 117: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	96, // [96:118] is the sub-list for method output_type
-	74, // [74:96] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	59, // 60: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	55, // 61: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 62: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	49, // 63: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 64: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	55, // 65: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	55, // 66: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	50, // 67: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	60, // 68: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39, // 69: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	28, // 70: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	58, // 71: cutwater.CoordinatorCommand.oracle_epoch:type_name -> cutwater.OracleEpoch
+	55, // 72: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 73: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	61, // 74: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,  // 75: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	62, // 76: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,  // 77: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 78: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	13, // 79: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	15, // 80: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	18, // 81: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	19, // 82: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	63, // 83: cutwater.Coordinator.CreateCheckpoint:input_type -> cutwater.CreateCheckpointRequest
+	64, // 84: cutwater.Coordinator.CheckTimestamp:input_type -> cutwater.CheckTimestampRequest
+	20, // 85: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	21, // 86: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	23, // 87: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	22, // 88: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	25, // 89: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	60, // 90: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26, // 91: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 92: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	65, // 93: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28, // 94: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	28, // 95: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 96: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 97: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	66, // 98: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,  // 99: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10, // 100: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	14, // 101: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	17, // 102: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 103: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 104: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	67, // 105: cutwater.Coordinator.CreateCheckpoint:output_type -> cutwater.CreateCheckpointResponse
+	68, // 106: cutwater.Coordinator.CheckTimestamp:output_type -> cutwater.CheckTimestampResponse
+	1,  // 107: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 108: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	24, // 109: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 110: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	25, // 111: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	69, // 112: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26, // 113: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27, // 114: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 115: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29, // 116: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	29, // 117: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32, // 118: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	97, // [97:119] is the sub-list for method output_type
+	75, // [75:97] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

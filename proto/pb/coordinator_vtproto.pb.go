@@ -1004,6 +1004,13 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 		copy(tmpContainer, rhs)
 		r.ComputedCheckpoints = tmpContainer
 	}
+	if rhs := m.LastTermCommands; rhs != nil {
+		tmpContainer := make([]*TermCommand, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LastTermCommands = tmpContainer
+	}
 	if rhs := m.RegisteredShards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -1104,6 +1111,7 @@ func (m *CoordinatorCommand) CloneVT() *CoordinatorCommand {
 	r.OracleEpoch = m.OracleEpoch.CloneVT()
 	r.Checkpoint = m.Checkpoint
 	r.ComputedCheckpoint = m.ComputedCheckpoint
+	r.TermId = m.TermId
 	r.Collector = m.Collector.CloneVT()
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreRecord, len(rhs))
@@ -2706,6 +2714,23 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 	if this.AppliedChecksum != that.AppliedChecksum {
 		return false
 	}
+	if len(this.LastTermCommands) != len(that.LastTermCommands) {
+		return false
+	}
+	for i, vx := range this.LastTermCommands {
+		vy := that.LastTermCommands[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &TermCommand{}
+			}
+			if q == nil {
+				q = &TermCommand{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2917,6 +2942,9 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 		return false
 	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
+		return false
+	}
+	if this.TermId != that.TermId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5576,6 +5604,20 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LastTermCommands) > 0 {
+		for iNdEx := len(m.LastTermCommands) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LastTermCommands[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x10
+			i--
+			dAtA[i] = 0xf2
+		}
+	}
 	if m.AppliedChecksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AppliedChecksum))
@@ -5995,6 +6037,14 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TermId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TermId))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
@@ -7271,6 +7321,12 @@ func (m *CoordinatorState) SizeVT() (n int) {
 	if m.AppliedChecksum != 0 {
 		n += 10
 	}
+	if len(m.LastTermCommands) > 0 {
+		for _, e := range m.LastTermCommands {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7417,6 +7473,9 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
+	}
+	if m.TermId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14877,6 +14936,40 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 270:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTermCommands", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTermCommands = append(m.LastTermCommands, &TermCommand{})
+			if err := m.LastTermCommands[len(m.LastTermCommands)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15848,6 +15941,16 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 270:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermId", wireType)
+			}
+			m.TermId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23421,6 +23524,40 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 270:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTermCommands", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTermCommands = append(m.LastTermCommands, &TermCommand{})
+			if err := m.LastTermCommands[len(m.LastTermCommands)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24392,6 +24529,16 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 270:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermId", wireType)
+			}
+			m.TermId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TermId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

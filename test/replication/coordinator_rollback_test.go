@@ -46,6 +46,25 @@ func (f *fixture) rollBackCoordinatorWithStoreDown(runDuration time.Duration, st
 	f.StoreNodes[0].Start()
 }
 
+// regrowCoordinatorLog restarts the sole coordinator on a copy, and starts the store that knows
+// the forgotten commits only after the log has grown past them, with the same term number.
+func (f *fixture) regrowCoordinatorLog() {
+	coordinator, store := f.CoordinatorNodes[0], f.StoreNodes[0]
+	coordinator.Kill()
+	disk := coordinator.CopyDisk()
+	coordinator.Start()
+	f.allocateShardID()
+	f.advanceTime(2 * time.Second)
+	store.Shutdown()
+	restartWithDisk(coordinator, disk)
+	f.AddStore()
+	for range 200 {
+		f.allocateShardID()
+	}
+	require.False(f.t, coordinator.HasExited())
+	store.Start()
+}
+
 // Failure: the group goes on without commits of which a store has heard.
 func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 	t.Parallel()
@@ -63,6 +82,7 @@ func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 		// The store writes its barriers with each step of the timestamp limit.
 		"store that was killed":    {1, func(f *fixture) { f.rollBackCoordinatorWithStoreDown(8*time.Second, (*clustertest.Node).Kill) }},
 		"store that was shut down": {1, func(f *fixture) { f.rollBackCoordinatorWithStoreDown(time.Second, (*clustertest.Node).Shutdown) }},
+		"log that has grown back":  {1, (*fixture).regrowCoordinatorLog},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
