@@ -18,6 +18,8 @@
 
 **What no fix can do:** an entry that is committed cannot be withdrawn. Nor can one that a leader found in its log at its election, as after a restart, since it may have been committed with the follower that is down. The shard then needs a majority that can store it.
 
+**Other triggers:** [a follower that lags](bug-disks4-lagging-full-follower-stops-reads.md), and [five replicas](bug-disks4-five-replicas-never-withdraw.md), which is open.
+
 **Tests:** `TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown`, `TestLeaderVotesForFollowerThatLacksOnlyUncommittedEntries`, `TestLeaderKeepsEntriesWhileAnotherFollowerAnswers` and `TestLeaderRefusesVoteIfWithdrawnEntryCommitsAfterAll`.
 
 **Cost:** the shard stalls for 3 s and an election.

@@ -65,11 +65,11 @@ func (h *Host) hasSpaceFor(message *pb.RaftMessage) bool {
 	return false
 }
 
-// isNeededForQuorum reports whether message has an entry that stays uncommitted while this
-// follower refuses it. Its locks would block reads, and no later entry could commit. Leaders stop
+// isNeededForQuorum reports whether message has or precedes an entry that stays uncommitted while
+// this follower refuses it. Its locks would block reads, and no later entry could commit. Leaders stop
 // admitting writes within seconds, so there are usually few such entries.
 func (h *Host) isNeededForQuorum(message *pb.RaftMessage) bool {
-	if message.Index+uint64(len(message.Entries)) <= message.Commit {
+	if message.Index+uint64(len(message.Entries)) <= message.Commit && !message.HasUncommittedEntries {
 		return false
 	}
 	refusal, exists := h.refusals[message.GroupId]

@@ -323,6 +323,7 @@ func (g *Group) send(message *pb.RaftMessage) {
 	if g.lacksPredecessorChecksum(message) {
 		return
 	}
+	message.HasUncommittedEntries = len(message.Entries) > 0 && g.GetLastPosition().Index > message.Commit
 	message.GroupId, message.From = g.id.Group, g.id.Replica
 	g.host.transport.enqueue(g.probe.FindNodeID(message.To), message)
 }

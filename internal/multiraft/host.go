@@ -255,6 +255,8 @@ func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		h.receiveProbeReply(fromNodeID, message.Probe)
 	} else if message.Probe != nil {
 		h.answerProbe(fromNodeID, message.Probe)
+	} else if message.IsReplicatedIndexQuery || message.ReplicatedIndex != 0 {
+		h.receiveReleaseMessage(message)
 	} else if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
 		group.receiveMessage(fromNodeID, message)
 	} else if reply := h.answerForAbsentReplica(message); reply != nil {

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Every group notes its applied index at each checkpoint, which comes after a
@@ -104,12 +105,37 @@ func (h *Host) releaseAppliedEntries() {
 	}
 	h.releaseTime = time.Now()
 	for _, g := range h.groups {
-		index := g.appliedIndex
 		if g.leadership != nil {
-			// A follower that is down keeps the retention, since no snapshot may fit on its disk.
-			g.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { index = min(index, progress.Match) })
+			g.releaseEntries(g.getReplicatedIndex())
+		} else if leaderID := g.node.BasicStatus().Lead; leaderID != raft.None && leaderID != g.id.Replica {
+			g.send(&pb.RaftMessage{To: leaderID, IsReplicatedIndexQuery: true})
 		}
-		g.releasedIndex, h.isTruncationDue = max(g.releasedIndex, index), true
+	}
+}
+
+// getReplicatedIndex returns, in a leader, the last applied entry that all replicas have. No replica
+// releases a later one: any of them may lead next, and no snapshot may fit on the disk of one that lags.
+func (g *Group) getReplicatedIndex() uint64 {
+	index := g.appliedIndex
+	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { index = min(index, progress.Match) })
+	return index
+}
+
+// releaseEntries exempts the applied entries up to index from the retention.
+func (g *Group) releaseEntries(index uint64) {
+	g.releasedIndex, g.host.isTruncationDue = max(g.releasedIndex, min(index, g.appliedIndex)), true
+}
+
+// receiveReleaseMessage handles a query for the replicated index, or its reply. Neither is an input to Raft.
+func (h *Host) receiveReleaseMessage(message *pb.RaftMessage) {
+	g := h.groups[message.GroupId]
+	if g == nil || g.id.Replica != message.To {
+		return
+	}
+	if !message.IsReplicatedIndexQuery {
+		g.releaseEntries(message.ReplicatedIndex)
+	} else if index := g.getReplicatedIndex(); g.leadership != nil && index > 0 {
+		g.send(&pb.RaftMessage{To: message.From, ReplicatedIndex: index})
 	}
 }
 

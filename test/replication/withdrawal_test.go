@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// Failure: the healthy follower has the entry, and so does not vote for the shorter log of the full one.
+func TestEntryIsWithdrawnIfOneOfFiveReplicasIsFullAndTwoAreDown(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 5, ReplicaCount: 5})
+		f.setCell(leftRow, "before")
+		f.workload.verifyReplicas()
+		f.transferLeader(leftRow, f.StoreNodes[0])
+		f.getCell(leftRow)
+		hasLargeEntry := func(m message) bool {
+			return m.hasCommand(func(command *pb.Command) bool { return command.SizeVT() > 4<<10 })
+		}
+		resumeEntries, entryCount := f.addFilter(hasLargeEntry), f.countMessages(hasLargeEntry)
+		writeContext, cancelWrite := context.WithTimeout(f.ctx, 20*time.Second)
+		defer cancelWrite()
+		result := startCall(func() error {
+			return f.commitMutations(writeContext, func(transaction client.ReadWriter) { transaction.Set(newPlainKey(leftRow), make([]byte, 512<<10)) })
+		})
+		f.waitUntil("the leader sends the entry", func() bool { return entryCount.Load() > 0 })
+		full := f.StoreNodes[1]
+		full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 7 << 20, TotalBytes: 1 << 40})
+		f.StoreNodes[3].Stop()
+		f.StoreNodes[4].Stop()
+		time.Sleep(1100 * time.Millisecond)
+		resumeEntries()
+		require.Error(t, <-result)
+
+		commitSafePoint := func() error {
+			ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+			defer cancel()
+			_, err := f.router.CallRow(ctx, encodeRow(leftRow), &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.allocateTimestamp()}}})
+			return err
+		}
+		errorWhileFull := commitSafePoint()
+		full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+		f.retryUntilSuccess("commit a safe point once the follower has space", commitSafePoint)
+		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) {
+			require.NoError(t, errorWhileFull)
+		})
+	})
+}
