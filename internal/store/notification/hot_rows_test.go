@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // newSpilledShard returns a shard with spilled rows and an empty queue.
@@ -76,7 +74,7 @@ func TestManyClaimedRowsDoNotStopReloads(t *testing.T) {
 	t.Parallel()
 	for _, hotRowCount := range []int{testBacklog/reloadDivisor + 1, testBacklog / 2, testBacklog, 3 * testBacklog} {
 		s := newSpilledShard(t)
-		for range 2 {
+		for range 3 {
 			through := s.state.MaxTimestamp
 			for range 6 * testBacklog {
 				s.runWithHotRows(hotRowCount, s.runSpills)
@@ -95,7 +93,7 @@ func TestManyReadyHotRowsDoNotStopReloads(t *testing.T) {
 	t.Parallel()
 	for _, hotRowCount := range []int{testBacklog / 2, testBacklog, 3 * testBacklog} {
 		s := newSpilledShard(t)
-		for range 2 {
+		for range 3 {
 			through := s.state.MaxTimestamp
 			for range 40 * testBacklog {
 				s.notifyHotRows(hotRowCount)
@@ -114,14 +112,7 @@ func TestManyClaimedRowsDoNotStopBackfill(t *testing.T) {
 	s, listedCount := newTestShard(t), 0
 	s.Columns[0].BackfillRow, s.Columns[0].BackfillTimestamp, s.Columns[0].ThrottlesWrites = []byte("cold"), s.allocateTimestamp(), true
 	runBackfill := func() {
-		for _, step := range s.PlanBackfills() {
-			command := &pb.BackfillCommand{Column: step.Column, NextRow: []byte("cold")}
-			for range step.MaxRowCount {
-				command.Rows, listedCount = append(command.Rows, fmt.Append(nil, "cold", listedCount)), listedCount+1
-			}
-			_, added := ApplyBackfill(s.Columns, s.writer, command)
-			s.FollowBackfill(testObserver, added, s.now)
-		}
+		listedCount = s.applyBackfillSteps(listedCount)
 		require.False(t, s.IsFull(testObserver), "the backfill causes a refused write")
 	}
 	s.notifyHotRows(hotRowCount)

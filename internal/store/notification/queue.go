@@ -161,7 +161,11 @@ func (q *queue) assign(row *notifiedRow, c *Claim) {
 
 // release takes back a claimed row that still has notifications.
 func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time) {
-	row.leaveStep()
+	// A backfill's row stays in its step until the step's notifications are cleared. Otherwise each
+	// incomplete run would add a step to a queue that may be unable to spill.
+	if row.step != &q.backfillStep || result.Cause != "" || slices.Min(row.timestamps) > row.stepTimestamp {
+		row.leaveStep()
+	}
 	row.claim = nil
 	if result.Cause == "" {
 		q.setBlocked(row, false)

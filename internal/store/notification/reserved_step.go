@@ -16,7 +16,8 @@ const maxStepNotifications = 2
 
 // reservedStep tracks the latest reload, or the latest backfill step, of a queue.
 type reservedStep struct {
-	// pendingRows has the rows of the step whose first run has not ended. None is blocked.
+	// pendingRows has the rows of the step whose first run has not ended, or for a backfill, whose
+	// notifications from the step are not cleared. None is blocked.
 	pendingRows map[*notifiedRow]struct{}
 	keyBytes    int
 	// hasFinishedRun reports that a run of any row has ended since the step, so a worker exists.
@@ -32,8 +33,12 @@ func (r *reservedStep) replaceRows(q *queue, notifications []mvcc.Notification) 
 	}
 	*r = reservedStep{pendingRows: map[*notifiedRow]struct{}{}}
 	for _, notification := range notifications {
-		if row := q.findRow(notification.Row); row.step == nil && row.blockage == nil {
-			row.step, r.pendingRows[row], r.keyBytes = r, struct{}{}, r.keyBytes+len(row.key)
+		row := q.findRow(notification.Row)
+		if row.step == nil && row.blockage == nil {
+			row.step, row.stepTimestamp, r.pendingRows[row], r.keyBytes = r, 0, struct{}{}, r.keyBytes+len(row.key)
+		}
+		if row.step == r {
+			row.stepTimestamp = max(row.stepTimestamp, notification.Timestamp)
 		}
 	}
 }

@@ -31,6 +31,8 @@ type notifiedRow struct {
 	blockage        *blockage
 	// step is nil unless the row is one of its pendingRows.
 	step *reservedStep
+	// stepTimestamp is the newest notification that step has added to the row.
+	stepTimestamp uint64
 }
 
 // blockage is why a row's last run failed.
