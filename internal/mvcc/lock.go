@@ -46,6 +46,22 @@ func (l *Lock) Overlaps(start, end []byte) bool {
 	return bytes.Compare(l.FirstRow, end) < 0 && bytes.Compare(l.LastRow, start) >= 0
 }
 
+// HasRowInRange reports whether one of the lock's rows is in [start, end).
+func (l *Lock) HasRowInRange(start, end []byte) bool {
+	if !l.Overlaps(start, end) {
+		return false
+	}
+	if bytes.Compare(l.LastRow, end) < 0 {
+		return true
+	}
+	for row := range l.Rows.All() {
+		if bytes.Compare(row, start) >= 0 {
+			return bytes.Compare(row, end) < 0
+		}
+	}
+	return false
+}
+
 // Partition returns the locks of the rows inside and outside [start, end).
 // Either is nil if it would have no rows.
 func (l *Lock) Partition(start, end []byte) (inside, outside *Lock) {

@@ -44,7 +44,7 @@ func (m *Manager) GetRangeStableTimestamp(start, end []byte) uint64 {
 	}
 	stable := m.timestamps.Confirmed
 	for lock := range m.locks.listAll() {
-		if lock.Bound < stable && lock.Overlaps(start, end) {
+		if lock.Bound < stable && lock.HasRowInRange(start, end) {
 			stable = lock.Bound
 		}
 	}

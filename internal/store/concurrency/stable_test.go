@@ -39,3 +39,13 @@ func TestRangeStableTimestampIgnoresOtherRowsAndNeverDecreases(t *testing.T) {
 	require.EqualValues(t, 30, getStable("b", "c"))
 	require.EqualValues(t, 40, getStable("c", "d"))
 }
+
+func TestRangeStableTimestampIgnoresLockWithRowsOnBothSides(t *testing.T) {
+	f := newFixture(t)
+	f.AdvanceStableTimestamp(5)
+	f.prewrite(10, "z", "+a", "+c", "+e").expectSteps("lock a-e").applyChange()
+	f.AdvanceStableTimestamp(30)
+	for rowRange, expected := range map[string]uint64{"ab": 10, "bc": 30, "bd": 10, "cd": 10, "de": 30, "df": 10, "ef": 10, "fg": 30} {
+		require.Equal(t, expected, f.GetRangeStableTimestamp([]byte(rowRange[:1]), []byte(rowRange[1:])), "rowRange %s", rowRange)
+	}
+}
