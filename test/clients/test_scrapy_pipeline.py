@@ -343,6 +343,10 @@ class PipelineTest(unittest.TestCase):
         self.assertEqual(self.server.request_counts, Counter(["/a", "/b?c", "/d;e", "/f;g;", "/h;/i", "/j?k;"]))
         self.assertEqual(dict(zip(expected_counts, link_counts, strict=True)), expected_counts)
 
+    @unittest.expectedFailure  # Known bug "scrapy-omits-url-with-empty-component"
+    def test_url_with_empty_component_is_indexed(self) -> None:
+        self.assertEqual(self.crawl_link_counts([self.site_url + "/a;"]), [LINK_COUNT])
+
     def test_json_of_another_service_fails_spider(self) -> None:
         self.server.ingest_result = {"status": "ok"}
         (self.work_directory / "urls.txt").write_text(self.site_url + "/short")

@@ -11,7 +11,7 @@ import (
 )
 
 var (
-	knownBugMarkPattern = regexp.MustCompile(`(?m)^\s*knownbug\.ExpectFailure\(t, "([^"]+)"`)
+	knownBugMarkPattern = regexp.MustCompile(`(?m)^\s*(?:knownbug\.ExpectFailure\(t, |@unittest\.expectedFailure  # Known bug )"([^"]+)"`)
 	knownIssuePattern   = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
 )
 
@@ -33,6 +33,11 @@ func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
 	var sources strings.Builder
 	for _, source := range readFiles(t, os.DirFS(moduleRoot), "_test.go") {
 		if strings.Contains(source, "test/knownbug\"") {
+			sources.WriteString(source)
+		}
+	}
+	for _, source := range readFiles(t, os.DirFS(moduleRoot), ".py") {
+		if strings.Contains(source, "@unittest.expectedFailure") {
 			sources.WriteString(source)
 		}
 	}
