@@ -85,6 +85,7 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 		if _, err := c.AllocateTimestamp(ctx); err != nil {
 			return fmt.Errorf("drain store %q: %w", storeName, err)
 		}
+		target = cluster.ResolveStoreName(target)
 		if historyStart := c.GetHistoryStart(); !isRequested || historyStart != requestedHistoryStart {
 			requestedHistoryStart = historyStart
 			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: target}); err != nil {
@@ -92,14 +93,10 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 			}
 			continue
 		}
-		remaining := slices.DeleteFunc(cluster.Stores, func(store StoreStatus) bool {
-			return (store.Name != target && store.ID != target) || store.State == "drained"
-		})
-		if len(remaining) == 0 {
+		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool {
+			return (store.Name == target || store.ID == target) && store.State != "drained"
+		}) {
 			return nil
-		}
-		if len(remaining) == 1 && remaining[0].State == "draining" {
-			target = remaining[0].ID
 		}
 		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
 			return fmt.Errorf("store %q still has replicas, or not every shard has confirmed that none is on its way: %w", storeName, err)

@@ -142,6 +142,16 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 	return newStatus(cluster), nil
 }
 
+// ResolveStoreName returns the ID of the only store that has name and is not lost, or else name.
+// Unlike a name, an ID never passes to a replacement.
+func (s *Status) ResolveStoreName(name string) string {
+	namesakes := slices.DeleteFunc(slices.Clone(s.Stores), func(store StoreStatus) bool { return store.Name != name || store.State == "lost" })
+	if len(namesakes) != 1 {
+		return name
+	}
+	return namesakes[0].ID
+}
+
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),

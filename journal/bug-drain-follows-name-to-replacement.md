@@ -6,7 +6,7 @@
 
 **Cause:** each poll looked the store up by its name.
 
-**Fix:** once the status shows the store as draining, the command uses its ID.
+**Fix:** the name is resolved to an ID before the first request. A first fix did that only in the state `draining`, which missed [a store that is down](bug-input5-drain-of-stopped-store-never-ends.md) and [retries](bug-input5-retried-drain-retires-replacement.md).
 
 **Test:** `TestDrainEndsOnceNamesakeHasReplacedItsStore`.
 

@@ -17,7 +17,20 @@ func newDrainCommand() *cobra.Command {
 store can then be stopped for good. The other stores must be able to hold all
 replicas.`,
 		Example: "  cutwater drain store-4",
-	}, "drained", (*api.Client).Drain)
+	}, "drained", drainStore)
+}
+
+// drainStore sends the ID, since a replacement may have the name by the time of a retry.
+func drainStore(ctx context.Context, connection *connection, storeName string) error {
+	var status *api.StatusResponse
+	if err := connection.sendRequest(ctx, func(ctx context.Context) (err error) {
+		status, err = connection.gateway.GetStatus(ctx)
+		return err
+	}); err != nil {
+		return err
+	}
+	target := status.Cluster.ResolveStoreName(storeName)
+	return connection.sendRequest(ctx, func(ctx context.Context) error { return connection.gateway.Drain(ctx, target) })
 }
 
 func newDeclareLostCommand() *cobra.Command {
@@ -28,17 +41,19 @@ func newDeclareLostCommand() *cobra.Command {
 Its replicas are rebuilt at once, and restarted replicas stop waiting to hear from
 it before they vote. Data is safe as long as no other disk has been rolled back.`,
 		Example: "  cutwater declare-lost store-2",
-	}, "declared lost", (*api.Client).DeclareLost)
+	}, "declared lost", func(ctx context.Context, connection *connection, storeName string) error {
+		return connection.sendRequest(ctx, func(ctx context.Context) error { return connection.gateway.DeclareLost(ctx, storeName) })
+	})
 }
 
 // newStoreOperationCommand makes command apply operation to the store that its
 // argument names, and print state as the outcome.
-func newStoreOperationCommand(command *cobra.Command, state string, operation func(*api.Client, context.Context, string) error) *cobra.Command {
+func newStoreOperationCommand(command *cobra.Command, state string, operation func(context.Context, *connection, string) error) *cobra.Command {
 	command.Args = requireOneArgument("STORE")
 	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
 		storeName := arguments[0]
 		stopProgress := connection.stderr.showElapsed("waiting until " + escapeText(storeName) + " is " + state)
-		err := connection.sendRequest(ctx, func(ctx context.Context) error { return operation(connection.gateway, ctx, storeName) })
+		err := operation(ctx, connection, storeName)
 		stopProgress()
 		if err != nil {
 			return fmt.Errorf("%s: %w", command.Name(), err)

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,21 +80,31 @@ func TestDrainContinuesAfterRebuild(t *testing.T) {
 
 // Failure: the drain waits for the new store of that name, and drains it in a later history.
 func TestDrainEndsOnceNamesakeHasReplacedItsStore(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{})
-		f.workload.verifyReplicas()
-		replaced := f.StoreNodes[2]
-		replacedID := f.getStoreID(replaced)
-		f.getStoreID(f.AddStore())
-		f.advanceTime(3 * time.Second)
-		drain := startCall(func() error { return f.client.Drain(f.ctx, replaced.Name) })
-		f.waitUntil("the store is draining", func() bool { return f.getStoreState(replacedID) == "draining" })
-		f.advanceTime(time.Second)
-		restartWithDisk(replaced, vfs.NewCrashableMem())
-		f.enableBalancer()
-		f.waitUntil("the drain ends", func() bool { return len(drain) > 0 })
-		require.NoError(t, <-drain)
-		require.Nil(t, f.getShard(leftRow).Membership.FindNode(replacedID))
-		require.Equal(t, "live", f.getStoreState(f.getStoreID(replaced)))
-	})
+	t.Parallel()
+	for _, isDown := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isDown=%t", isDown), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.workload.verifyReplicas()
+				replaced := f.StoreNodes[2]
+				replacedID := f.getStoreID(replaced)
+				f.getStoreID(f.AddStore())
+				if isDown {
+					replaced.Kill()
+				}
+				f.advanceTime(3 * time.Second)
+				drain := startCall(func() error { return f.client.Drain(f.ctx, replaced.Name) })
+				f.waitUntil("the store has the drain mark", func() bool {
+					return slices.ContainsFunc(f.getStatus().Stores, func(status *pb.StoreStatus) bool { return status.Store.IsDraining })
+				})
+				f.advanceTime(time.Second)
+				restartWithDisk(replaced, vfs.NewCrashableMem())
+				f.enableBalancer()
+				f.waitUntil("the drain ends", func() bool { return len(drain) > 0 })
+				require.NoError(t, <-drain)
+				require.Nil(t, f.getShard(leftRow).Membership.FindNode(replacedID))
+				require.Equal(t, "live", f.getStoreState(f.getStoreID(replaced)))
+			})
+		})
+	}
 }
