@@ -37,3 +37,14 @@ func TestWgetResponseIsPairedOnlyWithRequestThatItNames(t *testing.T) {
 		require.Contains(t, listLastIndexKeys(namedRequest), tailKeys[0])
 	})
 }
+
+func TestEachConcatenatedWgetFileStartsWithoutItsRequest(t *testing.T) {
+	tailFile := formatRotatedWgetFile(wgetVersion, "\r\n<p>tail")
+	for _, fileCount := range []int{2, 3} {
+		outcomes := listResponseOutcomes(readAll(t, []byte(strings.Repeat(tailFile, fileCount))))
+		require.Len(t, outcomes, fileCount)
+		for _, outcome := range outcomes {
+			require.Equal(t, "request_missing", outcome, "fileCount %d", fileCount)
+		}
+	}
+}

@@ -37,6 +37,7 @@ type capture struct {
 	response *response
 
 	isFromWget, isWAT bool
+	warcinfoCount     int
 	// watPage is nil if the generator did not parse the body.
 	watPage *watPage
 }
@@ -44,7 +45,7 @@ type capture struct {
 // parseCapture returns a capture with a valid header even beside an error.
 func parseCapture(record *Record) (*capture, error) {
 	envelope, err := parseEnvelope(record)
-	result := &capture{header: record.header, isFromWget: record.isFromWget}
+	result := &capture{header: record.header, isFromWget: record.isFromWget, warcinfoCount: record.warcinfoCount}
 	if envelope != nil {
 		result.header = header(envelope.WARCHeader)
 	}

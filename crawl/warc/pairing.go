@@ -44,7 +44,9 @@ type Exchange struct {
 	isWgetPage bool
 	// isFromWget is set for a record of GNU Wget, which records every request.
 	isFromWget bool
-	recordID   string
+	// warcinfoCount is that of the Record.
+	warcinfoCount int
+	recordID      string
 	// concurrentIDs are the other records that its WARC-Concurrent-To fields name.
 	concurrentIDs []string
 	targetURI     string
@@ -62,7 +64,7 @@ func (c *capture) getExchange(result Result) *Exchange {
 			exchange.concurrentIDs = append(exchange.concurrentIDs, strings.Clone(recordID))
 		}
 	}
-	exchange.mayLackStart, exchange.isFromWget = c.mayLackStart(), c.isFromWget
+	exchange.mayLackStart, exchange.isFromWget, exchange.warcinfoCount = c.mayLackStart(), c.isFromWget, c.warcinfoCount
 	if exchange.isRequest {
 		exchange.requestKind = c.classifyRequest()
 	} else if change := result.Change; change != nil {
@@ -250,11 +252,12 @@ func (p *Pairer[Item]) PushItem(item Item, itemBytes int, exchange *Exchange, de
 			last.candidateKind, last.hasCloseCandidate, last.isHeld = max(last.candidateKind, RequestPage), true, false
 			last.requestKind = RequestUnrecorded
 		}
+		startsFile := p.lastEntry == nil || p.lastEntry.exchange.warcinfoCount != exchange.warcinfoCount
 		// Wget never writes two responses in a row, so a tool has removed the requests of this file.
-		if last := p.lastEntry; last != nil && last.startsWgetFile && !exchange.isRequest && !p.mayLackRequest {
+		if last := p.lastEntry; !startsFile && last.startsWgetFile && !last.isNamed && !exchange.isRequest && !p.mayLackRequest {
 			last.requestKind = RequestUnrecorded
 		}
-		entry.startsWgetFile = p.lastEntry == nil && exchange.isMatchedOnlyByID()
+		entry.startsWgetFile = startsFile && exchange.isMatchedOnlyByID()
 		if entry.startsWgetFile || p.mayLackRequest && !exchange.isRequest && !exchange.isWgetPage {
 			entry.requestKind = RequestMissing // Unless it is matched.
 		}

@@ -45,6 +45,8 @@ type Record struct {
 	scannedVerifier *digestVerifier
 	// isFromWget reports that the latest warcinfo record names GNU Wget.
 	isFromWget bool
+	// warcinfoCount counts the warcinfo records so far. It distinguishes concatenated files.
+	warcinfoCount int
 }
 
 // CountBytes returns about how much memory the record holds.
@@ -100,6 +102,7 @@ type Reader struct {
 	// replayEndOffset is the end of the bytes that were last pushed back.
 	replayEndOffset int64
 	isFromWget      bool
+	warcinfoCount   int
 	// previous is the latest intact record, or nil.
 	previous *Record
 	// previousEndOffset is the end of its block.
@@ -135,8 +138,9 @@ func (r *Reader) ReadRecord() (*Record, error) {
 		r.isResynchronizing, r.previous, r.previousOffset, r.previousEndOffset = false, record, r.recordOffset, r.getOffset()
 		if strings.EqualFold(record.header.getValue("WARC-Type"), typeWarcinfo) {
 			r.isFromWget = wgetWarcinfoPattern.Match(record.block)
+			r.warcinfoCount++
 		}
-		record.isFromWget = r.isFromWget
+		record.isFromWget, record.warcinfoCount = r.isFromWget, r.warcinfoCount
 	} else if !wasResynchronizing && !errors.Is(err, io.EOF) && !errors.Is(err, errSkippedPayload) {
 		r.isResynchronizing, r.unauthenticatedCount = true, 0
 	}
