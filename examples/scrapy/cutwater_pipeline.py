@@ -29,6 +29,8 @@ from scrapy.downloadermiddlewares.httpcache import HttpCacheMiddleware
 from scrapy.exceptions import DropItem
 from scrapy.extensions.httpcache import DbmCacheStorage, FilesystemCacheStorage
 from scrapy.http import Response
+from scrapy.settings import BaseSettings
+from scrapy.utils.misc import load_object
 from scrapy.utils.request import fingerprint
 from twisted.internet.error import ConnectionDone
 from twisted.protocols.tls import TLSMemoryBIOProtocol
@@ -53,6 +55,13 @@ INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
 MTIME_RESOLUTION_SECONDS = 2
 # The pipeline adds this file or DBM key to each entry of the HTTP cache.
 CACHE_DIGEST_NAME = "cutwater_digest"
+# A cached response has the FORWARDED_REQUEST_HEADERS of its request in this header, if there were any.
+CACHE_VARIANT_HEADER = "Cutwater-Request-Variant"
+# These handlers report a connection reset inside any body, the first through report_resets_as_data_loss.
+SUPPORTED_DOWNLOAD_HANDLERS = {
+    "scrapy.core.downloader.handlers.http11.HTTP11DownloadHandler",
+    "scrapy.core.downloader.handlers.http2.H2DownloadHandler",
+}
 # The header of a TLS record ends with the length of its payload, in 2 bytes.
 TLS_HEADER_BYTES = 5
 
@@ -82,7 +91,8 @@ class ExactURLFingerprinter:
     """Distinguishes URLs as the index does. Scrapy's default merges those that differ in the order or spelling of their query."""
 
     def fingerprint(self, request: Request) -> bytes:
-        return fingerprint(request.replace(url=normalize_url(request.url), meta=request.meta | {"verbatim_url": True}))
+        exact_request = request.replace(url=normalize_url(request.url), meta=request.meta | {"verbatim_url": True})
+        return fingerprint(exact_request, include_headers=FORWARDED_REQUEST_HEADERS)
 
 
 def strip_complete_tls_records(data: bytes) -> bytes:
@@ -130,6 +140,18 @@ def report_resets_as_data_loss() -> None:
     HTTPClientParser.connectionLost = close_parser_with_reason  # type: ignore[method-assign, assignment]
     TLSMemoryBIOProtocol.dataReceived = receive_tls_and_track_records  # type: ignore[method-assign, assignment]
     TLSMemoryBIOProtocol.connectionLost = close_tls_with_reason  # type: ignore[method-assign, assignment]
+
+
+def check_download_handlers(settings: BaseSettings) -> None:
+    """Raise ValueError for an HTTP handler that is no subclass of SUPPORTED_DOWNLOAD_HANDLERS."""
+    handler_by_scheme = settings.getwithbase("DOWNLOAD_HANDLERS")
+    for handler in filter(None, [handler_by_scheme["http"], handler_by_scheme["https"], *settings.getdict("DOWNLOAD_HANDLERS_BY_NAME").values()]):
+        base_names = {f"{base.__module__}.{base.__qualname__}" for base in getattr(load_object(handler), "__mro__", ())}
+        if SUPPORTED_DOWNLOAD_HANDLERS.isdisjoint(base_names):
+            raise ValueError(
+                f"download handler {handler} may return a body that a connection reset has truncated as complete; "
+                f"set TWISTED_REACTOR_ENABLED=True and use one of {sorted(SUPPORTED_DOWNLOAD_HANDLERS)}"
+            )
 
 
 def retain_encoded_body(response: Response, request: Request) -> None:
@@ -209,26 +231,41 @@ def require_entry_digests(storage: FilesystemCacheStorage | DbmCacheStorage) -> 
     storage.retrieve_response = retrieve_verified_response  # type: ignore[method-assign]
 
 
+def encode_request_variant(request: Request) -> bytes | None:
+    """Return None if request has none of FORWARDED_REQUEST_HEADERS."""
+    values = [request.headers.getlist(name) for name in FORWARDED_REQUEST_HEADERS]
+    return hashlib.sha256(repr(values).encode()).hexdigest().encode() if any(values) else None
+
+
 def check_cache_reads(spider: Spider) -> None:
-    """Make an entry of the HTTP cache a miss if it is cut or for another URL. No signal shows an entry before it is decompressed."""
+    """Make an entry of the HTTP cache a miss if it is cut or for another request. No signal shows an entry before it is decompressed."""
     middleware = spider.crawler.get_downloader_middleware(HttpCacheMiddleware)
     if middleware is None:
         return
     storage = middleware.storage
     if isinstance(storage, FilesystemCacheStorage | DbmCacheStorage):
         require_entry_digests(storage)
-    retrieve_response = storage.retrieve_response
+    store_response, retrieve_response = storage.store_response, storage.retrieve_response
+
+    def store_response_with_variant(spider: Spider, request: Request, response: Response) -> None:
+        if variant := encode_request_variant(request):
+            response = response.replace()
+            response.headers[CACHE_VARIANT_HEADER] = variant
+        store_response(spider, request, response)
 
     def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
         response = retrieve_response(spider, request)
         # Another fingerprinter may have stored the response for another URL under the key of request.
         if response is None or is_cache_entry_cut(request, response) or normalize_url(response.url) != normalize_url(request.url):
             return None
+        if response.headers.get(CACHE_VARIANT_HEADER) != encode_request_variant(request):
+            return None
+        response.headers.pop(CACHE_VARIANT_HEADER, None)
         if encodings := response.headers.getlist("Content-Encoding"):
             cached_body_by_request[request] = (list(encodings), response.body)
         return response
 
-    storage.retrieve_response = retrieve_complete_response
+    storage.store_response, storage.retrieve_response = store_response_with_variant, retrieve_complete_response
 
 
 def format_http_header(start_line: str, values_by_name: Mapping[bytes, list[bytes]]) -> bytes:
@@ -331,6 +368,7 @@ class CutwaterPipeline:
             retries=False,
             timeout=REQUEST_TIMEOUT_SECONDS,
         )
+        check_download_handlers(crawler.settings)
         report_resets_as_data_loss()
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
         crawler.signals.connect(record_revalidation, signals.response_downloaded)

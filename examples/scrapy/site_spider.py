@@ -9,7 +9,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import scrapy
-from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage
+from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, has_empty_url_component
 from scrapy.http import HtmlResponse, Response
 from scrapy.linkextractors import LinkExtractor
 
@@ -39,7 +39,12 @@ class SiteSpider(scrapy.Spider):
     async def start(self) -> AsyncIterator[scrapy.Request]:
         # Unlike the default, these requests pass the duplicate filter, so a page is fetched once.
         for url in self.start_urls:
-            yield scrapy.Request(url)
+            request = scrapy.Request(url)
+            # Request removes an empty '?' component, so the pipeline cannot reject url.
+            if has_empty_url_component(url) and not has_empty_url_component(request.url):
+                self.logger.warning("Cannot fetch %s: Scrapy requests %s instead", url, request.url)
+                self.crawler.stats.inc_value("cutwater/rejected")
+            yield request
 
     def parse(self, response: Response) -> Iterator[FetchedPage | scrapy.Request]:
         yield FetchedPage.from_response(response)

@@ -10,6 +10,7 @@ import runpy
 import socket
 import ssl
 import struct
+import subprocess
 import sys
 import tempfile
 import threading
@@ -86,6 +87,17 @@ class RacingStorage(FilesystemCacheStorage):
         body_path.write_bytes(body)
         body_path.with_name("request_body").touch()
         return response
+"""
+# Has no digests, since it is no subclass of a storage of Scrapy.
+DELEGATING_STORAGE = """
+from scrapy.extensions.httpcache import FilesystemCacheStorage
+
+class DelegatingStorage:
+    def __init__(self, settings):
+        self.storage = FilesystemCacheStorage(settings)
+
+    def __getattr__(self, name):
+        return getattr(self.storage, name)
 """
 
 
@@ -295,6 +307,44 @@ class PipelineTest(unittest.TestCase):
         for _ in range(2):
             self.crawl_with_cache("/order?a=&b=#fragment", self.site_url, "DummyPolicy")
         self.assertEqual(self.server.request_counts, {"/order?b=&a=": 1, "/order?a=&b=": 1})
+
+    def install_delegating_storage(self) -> list[str]:
+        """Return the arguments that select it."""
+        (self.work_directory / "delegating_storage.py").write_text(DELEGATING_STORAGE)
+        return ["-s", "HTTPCACHE_STORAGE=delegating_storage.DelegatingStorage"]
+
+    def test_truncated_entry_of_custom_storage_is_cache_miss(self) -> None:
+        arguments = self.install_delegating_storage()
+        body_path = self.fill_cache_entry("/cache-length", has_digest=False) / "response_body"
+        for body_length, expected_count in ((len(DOCUMENT), 1), (1000, 2)):
+            os.truncate(body_path, body_length)
+            self.crawl_with_cache("/cache-length", self.site_url, "DummyPolicy", *arguments)
+            self.assertEqual(self.server.request_counts["/cache-length"], expected_count)
+
+    def test_entry_of_script_request_is_cache_miss_for_page_request(self) -> None:
+        script_arguments = ["-s", 'DEFAULT_REQUEST_HEADERS={"X-Requested-With": "XMLHttpRequest"}']
+        default_fingerprinter = ["-s", "REQUEST_FINGERPRINTER_CLASS=scrapy.utils.request.RequestFingerprinter"]
+        for path, arguments in (("/cache-exact", []), ("/cache-default", default_fingerprinter + self.install_delegating_storage())):
+            with self.subTest(path):
+                for header_arguments, expected_count in ((script_arguments, 1), (script_arguments, 1), ([], 2)):
+                    self.crawl_with_cache(path, self.site_url, "DummyPolicy", *arguments, *header_arguments)
+                    self.assertEqual(self.server.request_counts[path], expected_count)
+
+    def run_site_spider(self, path: str, *arguments: str) -> subprocess.CompletedProcess[str]:
+        (self.work_directory / "urls.txt").write_text(self.site_url + path)
+        command = [sys.executable, "-B", "-m", "scrapy", "runspider", EXAMPLE_DIRECTORY / "site_spider.py", "-a", "url_file=urls.txt"]
+        command += ["-s", f"CUTWATER_ENDPOINT={self.site_url}", "-s", "ROBOTSTXT_OBEY=False", "-s", "DEPTH_LIMIT=-1", *arguments]
+        return subprocess.run(command, cwd=self.work_directory, capture_output=True, text=True, timeout=120, check=False)
+
+    def test_download_handler_that_hides_resets_is_refused(self) -> None:
+        result = self.run_site_spider("/end-reset", "-s", "TWISTED_REACTOR_ENABLED=False")
+        self.assertEqual((result.returncode, self.server.request_counts), (1, {}), result.stderr)
+        self.assertIn("set TWISTED_REACTOR_ENABLED=True", result.stderr)
+
+    def test_start_url_with_empty_component_is_counted_as_rejected(self) -> None:
+        for path in ("/e?", "/m;", "/n;?"):
+            with self.subTest(path):
+                self.assertIn("'cutwater/rejected': 1,", self.run_site_spider(path).stderr)
 
     def start_tls_site(self) -> str:
         certificate_path = self.work_directory / "site.pem"
