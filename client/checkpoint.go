@@ -45,12 +45,17 @@ func (c *Client) CheckTimestamp(ctx context.Context, timestamp Timestamp, tag ui
 			return nil
 		}
 	}
-	if c.isAcceptedWithoutCall(timestamp) {
+	epoch := c.router.GetOracleEpoch()
+	if c.isAcceptedWithoutCall(timestamp) || c.acceptedTimestamps.containsTimestamp(timestamp, epoch) {
 		return nil
 	}
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CheckTimestamp, &pb.CheckTimestampRequest{Timestamp: uint64(timestamp), Tag: uint32(tag)})
-	if err != nil || !response.IsForeign {
+	if err != nil {
 		return err
+	}
+	if !response.IsForeign {
+		c.acceptedTimestamps.addTimestamp(timestamp, epoch)
+		return nil
 	}
 	// The cause may be a history that only a new timestamp reveals.
 	if _, err := c.AllocateTimestamp(ctx); err != nil {

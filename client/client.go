@@ -73,6 +73,8 @@ type Client struct {
 	stableTimestamp atomic.Uint64
 	// preferredTimestamp is that of the last call of AdvanceViews.
 	preferredTimestamp atomic.Uint64
+
+	acceptedTimestamps acceptedTimestampCache
 }
 
 // Open returns a client, which connects on first use.

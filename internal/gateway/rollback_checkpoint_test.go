@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+func (f *rollbackFixture) requestBatch(since, until client.Timestamp) error {
+	incoming, _ := buildRecordedRequest(f.t, nil, "since=%s&until=%s", since, until)
+	_, err := f.service.handleChanges(f.t.Context(), incoming)
+	return err
+}
+
+func (f *rollbackFixture) waitForLowerBound(timestamp client.Timestamp) error {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
+	defer cancel()
+	return f.service.waitForLowerBounds(ctx, api.ReadOptions{Minimum: timestamp})
+}
+
+// allocateInEarlierTerm returns a timestamp that precedes the epoch that the gateway knows.
+func (f *rollbackFixture) allocateInEarlierTerm() client.Timestamp {
+	timestamp := f.allocateTimestamp()
+	f.stepClock(3 * time.Second)
+	f.restartCoordinator()
+	f.allocateTimestamp()
+	return timestamp
+}
+
+func TestVerifiedLowerBoundNeedsNoCoordinator(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		lowerBound := f.allocateInEarlierTerm()
+		require.NoError(t, f.waitForLowerBound(lowerBound))
+		f.cluster.CoordinatorNodes[0].Stop()
+		require.NoError(t, f.waitForLowerBound(lowerBound))
+	})
+}
+
+func TestVerifiedLowerBoundIsRefusedAfterRollback(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		rollBack := f.copyBeforeClockStep()
+		lowerBound := f.allocateInEarlierTerm()
+		require.NoError(t, f.waitForLowerBound(lowerBound))
+		rollBack()
+		f.allocateTimestamp()
+		// The second request shows that a refused timestamp is not cached.
+		for range 2 {
+			requireSnapshotTooOld(t, f.waitForLowerBound(lowerBound))
+		}
+	})
+}
+
+// The gateway knows only the last epoch.
+func TestUnverifiedLowerBoundNeedsNoCoordinator(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		lowerBound := f.allocateInEarlierTerm()
+		f.cluster.CoordinatorNodes[0].Stop()
+		err := f.waitForLowerBound(lowerBound)
+		knownbug.ExpectFailure(t, "lower-bound-needs-coordinators", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// A consumer could have computed the same value of parameter since.
+func TestLostCheckpointAtMillisecondBoundaryIsRefused(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		keptCheckpoint := f.createCheckpoint()
+		rollBack := f.copyBeforeClockStep()
+		lostCheckpoint := f.allocateTimestamp() >> pb.TimestampCounterBits << pb.TimestampCounterBits
+		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
+		rollBack()
+		f.restartService()
+		err := f.requestBatch(lostCheckpoint, f.createCheckpoint())
+		knownbug.ExpectFailure(t, "rollback-accepts-boundary-checkpoint", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
+// The coordinators record parameter until for all consumers.
+func TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		keptCheckpoint := f.createCheckpoint()
+		rollBack := f.copyBeforeClockStep()
+		f.allocateTimestamp()
+		lostCheckpoint := keptCheckpoint + 2000<<pb.TimestampCounterBits
+		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
+		rollBack()
+		f.restartService()
+		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
+		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
+		err := f.requestBatch(lostCheckpoint, f.createCheckpoint())
+		knownbug.ExpectFailure(t, "second-consumer-validates-lost-checkpoint", func(t require.TestingT) { require.Error(t, err) })
+	})
+}
+
+// While the clock is behind, timestamps stay below the ceiling that the copy has.
+func TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		f.allocateTimestamp()
+		f.stepClock(-120 * time.Second)
+		rollBack := f.copyRunningCluster()
+		f.stepClock(30 * time.Second)
+		time.Sleep(3 * time.Second)
+		lostTimestamp := f.allocateTimestamp()
+		rollBack()
+		isRefused := f.isRefused(lostTimestamp)
+		knownbug.ExpectFailure(t, "rollback-window-grows-while-oracle-is-ahead", func(t require.TestingT) { require.True(t, isRefused) })
+	})
+}
