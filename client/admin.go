@@ -85,7 +85,7 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 		if _, err := c.AllocateTimestamp(ctx); err != nil {
 			return fmt.Errorf("drain store %q: %w", storeName, err)
 		}
-		target = cluster.ResolveStoreName(target)
+		target = cluster.resolveStoreName(target)
 		if historyStart := c.GetHistoryStart(); !isRequested || historyStart != requestedHistoryStart {
 			requestedHistoryStart = historyStart
 			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: target}); err != nil {

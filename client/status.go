@@ -143,8 +143,16 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 }
 
 // ResolveStoreName returns the ID of the only store that has name and is not lost, or else name.
-// Unlike a name, an ID never passes to a replacement.
-func (s *Status) ResolveStoreName(name string) string {
+// Unlike a name, an ID never passes to a replacement. It waits for no shard.
+func (c *Client) ResolveStoreName(ctx context.Context, name string) (string, error) {
+	cluster, err := c.getClusterStatus(ctx)
+	if err != nil {
+		return "", err
+	}
+	return cluster.resolveStoreName(name), nil
+}
+
+func (s *Status) resolveStoreName(name string) string {
 	namesakes := slices.DeleteFunc(slices.Clone(s.Stores), func(store StoreStatus) bool { return store.Name != name || store.State == "lost" })
 	if len(namesakes) != 1 {
 		return name

@@ -6,7 +6,7 @@
 
 **Cause:** the ID was taken only in the state `draining`.
 
-**Fix:** `Status.ResolveStoreName` gives it in every state but `lost`.
+**Fix:** it is taken in every state but `lost`.
 
 **Test:** `TestDrainEndsOnceNamesakeHasReplacedItsStore`.
 

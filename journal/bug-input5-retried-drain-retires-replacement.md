@@ -6,8 +6,8 @@
 
 **Cause:** each retry sent the name again.
 
-**Fix:** the command resolves the name once, and sends the ID.
+**Fix:** the command resolves the name once, by a dry run, and sends the ID. A first version read `/v1/status`, which waits 2 s for a paused store's shards. That store was then suspect, and the drain of another was refused.
 
 **Test:** `TestDrainRepeatsItsRequestWithTheStoreID`.
 
-**Cost:** one status request. Refusals name the store by its ID.
+**Cost:** one more request. Refusals name the store by its ID.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
-
-	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 func newDrainCommand() *cobra.Command {
@@ -22,14 +20,13 @@ replicas.`,
 
 // drainStore sends the ID, since a replacement may have the name by the time of a retry.
 func drainStore(ctx context.Context, connection *connection, storeName string) error {
-	var status *api.StatusResponse
+	var target string
 	if err := connection.sendRequest(ctx, func(ctx context.Context) (err error) {
-		status, err = connection.gateway.GetStatus(ctx)
+		target, err = connection.gateway.ResolveStoreName(ctx, storeName)
 		return err
 	}); err != nil {
 		return err
 	}
-	target := status.Cluster.ResolveStoreName(storeName)
 	return connection.sendRequest(ctx, func(ctx context.Context) error { return connection.gateway.Drain(ctx, target) })
 }
 

@@ -17,7 +17,11 @@ func TestDrainRepeatsItsRequestWithTheStoreID(t *testing.T) {
 	gateway := startGateway(t)
 	store := decodeResult[api.StatusResponse](t, gateway.requireSuccess(t, "status", "--json")).Cluster.Stores[0]
 	var requestCount atomic.Int64
-	proxy := gateway.interceptRequests(t, "/v1/drain", func(writer http.ResponseWriter, request *http.Request, _ http.Handler) {
+	proxy := gateway.interceptRequests(t, "/v1/drain", func(writer http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Query().Has("dry_run") {
+			forward.ServeHTTP(writer, request)
+			return
+		}
 		assert.Equal(t, store.ID, request.URL.Query().Get("store"))
 		if requestCount.Add(1) == 1 {
 			writer.WriteHeader(http.StatusBadGateway)

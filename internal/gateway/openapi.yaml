@@ -899,11 +899,12 @@ paths:
       summary: Move every replica off a store
       parameters:
         - $ref: "#/components/parameters/store"
+        - {name: dry_run, in: query, description: "Move nothing, and return `store`.", schema: {type: boolean}}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The store holds no replica.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
+          description: The store holds no replica, unless this is a dry run.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DrainResponse"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -1040,6 +1041,10 @@ components:
       type: array
       items: {type: string, enum: [nofollow, ugc, sponsored]}
     Empty: {type: object}
+    DrainResponse:
+      type: object
+      properties:
+        store: {type: string, description: "Only after a dry run: the ID of the only store of that name that is not lost, or else the request's value."}
     Snapshot:
       type: object
       required: [snapshot, index_id, snapshot_age_ms]

@@ -23,6 +23,7 @@ var typeBySchemaName = map[string]any{
 	"BackupResponse":       api.BackupResponse{},
 	"FinishRestoreRequest": api.FinishRestoreRequest{},
 	"CountResponse":        api.CountResponse{},
+	"DrainResponse":        api.DrainResponse{},
 	"ExpireResponse":       api.ExpireResponse{},
 	"BlockResponse":        api.BlockResponse{},
 	"BlocksResponse":       api.BlocksResponse{},
@@ -212,6 +213,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	// A new coordinator refuses the command until it has heard from the stores.
 	waitUntil(t, func() bool { return gateway.Drain(t.Context(), spare.Name) == nil })
 	send(http.MethodPost, "/v1/drain?store="+spare.Name, "", "")
+	send(http.MethodPost, "/v1/drain?dry_run=true&store="+spare.Name, "", "")
 	spare.Stop()
 	waitUntil(t, func() bool { return gateway.DeclareLost(t.Context(), spare.Name) == nil })
 	send(http.MethodPost, "/v1/declare-lost?store="+spare.Name, "", "")

@@ -82,7 +82,19 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 }
 
 func (s *service) handleDrain(ctx context.Context, incoming *request) (any, error) {
-	return s.runStoreCommand(ctx, incoming, s.cluster.Drain)
+	isDryRun, err := incoming.getBool("dry_run")
+	if err != nil {
+		return nil, err
+	}
+	if !isDryRun {
+		return s.runStoreCommand(ctx, incoming, s.cluster.Drain)
+	}
+	var response api.DrainResponse
+	_, err = s.runStoreCommand(ctx, incoming, func(ctx context.Context, storeName string) (err error) {
+		response.Store, err = s.cluster.ResolveStoreName(ctx, storeName)
+		return err
+	})
+	return response, err
 }
 
 func (s *service) handleDeclareLost(ctx context.Context, incoming *request) (any, error) {

@@ -191,6 +191,15 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 	return err
 }
 
+// ResolveStoreName returns the value for Drain that keeps naming the same store.
+func (c *Client) ResolveStoreName(ctx context.Context, storeName string) (string, error) {
+	response, err := call[DrainResponse](ctx, c, http.MethodPost, "/v1/drain", url.Values{"store": {storeName}, "dry_run": {"true"}}, nil)
+	if err != nil {
+		return "", err
+	}
+	return response.Store, nil
+}
+
 // DeclareLost tells the cluster that the disk of storeName is permanently lost.
 func (c *Client) DeclareLost(ctx context.Context, storeName string) error {
 	_, err := call[struct{}](ctx, c, http.MethodPost, "/v1/declare-lost", url.Values{"store": {storeName}}, nil)

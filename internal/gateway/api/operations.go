@@ -129,3 +129,9 @@ type StatusResponse struct {
 	// Usage is that of the gateway that answered.
 	Usage client.ProcessUsage `json:"usage"`
 }
+
+// DrainResponse answers a drain with dry_run.
+type DrainResponse struct {
+	// Store is the ID of the only store of that name that is not lost, or else the request's value.
+	Store string `json:"store,omitempty"`
+}
