@@ -142,8 +142,9 @@ func (c *Client) getClusterStatus(ctx context.Context) (*Status, error) {
 	return newStatus(cluster), nil
 }
 
-// ResolveStoreName returns the ID of the only store that has name and is not lost, or else name.
-// Unlike a name, an ID never passes to a replacement. It waits for no shard.
+// ResolveStoreName returns the ID of the store that has name, preferring one that is not lost, or
+// name if that is not exactly one store. Unlike a name, an ID never passes to a replacement.
+// It waits for no shard.
 func (c *Client) ResolveStoreName(ctx context.Context, name string) (string, error) {
 	cluster, err := c.getClusterStatus(ctx)
 	if err != nil {
@@ -153,7 +154,10 @@ func (c *Client) ResolveStoreName(ctx context.Context, name string) (string, err
 }
 
 func (s *Status) resolveStoreName(name string) string {
-	namesakes := slices.DeleteFunc(slices.Clone(s.Stores), func(store StoreStatus) bool { return store.Name != name || store.State == "lost" })
+	namesakes := slices.DeleteFunc(slices.Clone(s.Stores), func(store StoreStatus) bool { return store.Name != name })
+	if len(namesakes) > 1 {
+		namesakes = slices.DeleteFunc(namesakes, func(store StoreStatus) bool { return store.State == "lost" })
+	}
 	if len(namesakes) != 1 {
 		return name
 	}

@@ -6,7 +6,7 @@
 
 **Cause:** the ID was taken only in the state `draining`.
 
-**Fix:** it is taken in every state but `lost`.
+**Fix:** it is taken in every state; at first [not in `lost`](bug-late4-drain-of-lost-store-follows-name.md).
 
 **Test:** `TestDrainEndsOnceNamesakeHasReplacedItsStore`.
 

@@ -1044,7 +1044,7 @@ components:
     DrainResponse:
       type: object
       properties:
-        store: {type: string, description: "Only after a dry run: the ID of the only store of that name that is not lost, or else the request's value."}
+        store: {type: string, description: "Only after a dry run: the ID of the store of that name, preferring one that is not lost, or the request's value if that is not exactly one store."}
     Snapshot:
       type: object
       required: [snapshot, index_id, snapshot_age_ms]

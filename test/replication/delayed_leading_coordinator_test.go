@@ -149,7 +149,8 @@ func TestConcurrentTimestampsPassDelayedLeaderWithoutSuccessor(t *testing.T) {
 		var callers sync.WaitGroup
 		var mutex sync.Mutex
 		var durations []time.Duration
-		for range 4 {
+		const callerCount = 4
+		for range callerCount {
 			caller := f.NewClient()
 			callers.Go(func() {
 				for time.Since(startTime) < time.Minute {
@@ -170,8 +171,9 @@ func TestConcurrentTimestampsPassDelayedLeaderWithoutSuccessor(t *testing.T) {
 			time.Sleep(700 * time.Millisecond)
 		}
 		callers.Wait()
-		// A rare request waits for more round trips than its attempt allows, and is repeated.
+		// A rare batch waits for more round trips than its attempt allows, and is repeated once.
 		slices.Sort(durations)
-		require.Less(t, durations[len(durations)*3/4], 4*roundTrip)
+		require.Less(t, durations[len(durations)-1-callerCount], 4*roundTrip)
+		require.Less(t, durations[len(durations)-1], 8*roundTrip)
 	})
 }

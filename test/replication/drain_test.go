@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -81,18 +80,21 @@ func TestDrainContinuesAfterRebuild(t *testing.T) {
 // Failure: the drain waits for the new store of that name, and drains it in a later history.
 func TestDrainEndsOnceNamesakeHasReplacedItsStore(t *testing.T) {
 	t.Parallel()
-	for _, isDown := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isDown=%t", isDown), func(t *testing.T) {
+	for _, state := range []string{"live", "suspect", "lost"} {
+		t.Run(state, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{})
 				f.workload.verifyReplicas()
 				replaced := f.StoreNodes[2]
 				replacedID := f.getStoreID(replaced)
 				f.getStoreID(f.AddStore())
-				if isDown {
+				if state != "live" {
 					replaced.Kill()
 				}
 				f.advanceTime(3 * time.Second)
+				if state == "lost" {
+					f.retryUntilSuccess("declare the store lost", func() error { return f.client.DeclareLost(f.ctx, replaced.Name) })
+				}
 				drain := startCall(func() error { return f.client.Drain(f.ctx, replaced.Name) })
 				f.waitUntil("the store has the drain mark", func() bool {
 					return slices.ContainsFunc(f.getStatus().Stores, func(status *pb.StoreStatus) bool { return status.Store.IsDraining })

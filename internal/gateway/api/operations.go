@@ -132,6 +132,6 @@ type StatusResponse struct {
 
 // DrainResponse answers a drain with dry_run.
 type DrainResponse struct {
-	// Store is the ID of the only store of that name that is not lost, or else the request's value.
+	// Store is the result of client.Client.ResolveStoreName.
 	Store string `json:"store,omitempty"`
 }
