@@ -8,4 +8,4 @@
 
 **Test.** `test_entry_of_script_request_is_cache_miss_for_page_request` in `test/clients/test_scrapy_pipeline.py`.
 
-**Cost.** Requests for one URL that differ in those headers are no longer duplicates. In a custom storage, a fragment that a crawl without this pipeline has stored is still a hit.
+**Cost.** Requests for one URL that differ in those headers are no longer duplicates. A custom storage needed [a second fix](bug-scrapy-custom-cache-returns-fragment.md).

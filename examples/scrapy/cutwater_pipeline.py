@@ -55,8 +55,9 @@ INCOMPLETE_FLAGS = {"dataloss", "download_stopped"}
 MTIME_RESOLUTION_SECONDS = 2
 # The pipeline adds this file or DBM key to each entry of the HTTP cache.
 CACHE_DIGEST_NAME = "cutwater_digest"
-# A cached response has the FORWARDED_REQUEST_HEADERS of its request in this header, if there were any.
+# A cached response has a hash of the FORWARDED_REQUEST_HEADERS of its request in this header, or PAGE_VARIANT if there were none.
 CACHE_VARIANT_HEADER = "Cutwater-Request-Variant"
+PAGE_VARIANT = b"page"
 # These handlers report a connection reset inside any body, the first through report_resets_as_data_loss.
 SUPPORTED_DOWNLOAD_HANDLERS = {
     "scrapy.core.downloader.handlers.http11.HTTP11DownloadHandler",
@@ -231,10 +232,9 @@ def require_entry_digests(storage: FilesystemCacheStorage | DbmCacheStorage) -> 
     storage.retrieve_response = retrieve_verified_response  # type: ignore[method-assign]
 
 
-def encode_request_variant(request: Request) -> bytes | None:
-    """Return None if request has none of FORWARDED_REQUEST_HEADERS."""
+def encode_request_variant(request: Request) -> bytes:
     values = [request.headers.getlist(name) for name in FORWARDED_REQUEST_HEADERS]
-    return hashlib.sha256(repr(values).encode()).hexdigest().encode() if any(values) else None
+    return hashlib.sha256(repr(values).encode()).hexdigest().encode() if any(values) else PAGE_VARIANT
 
 
 def check_cache_reads(spider: Spider) -> None:
@@ -243,14 +243,16 @@ def check_cache_reads(spider: Spider) -> None:
     if middleware is None:
         return
     storage = middleware.storage
+    # Without a digest, only CACHE_VARIANT_HEADER shows that this pipeline has stored an entry.
+    default_variant: bytes | None = None
     if isinstance(storage, FilesystemCacheStorage | DbmCacheStorage):
         require_entry_digests(storage)
+        default_variant = PAGE_VARIANT
     store_response, retrieve_response = storage.store_response, storage.retrieve_response
 
     def store_response_with_variant(spider: Spider, request: Request, response: Response) -> None:
-        if variant := encode_request_variant(request):
-            response = response.replace()
-            response.headers[CACHE_VARIANT_HEADER] = variant
+        response = response.replace()
+        response.headers[CACHE_VARIANT_HEADER] = encode_request_variant(request)
         store_response(spider, request, response)
 
     def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
@@ -258,7 +260,7 @@ def check_cache_reads(spider: Spider) -> None:
         # Another fingerprinter may have stored the response for another URL under the key of request.
         if response is None or is_cache_entry_cut(request, response) or normalize_url(response.url) != normalize_url(request.url):
             return None
-        if response.headers.get(CACHE_VARIANT_HEADER) != encode_request_variant(request):
+        if (response.headers.get(CACHE_VARIANT_HEADER) or default_variant) != encode_request_variant(request):
             return None
         response.headers.pop(CACHE_VARIANT_HEADER, None)
         if encodings := response.headers.getlist("Content-Encoding"):

@@ -330,6 +330,18 @@ class PipelineTest(unittest.TestCase):
                     self.crawl_with_cache(path, self.site_url, "DummyPolicy", *arguments, *header_arguments)
                     self.assertEqual(self.server.request_counts[path], expected_count)
 
+    def test_unmarked_entry_of_custom_storage_is_cache_miss(self) -> None:
+        arguments = self.install_delegating_storage()
+        (self.work_directory / "plain_spider.py").write_text(SPIDER_WITHOUT_PIPELINE)
+        plain_arguments = ["-a", f"url={self.site_url}/cache-custom", "-s", 'DEFAULT_REQUEST_HEADERS={"X-Requested-With": "XMLHttpRequest"}']
+        plain_arguments += ["-s", "HTTPCACHE_ENABLED=True", "-s", f"HTTPCACHE_DIR={self.work_directory}/cache"]
+        self.run_spider(self.work_directory / "plain_spider.py", self.site_url, arguments + plain_arguments, 0)
+        self.assertEqual(self.server.request_counts["/cache-custom"], 1)
+        arguments += ["-s", "REQUEST_FINGERPRINTER_CLASS=scrapy.utils.request.RequestFingerprinter"]
+        for _ in range(2):
+            self.crawl_with_cache("/cache-custom", self.site_url, "DummyPolicy", *arguments)
+            self.assertEqual(self.server.request_counts["/cache-custom"], 2)
+
     def run_site_spider(self, path: str, *arguments: str) -> subprocess.CompletedProcess[str]:
         (self.work_directory / "urls.txt").write_text(self.site_url + path)
         command = [sys.executable, "-B", "-m", "scrapy", "runspider", EXAMPLE_DIRECTORY / "site_spider.py", "-a", "url_file=urls.txt"]
