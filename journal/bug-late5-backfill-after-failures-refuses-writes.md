@@ -1,13 +1,13 @@
-# After a period of failures, a backfill with `ErrIncomplete` refuses writes
-
-**Status:** open, as `backfill-after-failures-refuses-writes`. No fix was attempted: it was found when no time was left to test one.
+# After a period of failures, a backfill with `ErrIncomplete` refused writes
 
 **Who found it:** a model testing [the fix for incomplete backfills](bug-blocks4-incomplete-backfill-refuses-writes.md), which covers only rows that never fail.
 
-**How it showed:** a weak observer with `Backfill` and `ThrottlesWrites` needed 30 runs for each of 40,000 rows, and failed on them for the first 35 s. Once it worked again, writes got `ErrOverloaded`: 140 of 305, 88 of 251 and 56 of 274 in three runs. The refusals had not ended 25 to 35 s later. None was refused after 15 s of failures, without failures, or with one run for each row. No answer was wrong.
+**How it showed:** a weak observer with `Backfill` and `ThrottlesWrites` needed 30 runs for each of 40,000 rows, and failed on them for the first 35 s. Once it worked again, writes got `ErrOverloaded`: 140 of 305, 88 of 251 and 56 of 274 in three runs. No answer was wrong.
 
-**Cause:** a failed row leaves its step, so the backfill adds further steps, up to nine times `--max-backlog` of blocked rows. An incomplete retry then unblocks each row without clearing it (`queue.release`). It is in no step, so `hasFullBacklog` counts it.
+**Cause:** a failed row leaves its step, so the backfill adds further steps, up to nine times `--max-backlog` of blocked rows. The backlog limit ignored only blocked rows and the latest step, and both are soft state. An incomplete retry unblocks a row without clearing it, and a new leader knows neither, so the rows then counted.
 
-**The tester's lead, untried:** in `hasFullBacklog`, omit each row whose notifications all come from the backfill, whether or not it is in the latest step. Or retry blocked rows only while the runnable queue is short.
+**Fix:** the limit ignores each row that still has the notification of the backfill, which any leader can tell from its timestamp. Those rows count toward the half of the queue's memory at which a backfill adds no step. Retrying blocked rows only while the queue is short was not built: it does not cover a new leader.
 
-**Test:** `TestIncompleteRetriesOfFailedBackfillDoNotFillBacklog`, marked as expected to fail.
+**Tests:** `TestIncompleteRetriesOfFailedBackfillDoNotFillBacklog`, `TestNewLeaderCountsOnlyWrittenRowsAsBacklog` and `TestIncompleteRetriesOfFailedBackfillStayWithinMemoryLimit`. The original load had 0 of 236 writes refused, at a backlog of 23,331.
+
+**Cost:** one lookup of the registration for each notification in the leader. Written rows still queue behind the backfill's rows, so after such a period they wait longer, and a high rate of writes reaches the limit sooner.

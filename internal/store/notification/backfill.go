@@ -46,7 +46,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	}
 	weight := q.weight
 	if q.backfillStep.isComplete() {
-		weight = q.measureBlocked().weight
+		weight = q.measureBlocked().weight + q.backfilledKeyBytes + q.backfilledCount*notificationOverhead
 	}
 	// Beyond this limit, further failures would make IsFull refuse writes.
 	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || weight > s.maxWeight/2) {

@@ -31,6 +31,10 @@ type queue struct {
 	weight, redundantWeight int
 	// keyBytes is the size of the keys of all rows, and blockedKeyBytes that of the blocked ones.
 	keyBytes, blockedKeyBytes int
+	// backfillTimestamp is that of the notifications of the observer's backfill, or zero.
+	backfillTimestamp uint64
+	// backfilledCount and backfilledKeyBytes measure the rows with isBackfilled that are not blocked.
+	backfilledCount, backfilledKeyBytes int
 	// ready and due may still have rows that have left rows.
 	ready   []*notifiedRow
 	blocked map[*notifiedRow]struct{}
@@ -89,6 +93,9 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 		q.redundantWeight += row.getWeight(1)
 	}
 	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
+	if notification.Timestamp <= q.backfillTimestamp {
+		q.setBackfilled(row, true)
+	}
 	if row.blockage != nil && row.blockage.failureCount > 0 {
 		// The observer may succeed on the new version.
 		*row.blockage = blockage{cause: row.blockage.cause}
@@ -114,6 +121,9 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 	removedCount := previousCount - len(row.timestamps)
 	q.notificationCount, q.weight = q.notificationCount-removedCount, q.weight-row.getWeight(removedCount)
 	q.redundantWeight -= row.getWeight(min(removedCount, max(previousCount-2, 0)))
+	if row.isBackfilled && (len(row.timestamps) == 0 || slices.Min(row.timestamps) > q.backfillTimestamp) {
+		q.setBackfilled(row, false)
+	}
 	if len(row.timestamps) == 0 {
 		if q.rows[row.key] != nil {
 			q.keyBytes -= len(row.key)
@@ -126,11 +136,30 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 }
 
 func (q *queue) setBlocked(row *notifiedRow, isBlocked bool) {
+	q.countBackfilled(row, -1)
 	if _, wasBlocked := q.blocked[row]; isBlocked && !wasBlocked {
 		q.blocked[row], q.blockedKeyBytes = struct{}{}, q.blockedKeyBytes+len(row.key)
 	} else if !isBlocked && wasBlocked {
 		delete(q.blocked, row)
 		q.blockedKeyBytes -= len(row.key)
+	}
+	q.countBackfilled(row, 1)
+}
+
+func (q *queue) setBackfilled(row *notifiedRow, isBackfilled bool) {
+	q.countBackfilled(row, -1)
+	row.isBackfilled = isBackfilled
+	q.countBackfilled(row, 1)
+}
+
+// countBackfilled adds row to backfilledCount and backfilledKeyBytes if they cover it, or with a
+// sign of -1 subtracts it.
+func (q *queue) countBackfilled(row *notifiedRow, sign int) {
+	if !row.isBackfilled {
+		return
+	}
+	if _, isBlocked := q.blocked[row]; !isBlocked {
+		q.backfilledCount, q.backfilledKeyBytes = q.backfilledCount+sign, q.backfilledKeyBytes+sign*len(row.key)
 	}
 }
 

@@ -58,6 +58,7 @@ func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
 			q = newQueue(s.getWakeup(notification.Observer))
 			s.byObserver[notification.Observer] = q
 		}
+		q.backfillTimestamp = s.getMinRunTimestamp(notification.Observer)
 		q.add(notification, now)
 	}
 }
@@ -78,11 +79,11 @@ func (s *Queues) HasFailedRow(observer string, row []byte) bool {
 	return notified != nil && notified.blockage != nil && notified.blockage.failureCount > 0
 }
 
-// hasFullBacklog ignores blocked rows and the latest backfill step. The keys of up to
-// maxBackfillRows rows never fill a backlog.
+// hasFullBacklog ignores blocked rows, and those of a backfill, which measureBackfillCapacity
+// bounds. The keys of up to maxBackfillRows rows never fill a backlog.
 func (s *Queues) hasFullBacklog(q *queue) bool {
-	rowCount := len(q.rows) - len(q.blocked) - len(q.backfillStep.pendingRows)
-	return rowCount >= s.maxBacklog || (rowCount > maxBackfillRows && q.keyBytes-q.blockedKeyBytes-q.backfillStep.keyBytes >= s.getKeyBytesLimit())
+	rowCount := len(q.rows) - len(q.blocked) - q.backfilledCount
+	return rowCount >= s.maxBacklog || (rowCount > maxBackfillRows && q.keyBytes-q.blockedKeyBytes-q.backfilledKeyBytes >= s.getKeyBytesLimit())
 }
 
 func (s *Queues) getKeyBytesLimit() int {

@@ -27,8 +27,10 @@ type notifiedRow struct {
 	claim *Claim
 	// isClaimComplete is set if claim was granted by this queue after the row's last reload.
 	isClaimComplete bool
-	queuedAt        time.Time
-	blockage        *blockage
+	// isBackfilled is set while the row has a notification at or below the queue's backfillTimestamp.
+	isBackfilled bool
+	queuedAt     time.Time
+	blockage     *blockage
 	// step is nil unless the row is one of its pendingRows.
 	step *reservedStep
 	// stepTimestamp is the newest notification that step has added to the row.
