@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -47,13 +46,7 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, IsFailing: store.IsFailing})
 	}
 	// Another worker is likely to serve such a store much sooner.
-	request.DelayedAddresses = c.router.GetLinks().ListDelayedAddresses()
-	request.UnreachableAddresses = slices.Clone(request.DelayedAddresses)
-	for _, fault := range c.router.GetLinks().ListFaults() {
-		if fault.PeerAddress == "" && !slices.Contains(request.DelayedAddresses, fault.Address) {
-			request.UnreachableAddresses = append(request.UnreachableAddresses, fault.Address)
-		}
-	}
+	request.UnreachableAddresses = c.router.GetLinks().WatchUnreachableStores()
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AssignStores, request)
 	if err != nil {
 		return nil, 0, err

@@ -8,6 +8,6 @@
 
 **Fix:** the worker says which of those stores are only delayed. If all are, the exclusion ends 15 s after the last such report.
 
-**Test:** `TestExclusionForDelayEndsSoonAfterDelay`.
+**Test:** `TestExclusionEndsSoonAfterLastReportOfFault`. [A later fix](bug-brief-cut-excludes-worker.md) treats every fault in this way.
 
 **Cost:** a worker whose own traffic causes the delay can be tried again every 15 s, if the others are overloaded.

@@ -31,16 +31,7 @@ func (t *Table) GetTimeoutExtension(address string) time.Duration {
 	return 0
 }
 
-// ListDelayedAddresses returns the nodes that answer, but later than a search would accept a path.
-func (t *Table) ListDelayedAddresses() (addresses []string) {
-	for address, l := range t.links.Range {
-		if l.(*link).isDelayed() {
-			addresses = append(addresses, address.(string))
-		}
-	}
-	return addresses
-}
-
+// isDelayed reports that the node answers, but later than a search would accept a path.
 func (l *link) isDelayed() bool { return time.Duration(l.delay.Load()) >= probeTimeout }
 
 // startDelayMeasurement probes the link until a probe is fast or fails. Each probe follows the

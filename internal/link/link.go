@@ -64,6 +64,8 @@ type link struct {
 	isRepairing atomic.Bool
 	// isUnreachable is set from a failed search until the next answer or the end of repair.
 	isUnreachable atomic.Bool
+	// isWatched makes repair go on without requests while isUnreachable is set.
+	isWatched atomic.Bool
 	// usesPaddedProbes is set during a repair that a stalled connection has begun.
 	usesPaddedProbes atomic.Bool
 	// delay is the time.Duration of the last slow probe while isMeasuringDelay is set, or zero.
@@ -116,11 +118,12 @@ func (l *link) repairStall() {
 }
 
 // repair returns once the link is direct and has no overdue request. So a node that is
-// down is probed only for as long as this process sends it requests.
+// down is probed only for as long as this process sends it requests, unless isWatched is set.
 func (l *link) repair() {
 	defer l.isRepairing.Store(false)
 	defer l.isUnreachable.Store(false)
 	defer l.usesPaddedProbes.Store(false)
+	defer l.isWatched.Store(false)
 	for answeredProbeCount := 0; l.table.ctx.Err() == nil; {
 		previous := l.path.Load()
 		switch {
@@ -128,7 +131,7 @@ func (l *link) repair() {
 			l.recordAnswer()
 			l.setPath(directPath)
 			return
-		case l.isSilent():
+		case l.isSilent() || (l.isWatched.Load() && l.isUnreachable.Load()):
 			l.replacePath()
 			l.waitUntil(searchDelay, func() bool { return !l.isUnreachable.Load() })
 		case previous.peerAddress == directPath:

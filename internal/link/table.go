@@ -98,6 +98,18 @@ func (t *Table) ListFaults() (faults []*pb.LinkFault) {
 	return faults
 }
 
+// WatchUnreachableStores returns the addresses of the stores that answer on no path, or later than
+// a search would accept. Each is then probed until that ends, also if it gets no request.
+func (t *Table) WatchUnreachableStores() (addresses []string) {
+	for _, fault := range t.ListFaults() {
+		if (fault.IsDelayed || fault.PeerAddress == directPath) && slices.Contains(t.members.Load().Stores, fault.Address) {
+			t.findLink(fault.Address).isWatched.Store(true)
+			addresses = append(addresses, fault.Address)
+		}
+	}
+	return addresses
+}
+
 // WaitForFault returns true once a link has a fault, or false once the table's context
 // has ended. It is for one goroutine.
 func (t *Table) WaitForFault() bool {

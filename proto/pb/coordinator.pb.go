@@ -1427,12 +1427,10 @@ type AssignmentRequest struct {
 	Usage            *ProcessUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The rows that the worker has run again after a failed transaction.
 	RepeatedRowCount uint64 `protobuf:"varint,8,opt,name=repeated_row_count,json=repeatedRowCount,proto3" json:"repeated_row_count,omitempty"`
-	// The nodes that the worker reaches on no path.
+	// The stores that the worker reaches on no path, or only with a long delay. It probes them until that ends.
 	UnreachableAddresses []string `protobuf:"bytes,70,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
-	// Those of unreachable_addresses that answer, but late. The worker probes them until that ends.
-	DelayedAddresses []string `protobuf:"bytes,190,rep,name=delayed_addresses,json=delayedAddresses,proto3" json:"delayed_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *AssignmentRequest) Reset() {
@@ -1524,13 +1522,6 @@ func (x *AssignmentRequest) GetRepeatedRowCount() uint64 {
 func (x *AssignmentRequest) GetUnreachableAddresses() []string {
 	if x != nil {
 		return x.UnreachableAddresses
-	}
-	return nil
-}
-
-func (x *AssignmentRequest) GetDelayedAddresses() []string {
-	if x != nil {
-		return x.DelayedAddresses
 	}
 	return nil
 }
@@ -3572,7 +3563,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xa5\x03\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xff\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -3584,8 +3575,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x05usage\x18\a \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
 	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\x123\n" +
-	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddresses\x12,\n" +
-	"\x11delayed_addresses\x18\xbe\x01 \x03(\tR\x10delayedAddresses\"W\n" +
+	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddressesJ\x06\b\xbe\x01\x10\xbf\x01\"W\n" +
 	"\tStoreLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +

@@ -460,11 +460,6 @@ func (m *AssignmentRequest) CloneVT() *AssignmentRequest {
 		copy(tmpContainer, rhs)
 		r.UnreachableAddresses = tmpContainer
 	}
-	if rhs := m.DelayedAddresses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.DelayedAddresses = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1877,15 +1872,6 @@ func (this *AssignmentRequest) EqualVT(that *AssignmentRequest) bool {
 	}
 	for i, vx := range this.UnreachableAddresses {
 		vy := that.UnreachableAddresses[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.DelayedAddresses) != len(that.DelayedAddresses) {
-		return false
-	}
-	for i, vx := range this.DelayedAddresses {
-		vy := that.DelayedAddresses[i]
 		if vx != vy {
 			return false
 		}
@@ -4278,17 +4264,6 @@ func (m *AssignmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.DelayedAddresses) > 0 {
-		for iNdEx := len(m.DelayedAddresses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.DelayedAddresses[iNdEx])
-			copy(dAtA[i:], m.DelayedAddresses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelayedAddresses[iNdEx])))
-			i--
-			dAtA[i] = 0xb
-			i--
-			dAtA[i] = 0xf2
-		}
 	}
 	if len(m.UnreachableAddresses) > 0 {
 		for iNdEx := len(m.UnreachableAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -6753,12 +6728,6 @@ func (m *AssignmentRequest) SizeVT() (n int) {
 	}
 	if len(m.UnreachableAddresses) > 0 {
 		for _, s := range m.UnreachableAddresses {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.DelayedAddresses) > 0 {
-		for _, s := range m.DelayedAddresses {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -11131,38 +11100,6 @@ func (m *AssignmentRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 190:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayedAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DelayedAddresses = append(m.DelayedAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -19663,42 +19600,6 @@ func (m *AssignmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, stringValue)
-			iNdEx = postIndex
-		case 190:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelayedAddresses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			var stringValue string
-			if intStringLen > 0 {
-				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
-			}
-			m.DelayedAddresses = append(m.DelayedAddresses, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -97,12 +97,12 @@ func TestConditionalWritePassesDelayedLinkBetweenStoreAndCoordinator(t *testing.
 func TestWorkerReportsDelayedStoreAsUnreachable(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
-		var reported, reportedAsDelayed []string
+		var reported []string
 		worker := f.cluster.NewClient(link.WithDialer(f.network.NewHost(delayedHost).Dial), grpc.WithChainUnaryInterceptor(func(
 			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 		) error {
 			if assignment, isAssignment := request.(*pb.AssignmentRequest); isAssignment {
-				reported, reportedAsDelayed = assignment.UnreachableAddresses, assignment.DelayedAddresses
+				reported = assignment.UnreachableAddresses
 			}
 			return invoke(ctx, method, request, response, connection, options...)
 		}))
@@ -115,6 +115,5 @@ func TestWorkerReportsDelayedStoreAsUnreachable(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.router.Refresh(f.ctx, []byte("t:a")))
 		require.Contains(t, reported, f.router.GetDirectory().Stores[f.findShard("t:a").Membership.Members[0].NodeId].Address)
-		require.Subset(t, reportedAsDelayed, reported)
 	})
 }

@@ -12,13 +12,12 @@ import (
 // A transaction touches most stores, so a worker that reaches one leader on no path
 // commits nothing, and would go on claiming the rows of all its stores.
 
-// exclusionDuration is how long such a worker stands by. It then sends no request to the
-// store, so only another try shows whether the fault has ended.
-const exclusionDuration = 5 * time.Minute
+// exclusionDuration is how long such a worker stands by. It goes on probing the store, and
+// each of its reports renews the exclusion until the fault has ended.
+const exclusionDuration = 3 * maxStandbyDelay
 
-// delayExclusionDuration applies instead if the stores answered, but late. The worker then goes
-// on probing them, and each of its reports renews the exclusion until the delay has ended.
-const delayExclusionDuration = 3 * maxStandbyDelay
+// exclusionRetention is how long the exclusion state of an expired worker is kept.
+const exclusionRetention = 5 * time.Minute
 
 // includesLeader reports whether a live store that leads a shard is at one of addresses.
 func (s Stores) includesLeader(addresses []string) bool {
@@ -28,7 +27,7 @@ func (s Stores) includesLeader(addresses []string) bool {
 }
 
 func (w *worker) isExcluded(now time.Time) bool {
-	return now.Before(cmp.Or(w.delayExclusionEnd, w.exclusionEnd))
+	return now.Before(w.exclusionEnd)
 }
 
 // updateExclusion reports whether caller is to have no store. It waits for leaseTimeout,
@@ -38,11 +37,7 @@ func (p *pool) updateExclusion(caller *worker, request *pb.AssignmentRequest, st
 	if !isCutOff {
 		caller.cutOffTime = time.Time{}
 	} else if caller.cutOffTime = cmp.Or(caller.cutOffTime, now); now.Sub(caller.cutOffTime) >= leaseTimeout {
-		caller.exclusionEnd, caller.delayExclusionEnd = now.Add(exclusionDuration), time.Time{}
-		isDelayed := func(address string) bool { return slices.Contains(request.DelayedAddresses, address) }
-		if !stores.includesLeader(slices.DeleteFunc(slices.Clone(request.UnreachableAddresses), isDelayed)) {
-			caller.delayExclusionEnd = now.Add(delayExclusionDuration)
-		}
+		caller.exclusionEnd = now.Add(exclusionDuration)
 	}
 	if caller.isExcluded(now) {
 		for _, other := range p.workers {
@@ -56,20 +51,20 @@ func (p *pool) updateExclusion(caller *worker, request *pb.AssignmentRequest, st
 	return false
 }
 
-// saveExclusion keeps the exclusion state of an expired worker for exclusionDuration, since
+// saveExclusion keeps the exclusion state of an expired worker for exclusionRetention, since
 // the calls of a worker on a delayed link can be more than leaseTimeout apart.
 func (p *pool) saveExclusion(expired *worker, now time.Time) {
 	if expired.cutOffTime.IsZero() && !expired.isExcluded(now) {
 		return
 	}
-	maps.DeleteFunc(p.expiredCutOff, func(_ uint64, w *worker) bool { return now.Sub(w.expiry) > exclusionDuration })
+	maps.DeleteFunc(p.expiredCutOff, func(_ uint64, w *worker) bool { return now.Sub(w.expiry) > exclusionRetention })
 	p.expiredCutOff[expired.id] = expired
 }
 
 // restoreExclusion gives caller the state that saveExclusion kept under its ID, if any.
 func (p *pool) restoreExclusion(caller *worker) {
 	if expired := p.expiredCutOff[caller.id]; expired != nil {
-		caller.cutOffTime, caller.exclusionEnd, caller.delayExclusionEnd = expired.cutOffTime, expired.exclusionEnd, expired.delayExclusionEnd
+		caller.cutOffTime, caller.exclusionEnd = expired.cutOffTime, expired.exclusionEnd
 		delete(p.expiredCutOff, caller.id)
 	}
 }

@@ -40,31 +40,19 @@ func TestWorkerWhoseCallsOutlastItsLeaseIsExcluded(t *testing.T) {
 	}
 }
 
-// Failure: each worker that has served during the delay stands by for 5 minutes, beside an overloaded one.
-func TestExclusionForDelayEndsSoonAfterDelay(t *testing.T) {
+// Failure: each worker that has served during the fault stands by for 5 minutes, beside an overloaded one.
+func TestExclusionEndsSoonAfterLastReportOfFault(t *testing.T) {
 	t.Parallel()
-	for name, testCase := range map[string]struct {
-		delayedAddresses  []string
-		expectedWorkerIDs []uint64
-	}{
-		"all stores are delayed":   {[]string{"2", "3"}, []uint64{1, 2}},
-		"one store is unreachable": {[]string{"2"}, []uint64{2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s := newSimulation(4, 2)
-			s.setTotalLoad(4)
-			s.runFor(10 * time.Second)
-			require.Equal(t, []uint64{1, 2}, s.listActiveWorkers())
-			worker := s.workers[1]
-			worker.unreachableAddresses, worker.delayedAddresses = []string{"2", "3"}, testCase.delayedAddresses
-			for range 20 {
-				s.runFor(3 * time.Second)
-				require.Equal(t, []uint64{2}, s.listActiveWorkers())
-			}
-			worker.unreachableAddresses, worker.delayedAddresses = nil, nil
-			s.runFor(20 * time.Second)
-			require.Equal(t, testCase.expectedWorkerIDs, s.listActiveWorkers())
-		})
+	s := newSimulation(4, 2)
+	s.setTotalLoad(4)
+	s.runFor(10 * time.Second)
+	require.Equal(t, []uint64{1, 2}, s.listActiveWorkers())
+	s.workers[1].unreachableAddresses = []string{"2", "3"}
+	for range 20 {
+		s.runFor(3 * time.Second)
+		require.Equal(t, []uint64{2}, s.listActiveWorkers())
 	}
+	s.workers[1].unreachableAddresses = nil
+	s.runFor(20 * time.Second)
+	require.Equal(t, []uint64{1, 2}, s.listActiveWorkers())
 }

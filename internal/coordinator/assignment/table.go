@@ -74,8 +74,6 @@ type worker struct {
 	// cutOffTime is zero unless the worker has been cut off since then. It is given no
 	// store before exclusionEnd, if another worker can serve.
 	cutOffTime, exclusionEnd time.Time
-	// delayExclusionEnd ends the exclusion earlier. It is zero unless delays were its only cause.
-	delayExclusionEnd time.Time
 }
 
 // Assign records a worker's report, and returns its stores and the delay until its next call.

@@ -22,7 +22,6 @@ type simulatedWorker struct {
 	// failingNodeID is a store that the worker cannot reach, or zero.
 	failingNodeID        uint64
 	unreachableAddresses []string
-	delayedAddresses     []string
 }
 
 // simulation runs workers that call the table when it tells them to.
@@ -76,7 +75,7 @@ func (s *simulation) listActiveWorkers() []uint64 {
 
 func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint64]int) {
 	worker := s.workers[id]
-	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses, DelayedAddresses: worker.delayedAddresses}
+	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses}
 	for _, nodeID := range worker.nodeIDs {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: nodeID, Load: s.loads[nodeID] / float64(workerCounts[nodeID]), IsFailing: nodeID == worker.failingNodeID})
 	}
