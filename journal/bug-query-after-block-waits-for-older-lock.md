@@ -16,7 +16,17 @@
 
 **Still open.** The command passes over a shard that is unavailable. If that shard returns with an older lock while the shard of its primary is still unavailable, queries of the locked rows wait. To end that, the commands would have to need every shard of the views, which costs more in the more common outage of one shard.
 
-**Why no fix ends both waits.** Take a query that reads one row that the command changed and one row with the older lock, as a batch of counts does. Every snapshot that shows the change is above the lock's start, so the locked row's value there depends on the transaction's outcome. Only the primary's shard has that. While that shard is unavailable, the query therefore waits, shows blocked pages, or may be torn, unless the command has not returned. A command that cannot reach a shard cannot rule out such a lock in it. A fallback to an earlier snapshot would serve only the queries that read no changed cell, so both waits would remain. Nor could it tell which those are: the undecided lock may be the takedown's own write, committed at its primary just before the locked shard failed. This is an argument from the protocol; no such fallback was built.
+**Why no fix ends both waits.** Take a query that reads one row that the command changed and one row with the older lock, as a batch of counts does. Every snapshot that shows the change is above the lock's start, so the locked row's value there depends on the transaction's outcome. Only the primary's shard has that. While that shard is unavailable, the query therefore waits, shows blocked pages, or may be torn, unless the command has not returned. A command that cannot reach a shard cannot rule out such a lock in it. A fallback to an earlier snapshot would serve only the queries that read no changed cell, so both waits would remain. Nor could it tell which those are: the undecided lock may be the takedown's own write, committed at its primary just before the locked shard failed.
+
+**Attempts at the open part.** Two were built, and run in virtual time: an `expire` deletes a page above an older lock, the store is down while the floor is raised, and one default query then reads that page's target and the locked row. Neither was kept.
+
+| Code | Command | Query |
+|---|---|---|
+| Unchanged | Succeeds | Waits until its timeout |
+| The command needs every shard of the views | Fails, as it would in each outage of one shard, with or without a lock | Answers, and counts the deleted link |
+| After it has passed over a shard, the floor is only preferred, as with `AdvanceViews` | Succeeds | Answers, and counts the deleted link |
+
+The last passes the marked test, but trades a wait in a double outage for a wrong answer after a takedown.
 
 **Tests.** `TestDefaultQueryWaitsForNoLockThatIsOlderThanBlock` covers the three commands. It used to lock a table that no query reads, and to require that `block` returns meanwhile; `TestRestartedGatewayReadsAtOrAboveSnapshotOfWait` still requires that of such a lock. `TestDefaultQueryWaitsForNoLockOfShardThatWasUnavailableDuringBlock` shows the open part.
 
