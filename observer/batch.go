@@ -134,8 +134,25 @@ func isRetryable(err error) bool {
 	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUndetermined)
 }
 
-func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows []claimedRow) (_ []client.RowResult, err error) {
-	defer func(startTime time.Time) { r.metrics.recordRun(startTime, len(rows), err) }(time.Now())
+// runTransaction repeats a large run that was refused once it has a slot of largeRunSlots.
+func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows []claimedRow) ([]client.RowResult, error) {
+	admission := &runAdmission{worker: r.worker}
+	defer admission.releaseSlot()
+	if results, err := r.attemptTransaction(ctx, admission, begin, rows); !errors.Is(err, errNoLargeRunSlot) {
+		return results, err
+	}
+	if err := admission.waitForSlot(ctx); err != nil {
+		return nil, err
+	}
+	return r.attemptTransaction(ctx, admission, r.client.Begin, rows)
+}
+
+func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmission, begin beginFunc, rows []claimedRow) (_ []client.RowResult, err error) {
+	defer func(startTime time.Time) {
+		if !errors.Is(err, errNoLargeRunSlot) {
+			r.metrics.recordRun(startTime, len(rows), err)
+		}
+	}(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	transaction, err := begin(ctx)
@@ -160,7 +177,7 @@ func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows 
 		return results, nil
 	}
 	startTime := time.Now()
-	switch err := r.callObserver(ctx, transaction, slices.Clone(changedRows)); {
+	switch err := r.callAdmitted(ctx, admission, transaction, slices.Clone(changedRows)); {
 	case r.observer.Weak && errors.Is(err, ErrIncomplete):
 		for index := range results {
 			results[index].ProcessedThrough = 0

@@ -42,10 +42,15 @@ func newKey(table, row string) client.Key { return client.Key{Table: table, Row:
 
 func (f *fixture) startWorker(observers ...observer.Observer) {
 	f.t.Helper()
+	f.startWorkerWithOptions(observer.Options{Logger: slog.New(slog.DiscardHandler)}, observers...)
+}
+
+func (f *fixture) startWorkerWithOptions(options observer.Options, observers ...observer.Observer) {
+	f.t.Helper()
 	require.NoError(f.t, observer.Register(f.ctx, f.client, observers...))
 	result := make(chan error, 1)
 	go func() {
-		result <- observer.Run(f.ctx, f.client, observer.Options{Logger: slog.New(slog.DiscardHandler)}, observers...)
+		result <- observer.Run(f.ctx, f.client, options, observers...)
 	}()
 	f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 }

@@ -32,8 +32,8 @@ type Options struct {
 	// of cores and at least 4, within MemoryBytes.
 	Concurrency int
 	// MemoryBytes, if not zero, limits the default Concurrency to one transaction for
-	// each 256 MiB, which is about what one can read and write. The first 256 MiB are for
-	// the buffers of committed transactions.
+	// each 256 MiB after the first. Of those, one for each GiB may get and write more than
+	// 24 MiB. The context of a further one is canceled, and it is repeated after a wait.
 	MemoryBytes int64
 	// ShutdownTimeout is how long the worker may finish its claimed rows after the context
 	// of Run has ended. With zero it abandons them, and they wait 2 s for another worker.
@@ -60,6 +60,8 @@ type worker struct {
 	logger *slog.Logger
 	// slots has an element for each batch in progress.
 	slots chan struct{}
+	// largeRunSlots, unless nil, has an element for each run above maxSmallRunBytes.
+	largeRunSlots chan struct{}
 	// observingCount counts the calls of Observe in progress.
 	observingCount atomic.Int64
 }
@@ -75,6 +77,7 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 		logger: cmp.Or(options.Logger, slog.Default()),
 		slots:  make(chan struct{}, options.getConcurrency()),
 	}
+	w.largeRunSlots = options.newLargeRunSlots()
 	w.name = cmp.Or(options.Name, fmt.Sprintf("%016x", w.id))
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)
