@@ -3,15 +3,38 @@
     scrapy runspider site_spider.py -a url_file=urls.txt
 """
 
+import re
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 import scrapy
 from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, has_empty_url_component
-from scrapy.http import HtmlResponse, Response
-from scrapy.linkextractors import LinkExtractor
+from scrapy.exceptions import StopDownload
+from scrapy.http import Headers, HtmlResponse, Response
+from scrapy.linkextractors import IGNORED_EXTENSIONS, LinkExtractor
+
+DEFAULT_PORT_BY_SCHEME = {"http": 80, "https": 443}
+FILE_SUFFIXES = tuple(f".{extension}" for extension in IGNORED_EXTENSIONS)
+# The last group is the URL, which may be quoted.
+REFRESH_HEADER_PATTERN = re.compile(rb"""\s*[\d.]+[\s;,]+(?:url\s*=\s*)?(["'])?(.+?)(?(1)\1|$)""", re.IGNORECASE)
+ASCII_BYTES = bytes(range(128))
+
+
+def get_host_key(request: scrapy.Request) -> tuple[str, int | None]:
+    """Return the host and the port, which is None if it is the default. Raise ValueError unless the URL is valid for HTTP."""
+    parts = urlsplit(request.url)
+    if parts.scheme not in DEFAULT_PORT_BY_SCHEME or not parts.hostname:
+        raise ValueError(f"{request.url} is not an http or https URL")
+    return parts.hostname.removesuffix("."), None if parts.port == DEFAULT_PORT_BY_SCHEME[parts.scheme] else parts.port
+
+
+def stop_file_download(headers: Headers, request: scrapy.Request) -> None:
+    """A link such as /File:A.jpg may be a page, which only its Content-Type shows."""
+    content_type = headers.get("Content-Type")
+    if request.meta.get("has_file_suffix") and content_type and b"html" not in content_type.lower():
+        raise StopDownload(fail=False)
 
 
 class SiteSpider(scrapy.Spider):
@@ -23,6 +46,7 @@ class SiteSpider(scrapy.Spider):
         "HTTPERROR_ALLOW_ALL": True,
         "REDIRECT_ENABLED": False,
         "METAREFRESH_ENABLED": False,
+        "URLLENGTH_LIMIT": 0,
         "ROBOTSTXT_OBEY": True,
         "COOKIES_ENABLED": False,
         "REMOTE_CONTROL_ENABLED": False,
@@ -32,11 +56,12 @@ class SiteSpider(scrapy.Spider):
 
     def __init__(self, url_file: str, **arguments: Any) -> None:
         super().__init__(**arguments)
-        self.start_urls = Path(url_file).read_text().split()
-        self.hosts = {urlsplit(url).netloc for url in self.start_urls}
-        self.link_extractor = LinkExtractor()
+        self.start_urls = Path(url_file).read_text(encoding="utf-8-sig").split()
+        self.hosts = {get_host_key(scrapy.Request(url)) for url in self.start_urls}
+        self.link_extractor = LinkExtractor(deny_extensions=())
 
     async def start(self) -> AsyncIterator[scrapy.Request]:
+        self.crawler.signals.connect(stop_file_download, scrapy.signals.headers_received)
         # Unlike the default, these requests pass the duplicate filter, so a page is fetched once.
         for url in self.start_urls:
             request = scrapy.Request(url)
@@ -48,13 +73,25 @@ class SiteSpider(scrapy.Spider):
 
     def parse(self, response: Response) -> Iterator[FetchedPage | scrapy.Request]:
         yield FetchedPage.from_response(response)
-        for url in self.list_targets(response):
-            if urlsplit(url).netloc in self.hosts:
-                yield scrapy.Request(url)
+        for reference in self.list_targets(response):
+            try:
+                request = scrapy.Request(response.urljoin(reference))
+                host_key = get_host_key(request)
+            except ValueError as error:
+                self.logger.debug("Ignoring the target %r of %s: %s", reference, response.url, error)
+                continue
+            if host_key in self.hosts:
+                request.meta["has_file_suffix"] = urlsplit(request.url).path.lower().endswith(FILE_SUFFIXES)
+                yield request
 
     def list_targets(self, response: Response) -> list[str]:
+        # A header has no charset, so its non-ASCII bytes are percent-encoded as they are.
         if response.status // 100 == 3 and (location := response.headers.get("Location")):
-            return [response.urljoin(location.decode("latin-1"))]
-        if response.status // 100 == 2 and isinstance(response, HtmlResponse):
-            return [link.url for link in self.link_extractor.extract_links(response)]
-        return []
+            return [quote(location, safe=ASCII_BYTES)]
+        if response.status // 100 != 2 or not isinstance(response, HtmlResponse):
+            return []
+        matches = map(REFRESH_HEADER_PATTERN.match, response.headers.getlist("Refresh"))
+        targets = [quote(match[2], safe=ASCII_BYTES) for match in matches if match]
+        if response.meta_refresh:
+            targets.append(response.meta_refresh.url)
+        return targets + [link.url for link in self.link_extractor.extract_links(response)]

@@ -1,0 +1,13 @@
+# A Scrapy recrawl skipped long URLs
+
+**Who found it:** a model testing the Scrapy recipe.
+
+**How it showed:** a page with a URL of 2,500 bytes was not requested by the documented recrawl, and `expire` then deleted it.
+
+**Cause:** Scrapy's default `URLLENGTH_LIMIT` is 2,083 bytes, and the index accepts 4,096.
+
+**Fix:** the spider and the documented settings turn that limit off. The gateway rejects a URL that is too long, which the pipeline counts.
+
+**Test:** `test_long_url_is_crawled` in `test/clients/test_site_spider.py`.
+
+**Cost:** none.
