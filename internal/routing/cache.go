@@ -128,7 +128,8 @@ func (r *Router) FindShardEnd(ctx context.Context, row []byte) ([]byte, error) {
 	return route.shard.End, nil
 }
 
-// Refresh asks the coordinator, once, for the stores and the shards from row on.
+// Refresh asks the coordinator, once, for the stores and the shards from row on. It fails with
+// ErrUnavailable if no coordinator answers as the leader.
 func (r *Router) Refresh(ctx context.Context, row []byte) error {
 	select {
 	case result := <-r.startRefresh(row, lookupShardCount):
@@ -201,6 +202,11 @@ func (r *Router) learnLookup(response *pb.LocateShardsResponse) {
 	r.learnLocations(response.GetLocations(), false)
 }
 
+// unansweredLookupError is an ErrUnavailable with the error of the last coordinator that was tried.
+type unansweredLookupError struct{ error }
+
+func (e unansweredLookupError) Unwrap() []error { return []error{e.error, ErrUnavailable} }
+
 // startRefresh joins the lookups of rows in the same gap or cached shard.
 func (r *Router) startRefresh(row []byte, shardCount uint32) <-chan singleflight.Result {
 	key := ""
@@ -213,8 +219,11 @@ func (r *Router) startRefresh(row []byte, shardCount uint32) <-chan singleflight
 	// The lookup can outlive the caller's use of row.
 	row = bytes.Clone(row)
 	return r.lookups.DoChan(key, func() (any, error) {
-		response, _, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row, shardCount))
+		response, isFinal, err := tryCoordinators(r.ctx, r, pb.CoordinatorClient.LocateShards, r.newLookup(row, shardCount))
 		r.learnLookup(response)
+		if !isFinal {
+			err = unansweredLookupError{err}
+		}
 		return nil, err
 	})
 }
