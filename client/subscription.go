@@ -151,3 +151,9 @@ func (c *Client) Unsubscribe(ctx context.Context, observer string) error {
 	request := &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: observer, Timestamp: timestamp}}}
 	return convertError(c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, nil))
 }
+
+// HasUnsubscribed reports whether any shard has recorded a call of Unsubscribe for observer.
+func (c *Client) HasUnsubscribed(ctx context.Context, observer string) (bool, error) {
+	_, joined, err := c.inspectRegistrations(ctx, nil, mvcc.MaxRow)
+	return joined.GetRemovalTimestamp(observer) != 0, err
+}

@@ -60,7 +60,12 @@ func (s *service) handleRemoveObserver(ctx context.Context, incoming *request) (
 		return nil, fmt.Errorf("list observers: %w", err)
 	}
 	if !slices.ContainsFunc(subscriptions, func(subscription client.Subscription) bool { return subscription.Observer == name }) {
-		return nil, newInvalidRequestError("parameter name is %.100q, which is no registered observer", name)
+		// The request may repeat one whose response was lost.
+		if isRemoved, err := s.cluster.HasUnsubscribed(ctx, name); err != nil {
+			return nil, fmt.Errorf("list observers: %w", err)
+		} else if !isRemoved {
+			return nil, newInvalidRequestError("parameter name is %.100q, which is no registered observer", name)
+		}
 	}
 	return struct{}{}, s.cluster.Unsubscribe(ctx, name)
 }
