@@ -10,6 +10,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,11 +23,17 @@ import (
 // readLogState describes the node's synced log of the first shard.
 func (f *fixture) readLogState(node *clustertest.Node) raftlog.State {
 	f.t.Helper()
+	return f.readGroupLogState(node, firstShardID)
+}
+
+// readGroupLogState describes the node's synced log of a group.
+func (f *fixture) readGroupLogState(node *clustertest.Node, groupID uint64) raftlog.State {
+	f.t.Helper()
 	log, err := raftlog.Open(node.CopyDisk(), logDirectory)
 	require.NoError(f.t, err)
 	defer func() { require.NoError(f.t, log.Close()) }()
 	ids := log.ListIDs()
-	state, _ := log.GetState(ids[slices.IndexFunc(ids, func(id raftlog.ID) bool { return id.Group == firstShardID })])
+	state, _ := log.GetState(ids[slices.IndexFunc(ids, func(id raftlog.ID) bool { return id.Group == groupID })])
 	return state
 }
 
@@ -167,5 +174,38 @@ func TestAppendsCarryChecksumOfTheirPredecessor(t *testing.T) {
 			f.workload.verifyReplicas()
 		}
 		require.False(t, slices.ContainsFunc(f.StoreNodes, (*clustertest.Node).HasExited))
+	})
+}
+
+// Failure: the log of a coordinator that has installed a snapshot has no checksum for its base, so
+// that coordinator cannot tell a peer's other entry at that position from its own.
+func TestCoordinatorKeepsChecksumOfInstalledSnapshot(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})
+		f.waitForCoordinatorRecovery()
+		var sentChecksums sync.Map
+		f.addFilter(func(m message) bool {
+			for _, entry := range m.raft.GetEntries() {
+				if m.isInGroup(coordinatorGroupID) && len(entry.Data) > 0 {
+					sentChecksums.Store(raftlog.Position{Term: entry.Term, Index: entry.Index}, binary.LittleEndian.Uint64(entry.Data[len(entry.Data)-8:]))
+				}
+			}
+			return false
+		})
+		f.allocateShardID()
+		follower := excludeNode(f.CoordinatorNodes, f.findLeader(coordinatorGroupID, f.CoordinatorNodes))[0]
+		// An empty coordinator joins by a snapshot.
+		follower.Stop()
+		offerCount := f.countMessages(func(m message) bool { return m.to == follower.Name && m.offersSnapshot(coordinatorGroupID) })
+		restartWithDisk(follower, vfs.NewCrashableMem())
+		f.waitUntil("the follower is offered a snapshot", func() bool { return offerCount.Load() > 0 })
+		f.waitForMessages("the follower appends an entry", 1, func(m message) bool {
+			return m.from == follower.Name && m.isInGroup(coordinatorGroupID) && m.hasType(raftpb.MsgAppResp) && !m.raft.Reject
+		})
+		f.advanceTime(electionDuration)
+		state := f.readGroupLogState(follower, coordinatorGroupID)
+		expected, isKnown := sentChecksums.Load(state.Base)
+		require.True(t, isKnown, "no entry was sent at %+v", state.Base)
+		require.Equal(t, expected, state.BaseChecksum)
 	})
 }
