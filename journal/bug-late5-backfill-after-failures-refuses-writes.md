@@ -8,6 +8,8 @@
 
 **Fix:** the limit ignores each row that still has the notification of the backfill, which any leader can tell from its timestamp. Those rows count toward the half of the queue's memory at which a backfill adds no step. Retrying blocked rows only while the queue is short was not built: it does not cover a new leader.
 
-**Tests:** `TestIncompleteRetriesOfFailedBackfillDoNotFillBacklog`, `TestNewLeaderCountsOnlyWrittenRowsAsBacklog` and `TestIncompleteRetriesOfFailedBackfillStayWithinMemoryLimit`. The original load had 0 of 236 writes refused, at a backlog of 23,331.
+That alone left written rows queued behind all those rows: in a test of the queue, writes at a third of the worker's capacity still filled the backlog. So with `ThrottlesWrites` only two steps of a backfill's rows are ready or claimed at once, and the others take turns.
 
-**Cost:** one lookup of the registration for each notification in the leader. Written rows still queue behind the backfill's rows, so after such a period they wait longer, and a high rate of writes reaches the limit sooner.
+**Tests:** `TestIncompleteRetriesOfFailedBackfillDoNotFillBacklog`, `TestWrittenRowsDoNotWaitForAllRetriesOfFailedBackfill`, `TestRestoredClaimKeepsDeferredRows`, `TestNewLeaderCountsOnlyWrittenRowsAsBacklog` and `TestIncompleteRetriesOfFailedBackfillStayWithinMemoryLimit`. The original load had 0 of 236 writes refused, at a backlog of 23,331.
+
+**Cost:** one lookup of the registration for each notification in the leader. After such a period, workers hold at most 2,048 of a shard's backfilled rows at once. The limits on a queue's memory and on its blocked rows still apply, so a merge of two shards that each have nearly the most failed rows refuses writes until some succeed.

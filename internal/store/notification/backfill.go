@@ -25,7 +25,7 @@ type BackfillStep struct {
 
 // PlanBackfills returns a step for each backfill whose queue is short, or has run its last step.
 func (s *Queues) PlanBackfills() (steps []BackfillStep) {
-	targetCount := max(min(maxBackfillRows, s.maxBacklog/backfillBacklogDivisor), 1)
+	targetCount := s.getBackfillStepRows()
 	for _, column := range s.Columns {
 		if len(column.BackfillRow) == 0 {
 			continue
@@ -35,6 +35,10 @@ func (s *Queues) PlanBackfills() (steps []BackfillStep) {
 		}
 	}
 	return steps
+}
+
+func (s *Queues) getBackfillStepRows() int {
+	return max(min(maxBackfillRows, s.maxBacklog/backfillBacklogDivisor), 1)
 }
 
 // measureBackfillCapacity returns how many rows the backfill of column may add to its queue.

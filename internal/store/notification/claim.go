@@ -121,8 +121,9 @@ func (s *Queues) RestoreClaims(claims []*Claim, now time.Time) {
 			q.assign(q.findRow(claimed.Row), restored)
 		}
 	}
+	isClaimed := func(row *notifiedRow) bool { return row.claim != nil }
 	for _, q := range s.byObserver {
-		q.ready = slices.DeleteFunc(q.ready, func(row *notifiedRow) bool { return row.claim != nil })
+		q.ready, q.deferred = slices.DeleteFunc(q.ready, isClaimed), slices.DeleteFunc(q.deferred, isClaimed)
 	}
 }
 

@@ -39,11 +39,13 @@ func TestNewLeaderCountsOnlyWrittenRowsAsBacklog(t *testing.T) {
 	s, _ := newFailedBackfill(t)
 	s.changeLeader()
 	// The rows are written during the run that clears the notifications of the backfill.
-	claim := s.claimRows(testBacklog - 1)
-	for _, row := range claim.rows {
-		s.notifyRow(string(row.Row))
+	for isWritten := map[string]bool{}; len(isWritten) < testBacklog-1; {
+		claim := s.claimRows(1)
+		row := string(claim.rows[0].Row)
+		s.notifyRow(row)
+		s.finishClaim(claim, "")
+		isWritten[row] = true
 	}
-	s.finishClaim(claim, "")
 	require.False(t, s.IsFull(testObserver), "the backfill causes a refused write")
 	s.notifyRow("written")
 	require.True(t, s.IsFull(testObserver), "%d written rows do not fill the backlog", testBacklog)
@@ -58,10 +60,71 @@ func TestIncompleteRetriesOfFailedBackfillStayWithinMemoryLimit(t *testing.T) {
 		s.advanceTime(time.Hour)
 		s.runWithIncompleteBackfill()
 		listedCount = s.applyBackfillSteps(listedCount)
-		// Only the rows of the step fail, which are at the end of the queue. The claim of the others expires.
-		q := s.byObserver[testObserver]
-		s.claimRows(len(q.ready) - len(q.backfillStep.pendingRows))
-		s.finishClaim(s.claimRows(100*testBacklog), "the external service is unavailable")
+		// Only the rows of the step fail.
+		for q := s.byObserver[testObserver]; len(q.backfillStep.pendingRows) > 0; {
+			if claim := s.claimRows(1); q.findRow(claim.rows[0].Row).step != nil {
+				s.finishClaim(claim, "the external service is unavailable")
+			} else {
+				s.finishWithIncompleteBackfill(claim)
+			}
+		}
 		require.False(t, s.IsFull(testObserver), "%d backfilled rows cause a refused write", listedCount)
 	}
+}
+
+// Failure: written rows queue behind all rows of the backfill, until they fill the backlog.
+func TestWrittenRowsDoNotWaitForAllRetriesOfFailedBackfill(t *testing.T) {
+	t.Parallel()
+	for name, unblockRows := range map[string]func(*testShard){
+		"incomplete retries": func(s *testShard) {
+			s.advanceTime(time.Hour)
+			s.runWithIncompleteBackfill()
+		},
+		"new leader": func(s *testShard) { s.changeLeader() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, listedCount := newFailedBackfill(t)
+			unblockRows(s)
+			// The writes take a third of the worker's capacity.
+			retriedRows := map[string]bool{}
+			for index := range 2 * listedCount {
+				require.False(t, s.IsFull(testObserver), "write %d is refused", index)
+				s.notifyRow(fmt.Sprint("written", index))
+				claim := s.claimRows(3)
+				require.Len(t, claim.rows, 3)
+				for _, row := range claim.rows {
+					retriedRows[string(row.Row)] = true
+				}
+				s.finishWithIncompleteBackfill(claim)
+			}
+			for index := range listedCount {
+				require.Contains(t, retriedRows, fmt.Sprint("backfilled", index))
+			}
+
+			for s.getProgress().Backlog > 0 {
+				claim := s.claimRows(3)
+				require.NotEmpty(t, claim.rows, "the queue offers none of its rows")
+				s.finishClaim(claim, "")
+			}
+		})
+	}
+}
+
+// Failure: a row that a new leader has deferred is also in the claim that the previous one handed over.
+func TestRestoredClaimKeepsDeferredRows(t *testing.T) {
+	t.Parallel()
+	s, listedCount := newFailedBackfill(t)
+	s.advanceTime(time.Hour)
+	claim := s.claimRows(listedCount)
+	require.Len(t, claim.rows, listedCount)
+	s.changeLeader(claim)
+	claim.rows = claim.rows[:testBacklog]
+	s.finishClaim(claim, "")
+	require.Empty(t, s.claimRows(listedCount).rows)
+	s.advanceTime(time.Hour)
+	for claim = s.claimRows(listedCount); len(claim.rows) > 0; claim = s.claimRows(listedCount) {
+		s.finishClaim(claim, "")
+	}
+	require.Zero(t, s.getProgress().Backlog)
 }

@@ -27,7 +27,10 @@ func (s *testShard) applyBackfillSteps(listedCount int) int {
 // runWithIncompleteBackfill runs all ready rows once. The runs of backfilled rows clear no
 // notification, as with observer.ErrIncomplete.
 func (s *testShard) runWithIncompleteBackfill() {
-	claim := s.claimRows(100 * testBacklog)
+	s.finishWithIncompleteBackfill(s.claimRows(100 * testBacklog))
+}
+
+func (s *testShard) finishWithIncompleteBackfill(claim *Claim) {
 	request := &pb.FinishClaimRequest{Observer: testObserver, ClaimId: claim.id}
 	claim.rows = slices.DeleteFunc(claim.rows, func(row *pb.NotifiedRow) bool {
 		isIncomplete := strings.HasPrefix(string(row.Row), "backfilled")

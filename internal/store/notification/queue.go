@@ -35,7 +35,11 @@ type queue struct {
 	backfillTimestamp uint64
 	// backfilledCount and backfilledKeyBytes measure the rows with isBackfilled that are not blocked.
 	backfilledCount, backfilledKeyBytes int
-	// ready and due may still have rows that have left rows.
+	// maxActiveBackfilled bounds those of them that are ready or claimed. The others are in deferred,
+	// so that a written row does not wait for all that have accumulated during failures.
+	maxActiveBackfilled int
+	deferred            []*notifiedRow
+	// ready, deferred and due may still have rows that have left rows.
 	ready   []*notifiedRow
 	blocked map[*notifiedRow]struct{}
 	claimed map[*Claim][]*notifiedRow
@@ -84,18 +88,21 @@ func (q *queue) listRows(start, end []byte) iter.Seq[*notifiedRow] {
 
 func (q *queue) add(notification mvcc.Notification, now time.Time) {
 	row := q.findRow(notification.Row)
-	if row == nil {
+	isNew := row == nil
+	if isNew {
 		row = &notifiedRow{key: string(notification.Row)}
 		q.rows[row.key], q.keyBytes = row, q.keyBytes+len(row.key)
+	}
+	if notification.Timestamp <= q.backfillTimestamp {
+		q.setBackfilled(row, true)
+	}
+	if isNew {
 		q.enqueue(row, now)
 	}
 	if row.timestamps = append(row.timestamps, notification.Timestamp); len(row.timestamps) > 2 {
 		q.redundantWeight += row.getWeight(1)
 	}
 	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
-	if notification.Timestamp <= q.backfillTimestamp {
-		q.setBackfilled(row, true)
-	}
 	if row.blockage != nil && row.blockage.failureCount > 0 {
 		// The observer may succeed on the new version.
 		*row.blockage = blockage{cause: row.blockage.cause}
@@ -103,6 +110,23 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 }
 
 func (q *queue) enqueue(row *notifiedRow, now time.Time) {
+	if row.isBackfilled {
+		q.deferred = append(q.deferred, row)
+		q.activateDeferred(now)
+	} else {
+		q.appendReady(row, now)
+	}
+}
+
+// activateDeferred moves rows from deferred to ready, up to maxActiveBackfilled.
+func (q *queue) activateDeferred(now time.Time) {
+	for len(q.deferred) > 0 && q.backfilledCount-len(q.deferred) < q.maxActiveBackfilled {
+		q.appendReady(q.deferred[0], now)
+		q.deferred[0], q.deferred = nil, q.deferred[1:]
+	}
+}
+
+func (q *queue) appendReady(row *notifiedRow, now time.Time) {
 	row.queuedAt = now
 	q.ready = append(q.ready, row)
 	q.wakeUp()
@@ -222,6 +246,7 @@ func (q *queue) expire(now time.Time) {
 		}
 		delete(q.claimed, c)
 	}
+	q.activateDeferred(now)
 	if _, isRetrying := q.claimed[q.retryClaim]; isRetrying {
 		return
 	}

@@ -58,7 +58,11 @@ func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
 			q = newQueue(s.getWakeup(notification.Observer))
 			s.byObserver[notification.Observer] = q
 		}
-		q.backfillTimestamp = s.getMinRunTimestamp(notification.Observer)
+		column := FindColumn(s.Columns, notification.Observer)
+		// Only ready rows can be spilled, so a queue that spills defers none.
+		if q.backfillTimestamp, q.maxActiveBackfilled = GetNotificationTimestamp(column), math.MaxInt; column.GetThrottlesWrites() {
+			q.maxActiveBackfilled = 2 * s.getBackfillStepRows()
+		}
 		q.add(notification, now)
 	}
 }
@@ -138,6 +142,7 @@ func (s *Queues) Finish(request *pb.FinishClaimRequest, processed [][]uint64, no
 			if row.isHeldBy(request.ClaimId) {
 				q.release(row, result, now)
 			}
+			q.activateDeferred(now)
 		}
 	}
 }

@@ -23,7 +23,7 @@ type notifiedRow struct {
 	key        string
 	timestamps []uint64
 	// claim is nil unless a worker holds the row. Otherwise the row is in the
-	// queue's ready list, or blocked.
+	// queue's ready or deferred list, or blocked.
 	claim *Claim
 	// isClaimComplete is set if claim was granted by this queue after the row's last reload.
 	isClaimComplete bool
