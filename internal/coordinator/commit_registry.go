@@ -38,6 +38,13 @@ func (r *replica) listCommits(request *pb.RegisterCommitsRequest) (commits []*pb
 	return append(commits, r.listHeldCommits(request.HolderNodeId)...)
 }
 
+// hasRegisteredCommit reports whether the shard of report has a position of its term or a later one.
+func (r *replica) hasRegisteredCommit(report *pb.ShardReport) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return r.state.ShardCommits[report.Shard.Id].GetTerm() >= report.Term
+}
+
 // listHeldCommits returns none for a nodeID of zero. The caller holds r.mutex.
 func (r *replica) listHeldCommits(nodeID uint64) (commits []*pb.ShardCommit) {
 	if nodeID == 0 {

@@ -11,8 +11,12 @@ import (
 // The coordinators have no registry for their own commits. But each store remembers one from its
 // last heartbeat, also in its barriers, and a leader hears from a store before its first timestamp.
 
-// maxTermCount bounds pb.CoordinatorState.LastTermCommands.
-const maxTermCount = 4096
+const (
+	// trimmedTermCount is the length to which data directory 6 trimmed pb.CoordinatorState.LastTermCommands.
+	trimmedTermCount = 4096
+	// recentChecksumCount covers the entries between two heartbeats of a store, so that those read no log.
+	recentChecksumCount = 1024
+)
 
 // recordTermCommand notes an applied entry, whose termID may be zero. The caller holds r.mutex.
 func (r *replica) recordTermCommand(termID, index uint64) {
@@ -22,8 +26,6 @@ func (r *replica) recordTermCommand(termID, index uint64) {
 	commands := r.state.LastTermCommands
 	if r.getLastCommand().GetTermId() == termID {
 		commands = commands[:len(commands)-1]
-	} else if len(commands) >= maxTermCount {
-		commands = commands[1:]
 	}
 	commands = append(commands, &pb.TermCommand{TermId: termID, Index: index})
 	r.state.LastTermCommands = commands
@@ -37,7 +39,7 @@ func (r *replica) getLastCommand() *pb.TermCommand {
 	return nil
 }
 
-// hasAppliedCommand also returns true if command is nil, or precedes the recorded terms.
+// hasAppliedCommand also returns true if command is nil, or precedes a list that may have been trimmed.
 func (r *replica) hasAppliedCommand(command *pb.TermCommand) bool {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
@@ -50,13 +52,33 @@ func (r *replica) hasAppliedCommand(command *pb.TermCommand) bool {
 			return command.Index <= last.Index
 		}
 	}
-	return len(commands) >= maxTermCount && command.Index < commands[0].Index
+	return len(commands) >= trimmedTermCount && command.Index < commands[0].Index
 }
 
 func (r *replica) getPosition() *pb.CoordinatorPosition {
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
-	return &pb.CoordinatorPosition{Generation: r.state.Rebuild.GetGeneration(), Term: r.state.AppliedTerm, Index: r.state.AppliedIndex, LastCommand: r.getLastCommand()}
+	return &pb.CoordinatorPosition{
+		Generation: r.state.Rebuild.GetGeneration(), Term: r.state.AppliedTerm, Index: r.state.AppliedIndex, LastCommand: r.getLastCommand(), Checksum: r.state.AppliedChecksum,
+	}
+}
+
+// hasReportedEntry reports whether the replica has the entry of reported, as far as it can tell.
+func (r *replica) hasReportedEntry(reported *pb.CoordinatorPosition) (bool, error) {
+	position := raftlog.Position{Term: reported.Term, Index: reported.Index}
+	// The log alone cannot tell: that of a copy grows back to the same term and index, or is truncated past them.
+	if !r.coordinator.host.HasPosition(r.group.GetID(), position) || !r.hasAppliedCommand(reported.LastCommand) {
+		return false, nil
+	}
+	r.mutex.RLock()
+	isRecent := r.recentChecksums[position.Index%recentChecksumCount] == reported.Checksum
+	r.mutex.RUnlock()
+	if isRecent {
+		return true, nil
+	}
+	// A leader that resumes from a VM snapshot keeps its term ID too.
+	hasOtherEntry, err := r.group.HasOtherStoredEntry(position, reported.Checksum)
+	return !hasOtherEntry, err
 }
 
 // checkReportedPosition stops the node if the group has forgotten the commit of position, which may be nil.
@@ -64,8 +86,10 @@ func (l *leader) checkReportedPosition(position *pb.CoordinatorPosition) error {
 	if position == nil || position.Generation != l.replica.getRebuild().GetGeneration() {
 		return nil
 	}
-	// The log alone cannot tell: that of a copy grows back to the same term and index, or is truncated past them.
-	if l.host.HasPosition(l.replica.group.GetID(), raftlog.Position{Term: position.Term, Index: position.Index}) && l.replica.hasAppliedCommand(position.LastCommand) {
+	if hasEntry, err := l.replica.hasReportedEntry(position); err != nil {
+		l.Fail(err)
+		return errNotLeader
+	} else if hasEntry {
 		return nil
 	}
 	// A deposed leader may lack the entry without any loss.

@@ -24,10 +24,14 @@ func TestAppliedCommandsAreRecognizedByTermID(t *testing.T) {
 	require.False(t, hasCommand(7, 12), "the term continued after the copy")
 	require.False(t, hasCommand(9, 5), "the term is unknown")
 
-	for offset := range uint64(maxTermCount - 1) {
+	for offset := range uint64(2 * trimmedTermCount) {
 		r.recordTermCommand(100+offset, 100+offset)
 	}
-	require.Len(t, r.state.LastTermCommands, maxTermCount)
-	require.True(t, hasCommand(7, 11), "the term precedes the recorded ones")
+	require.True(t, hasCommand(7, 11))
+	require.False(t, hasCommand(7, 12), "the term continued after the copy")
 	require.False(t, hasCommand(9, 21), "the term is unknown")
+
+	r.state.LastTermCommands = r.state.LastTermCommands[len(r.state.LastTermCommands)-trimmedTermCount:]
+	require.True(t, hasCommand(7, 11), "the term precedes a trimmed list")
+	require.False(t, hasCommand(9, 2*trimmedTermCount), "the term is unknown")
 }

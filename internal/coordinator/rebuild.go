@@ -22,7 +22,7 @@ import (
 // A rebuilt group replaces one that has lost its quorum. It is founded empty, and takes
 // the cluster ID of the first store that reports to it. The stores' heartbeats then fill
 // the directory and the shard map as usual. It allocates no timestamp until it has surveyed
-// the stores, and a leader has reported for every row.
+// the stores, and a leader has reported, and registered its last commit, for every row.
 
 // generationMargin exceeds the shard IDs and directory versions that a group uses up, in
 // case the clock is behind the former group's generation.
@@ -196,14 +196,14 @@ func (l *leader) copyCurrentHeartbeats() map[uint64]heartbeat {
 }
 
 // findUnreportedRow returns the first row for which this term lacks a leader whose shard has a quorum
-// and is not outdated.
+// and is not outdated, and that has registered a commit.
 func (l *leader) findUnreportedRow() (row []byte, exists bool) {
 	heartbeats := l.copyCurrentHeartbeats()
 	// The directory is read later, so it has the fences of all those heartbeats.
 	stores := l.replica.getDirectory().GetStores()
 	for _, shard := range l.listShardStatuses(nil, math.MaxInt) {
 		if shard.LeaderNodeId == 0 || !bytes.Equal(shard.Report.Shard.Start, row) || !hasReportedQuorum(shard.Report.Shard.Membership, stores, heartbeats) ||
-			l.replica.isOutdated(shard.Report.Shard) {
+			l.replica.isOutdated(shard.Report.Shard) || !l.replica.hasRegisteredCommit(shard.Report) {
 			break
 		}
 		row = shard.Report.Shard.End

@@ -28,6 +28,8 @@ type replica struct {
 	state    *pb.CoordinatorState
 	shards   shardmap.Map[struct{}]
 	registry shardRegistry
+	// recentChecksums has those of the last applied entries, by index modulo its length.
+	recentChecksums [recentChecksumCount]uint64
 }
 
 // loadState returns nil if the node has no state yet.
@@ -88,6 +90,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 		}
 		r.applyCommand(&command)
 		r.recordTermCommand(command.TermId, entry.Position.Index)
+		r.recentChecksums[entry.Position.Index%recentChecksumCount] = entry.Checksum
 		if shardID, isProposer := entry.Attachment.(*uint64); isProposer {
 			*shardID = r.state.LastShardId
 		}

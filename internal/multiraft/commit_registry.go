@@ -178,6 +178,27 @@ func (g *Group) registerCommit(index uint64) {
 	})
 }
 
+// RenewCommitRegistrations has each leader register its last commit, for a CommitRegistry that has
+// lost its records. It skips a leader whose registration is in flight, and does not wait.
+func (h *Host) RenewCommitRegistrations() {
+	h.visitLeaders(func(g *Group) {
+		if gate := &g.leadership.gate; !gate.isRegistering {
+			g.registerCommit(gate.releasedIndex)
+		}
+	})
+}
+
+// visitLeaders calls visit on the event loop for each group that has committed in a term that it leads.
+func (h *Host) visitLeaders(visit func(*Group)) {
+	h.events.Push(func() {
+		for _, g := range h.groups {
+			if g.leadership != nil && g.leadership.hasCommittedInTerm {
+				visit(g)
+			}
+		}
+	})
+}
+
 // handleRefusedLeader ends a leadership that stored contradicts.
 func (g *Group) handleRefusedLeader(stored *pb.ShardCommit) {
 	l := g.leadership

@@ -108,6 +108,16 @@ func (g *Group) releaseRounds(roundID uint64) {
 	g.leadership.releaseReads(g.appliedIndex)
 }
 
+// CheckLeadersAgainstRegistry ends each leadership that the CommitRegistry contradicts. Voters that
+// have all resumed from snapshots confirm each other, and would not call it otherwise. It does not wait.
+func (h *Host) CheckLeadersAgainstRegistry() {
+	h.visitLeaders(func(g *Group) {
+		if !g.leadership.readGate.isReading {
+			g.confirmWithRegistry(h.prober.GetRoundID())
+		}
+	})
+}
+
 // confirmWithRegistry releases the rounds up to roundID, which has begun, if the registry has no
 // later term and no entry that the leader lacks.
 func (g *Group) confirmWithRegistry(roundID uint64) {

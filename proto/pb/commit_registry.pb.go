@@ -338,7 +338,9 @@ type CoordinatorPosition struct {
 	Term       uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Index      uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	// The last command up to that entry. Unset if no command has had a term_id.
-	LastCommand   *TermCommand `protobuf:"bytes,4,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
+	LastCommand *TermCommand `protobuf:"bytes,4,opt,name=last_command,json=lastCommand,proto3" json:"last_command,omitempty"`
+	// That of the entry. Zero is unknown. See internal/multiraft/entry_checksum.go.
+	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +401,13 @@ func (x *CoordinatorPosition) GetLastCommand() *TermCommand {
 		return x.LastCommand
 	}
 	return nil
+}
+
+func (x *CoordinatorPosition) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // TermCommand names a command in the coordinators' log. A group that runs on a copy
@@ -483,14 +492,15 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\x0eholder_node_id\x18\x02 \x01(\x06R\fholderNodeId\x12(\n" +
 	"\x10is_loss_accepted\x18\x03 \x01(\bR\x0eisLossAccepted\"J\n" +
 	"\x17RegisterCommitsResponse\x12/\n" +
-	"\acommits\x18\x01 \x03(\v2\x15.cutwater.ShardCommitR\acommits\"\x99\x01\n" +
+	"\acommits\x18\x01 \x03(\v2\x15.cutwater.ShardCommitR\acommits\"\xb5\x01\n" +
 	"\x13CoordinatorPosition\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x128\n" +
-	"\flast_command\x18\x04 \x01(\v2\x15.cutwater.TermCommandR\vlastCommand\"<\n" +
+	"\flast_command\x18\x04 \x01(\v2\x15.cutwater.TermCommandR\vlastCommand\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\"<\n" +
 	"\vTermCommand\x12\x17\n" +
 	"\aterm_id\x18\x01 \x01(\x06R\x06termId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05indexB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"

@@ -136,6 +136,7 @@ func (m *CoordinatorPosition) CloneVT() *CoordinatorPosition {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.LastCommand = m.LastCommand.CloneVT()
+	r.Checksum = m.Checksum
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -358,6 +359,9 @@ func (this *CoordinatorPosition) EqualVT(that *CoordinatorPosition) bool {
 		return false
 	}
 	if !this.LastCommand.EqualVT(that.LastCommand) {
+		return false
+	}
+	if this.Checksum != that.Checksum {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -687,6 +691,12 @@ func (m *CoordinatorPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Checksum != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.LastCommand != nil {
 		size, err := m.LastCommand.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -886,6 +896,9 @@ func (m *CoordinatorPosition) SizeVT() (n int) {
 	if m.LastCommand != nil {
 		l = m.LastCommand.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Checksum != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1610,6 +1623,16 @@ func (m *CoordinatorPosition) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2415,6 +2438,16 @@ func (m *CoordinatorPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checksum", wireType)
+			}
+			m.Checksum = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

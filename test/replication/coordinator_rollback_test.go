@@ -1,13 +1,18 @@
 package replication
 
 import (
+	"cmp"
+	"context"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
 	storednode "github.com/cutwater/cutwater/internal/node"
@@ -99,6 +104,55 @@ func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 				require.Equal(t, "value", f.getCell(leftRow))
 			})
 		})
+	}
+}
+
+// The store reports the position that the forgotten part of a resumed leader's run would have sent:
+// the leader's term ID, an index that the log has reached again, and another checksum.
+func TestResumedCoordinatorExitsIfItsLogHasGrownBack(t *testing.T) {
+	t.Parallel()
+	for _, isTruncated := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isTruncated=%t", isTruncated), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				var lastSent, forgotten atomic.Pointer[pb.CoordinatorPosition]
+				f := startFixture(t, clustertest.Options{StoreCount: 1}, grpc.WithChainUnaryInterceptor(func(
+					ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+				) error {
+					if heartbeat, isHeartbeat := request.(*pb.HeartbeatRequest); isHeartbeat {
+						heartbeat.CoordinatorPosition = cmp.Or(forgotten.Load(), heartbeat.CoordinatorPosition)
+						lastSent.Store(heartbeat.CoordinatorPosition)
+					}
+					return invoke(ctx, method, request, response, connection, options...)
+				}))
+				f.setCell(leftRow, "value")
+				f.advanceTime(2 * time.Second)
+				position := lastSent.Load().CloneVT()
+				require.NotZero(t, position.GetChecksum())
+				position.Checksum++
+				f.allocateShardID()
+				if isTruncated {
+					f.truncateCoordinatorLog()
+				}
+				forgotten.Store(position)
+				f.advanceTime(electionDuration)
+				hasExited := f.CoordinatorNodes[0].HasExited()
+				if isTruncated {
+					knownbug.ExpectFailure(t, "restored-coordinator-forgets-last-commits", func(t require.TestingT) { require.True(t, hasExited) })
+				}
+				require.True(t, hasExited)
+				require.ErrorContains(t, f.CoordinatorNodes[0].WaitForExit(), "--rebuild-from")
+			})
+		})
+	}
+}
+
+// truncateCoordinatorLog appends several times the coordinators' log retention, with no effect on a shard.
+func (f *fixture) truncateCoordinatorLog() {
+	const unusedShardID, holderCount, commandCount = 1 << 40, 100_000, 16
+	holders := slices.Repeat([]*pb.Member{{NodeId: 1, ReplicaId: 1}}, holderCount)
+	for range commandCount {
+		f.registerCommit(&pb.CommitRegistration{ShardId: unusedShardID, Nonce: 1, Term: 1, Holders: holders})
+		f.advanceTime(time.Second)
 	}
 }
 

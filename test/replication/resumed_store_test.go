@@ -71,6 +71,28 @@ func TestResumedFormerVotersConfirmNoStaleRead(t *testing.T) {
 	})
 }
 
+// Failure: the resumed voters never call the coordinators, and so serve their state without end.
+func TestResumedFormerVotersStopServing(t *testing.T) {
+	t.Parallel()
+	for name, termIncrement := range map[string]uint64{"commit of a later term": 1, "commit of the same term": 0} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				f.transferLeader(leftRow, f.StoreNodes[0])
+				f.setCell(leftRow, "stale")
+				f.workload.verifyReplicas()
+				f.advanceTime(2 * time.Second)
+				f.registerForgottenCommit(termIncrement)
+				f.advanceTime(3 * time.Second)
+				require.Error(t, f.readWithTimeout(leftRow, electionDuration))
+				if termIncrement == 0 {
+					require.ErrorContains(t, f.waitForExit(f.StoreNodes[0]), "has forgotten the commit")
+				}
+			})
+		})
+	}
+}
+
 // forkLog has the first store lead and append a prewrite, of which both followers store another
 // version. It returns with the leader isolated, before any acknowledgement has reached it.
 func (f *fixture) forkLog() (reconnect func()) {
