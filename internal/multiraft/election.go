@@ -23,12 +23,15 @@ const (
 	maxTermDoublings = 3
 )
 
-// termBackoff doubles the election timeout with each term that has no leader. A vote leaves only
-// after the voter's fsync, which may outlast any fixed timeout. Without a quorum no pre-vote
-// succeeds and no term begins, so an outage lengthens nothing.
+// termBackoff doubles the election timeout with each term in which the replica has voted, and that
+// has no leader. A vote leaves only after the voter's fsync, which may outlast any fixed timeout.
+// Without a quorum no pre-vote succeeds and no term begins, so an outage lengthens nothing. Nor do
+// the terms that a recovery skips, which have no candidate.
 type termBackoff struct {
 	term                      uint64
 	termCount, remainingTicks int
+	// voteWaitTicks is how long the replica has waited for votes in term.
+	voteWaitTicks int
 }
 
 // skipTick reports whether a tick in term belongs to the extension of its timeout.
@@ -36,7 +39,7 @@ func (b *termBackoff) skipTick(term uint64) bool {
 	if term != b.term {
 		// The random part separates two candidates whose pre-votes wait for fsyncs too.
 		extensionTicks := electionTicks<<min(b.termCount, maxTermDoublings) - electionTicks
-		b.term, b.remainingTicks = term, extensionTicks+rand.N(extensionTicks+1)
+		b.term, b.remainingTicks, b.voteWaitTicks = term, extensionTicks+rand.N(extensionTicks+1), 0
 		b.termCount++
 	}
 	isSkipped := b.remainingTicks > 0
@@ -47,6 +50,15 @@ func (b *termBackoff) skipTick(term uint64) bool {
 // tickElection is the tick of a replica that has caught up.
 func (g *Group) tickElection() {
 	status := g.node.BasicStatus()
+	if l := g.leadership; l != nil {
+		l.overlapReadRound()
+		if !l.hasCommittedInTerm && g.termBackoff.voteWaitTicks > 0 {
+			// The first acknowledgements take as long as the votes did, so Raft's check for a
+			// quorum starts that much later. Probes carry the heartbeats meanwhile.
+			g.termBackoff.voteWaitTicks--
+			return
+		}
+	}
 	if status.Lead != raft.None {
 		g.lateRegistrationCount, g.termBackoff = 0, termBackoff{term: status.GetTerm()}
 	}
@@ -65,8 +77,14 @@ func (g *Group) tickElection() {
 		g.registrationTicks++
 		return
 	}
-	if len(g.heldVoteRequests) == 0 && g.termBackoff.skipTick(status.GetTerm()) {
-		return
+	if len(g.heldVoteRequests) == 0 && status.GetVote() != raft.None {
+		isSkipped := g.termBackoff.skipTick(status.GetTerm())
+		if status.RaftState == raft.StateCandidate {
+			g.termBackoff.voteWaitTicks++
+		}
+		if isSkipped {
+			return
+		}
 	}
 	g.node.Tick()
 	if g.campaignTicks == 0 {

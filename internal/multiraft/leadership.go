@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -29,6 +30,8 @@ type leadership struct {
 	queuedReads, confirmingReads []func(error)
 	confirmedReads               []confirmedReads
 	readRoundID                  uint64
+	// earlierReadRounds are in flight beside that of confirmingReads, oldest first.
+	earlierReadRounds []readRound
 	// probedReads wait for a quorum of probe replies instead.
 	probedReads []func(error)
 	// probedRoundID is the first round that began after all of probedReads were requested.
@@ -43,6 +46,12 @@ type proposal struct {
 	attachment any
 	done       func(error)
 	isLazy     bool
+}
+
+// readRound is one call of Raft's ReadIndex.
+type readRound struct {
+	context   []byte
+	callbacks []func(error)
 }
 
 type confirmedReads struct {
@@ -172,10 +181,22 @@ func (g *Group) updateLeadership() {
 	}
 }
 
-// restartReadRound abandons the round in flight. Raft completes a round only when a
+// overlapReadRound runs at each tick, and lets the next round start beside the one in flight. On a
+// delayed link a confirmation would otherwise take two round trips.
+func (l *leadership) overlapReadRound() {
+	if len(l.confirmingReads) > 0 {
+		l.earlierReadRounds, l.confirmingReads = append(l.earlierReadRounds, readRound{l.getReadContext(), l.confirmingReads}), nil
+	}
+}
+
+// restartReadRound abandons the rounds in flight. Raft completes a round only when a
 // peer responds, and after a membership change there may be no peer.
 func (l *leadership) restartReadRound() {
-	l.queuedReads, l.confirmingReads = append(l.confirmingReads, l.queuedReads...), nil
+	l.overlapReadRound()
+	for _, round := range l.earlierReadRounds {
+		l.queuedReads = append(l.queuedReads, round.callbacks...)
+	}
+	l.earlierReadRounds = nil
 }
 
 // getReadContext is unique to the round, so that no late reply confirms it.
@@ -185,6 +206,10 @@ func (l *leadership) getReadContext() []byte {
 
 func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) {
 	for _, state := range states {
+		if index := slices.IndexFunc(l.earlierReadRounds, func(round readRound) bool { return bytes.Equal(round.context, state.RequestCtx) }); index >= 0 {
+			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, 0, l.earlierReadRounds[index].callbacks})
+			l.earlierReadRounds = slices.Delete(l.earlierReadRounds, index, index+1)
+		}
 		if string(state.RequestCtx) == string(l.getReadContext()) {
 			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, 0, l.confirmingReads})
 			l.confirmingReads = nil
@@ -211,8 +236,8 @@ func (g *Group) endLeadership() {
 	for _, p := range append(l.appended, l.queued...) {
 		p.done(ErrNotLeader)
 	}
+	l.restartReadRound()
 	callAll(l.queuedReads, ErrNotLeader)
-	callAll(l.confirmingReads, ErrNotLeader)
 	callAll(l.probedReads, ErrNotLeader)
 	for _, reads := range l.confirmedReads {
 		callAll(reads.callbacks, ErrNotLeader)

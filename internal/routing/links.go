@@ -26,7 +26,9 @@ func (r *Router) getOracleTimeoutExtension(connection *grpc.ClientConn) time.Dur
 // GetTimestampTimeoutExtension returns what a timeout that covers AllocateTimestamp must be
 // extended by. It is zero unless the coordinators' leader answers late.
 func (r *Router) GetTimestampTimeoutExtension() time.Duration {
-	return r.getOracleTimeoutExtension(r.coordinators.connections[r.coordinators.leaderIndex.Load()])
+	leader := r.coordinators.connections[r.coordinators.leaderIndex.Load()]
+	// An allocation may wait for another batch, and takes two if it meets a new ceiling.
+	return max(r.getOracleTimeoutExtension(leader), 2*time.Duration(r.oracleDelay.Load()))
 }
 
 // getStoreTimeoutExtension is zero unless the coordinators' leader answers late too, which

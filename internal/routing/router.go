@@ -34,8 +34,10 @@ type Router struct {
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
 	lastTimestamp    atomic.Uint64
-	history          knownHistory
-	relays           relaySelector
+	// oracleDelay is the time.Duration of the oracle's last answer, or zero if that was within oracleTimeout.
+	oracleDelay atomic.Int64
+	history     knownHistory
+	relays      relaySelector
 	// timestampResults has open, empty channels for timestampWaiter.result. It is not
 	// global, because a channel belongs to the testing/synctest bubble that created it.
 	timestampResults sync.Pool

@@ -26,7 +26,7 @@ const (
 	// then many clients, whose retries would load the coordinators during an election.
 	relayedRetryDelay = 400 * time.Millisecond
 	// oracleTimeout finds a paused leader well within an election. After so many
-	// attempts, coordinatorTimeout applies, in case the leader is only slow.
+	// attempts, attemptWhileLive applies, in case the leader is only slow.
 	oracleTimeout            = 500 * time.Millisecond
 	shortTimeoutAttemptCount = 5
 )
@@ -125,13 +125,10 @@ func (r *Router) retryAtOracle(stream *timestampStream, template *pb.TimestampRe
 	if len(r.relays.getList().GetRelays()) > 0 {
 		backoff = rpc.Backoff{Initial: relayedRetryDelay / 4, Max: relayedRetryDelay}
 	}
-	for attemptIndex, timeout := 0, oracleTimeout; len(waiters) > 0; attemptIndex++ {
-		if attemptIndex == shortTimeoutAttemptCount {
-			timeout = coordinatorTimeout
-		}
+	for attemptIndex := 0; len(waiters) > 0; attemptIndex++ {
 		request := template.CloneVT()
 		request.Count, request.RelayNodeId = uint64(countTimestamps(waiters)), 0
-		if response, err := r.requestFromOracle(stream, request, timeout); err == nil || errors.Is(err, ErrIncompatibleCluster) {
+		if response, err := r.requestFromOracle(stream, request, attemptIndex >= shortTimeoutAttemptCount); err == nil || errors.Is(err, ErrIncompatibleCluster) {
 			return response, waiters
 		}
 		if attemptIndex == 0 {
@@ -162,15 +159,22 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 	return response
 }
 
-// requestFromOracle tries each coordinator once.
-func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, timeout time.Duration) (response *pb.TimestampResponse, err error) {
+// requestFromOracle tries each coordinator once. After a late answer it acts as with waitsWhileLive.
+func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, waitsWhileLive bool) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		if response, err = stream.exchange(r.ctx, connection, request, timeout+r.getOracleTimeoutExtension(connection)); err != nil {
-			if status.Code(err) == codes.Canceled {
+		startTime := time.Now()
+		if waitsWhileLive || r.oracleDelay.Load() != 0 {
+			response, err = r.exchangeWhileLive(connection, request)
+		} else {
+			response, err = stream.exchange(r.ctx, connection, request, oracleTimeout+r.getOracleTimeoutExtension(connection))
+		}
+		if err != nil {
+			if code := status.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded {
 				r.links.ReportTimeout(rpc.GetAddress(connection))
 			}
 			return err
 		}
+		r.recordOracleDelay(time.Since(startTime))
 		return r.checkTimestamps(response)
 	})
 	if err != nil {
@@ -178,6 +182,24 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 	}
 	r.relays.updateList(response.GetRelayList())
 	return response, nil
+}
+
+// exchangeWhileLive waits for as long as the coordinator runs, which covers a delay between it and its quorum.
+func (r *Router) exchangeWhileLive(connection *grpc.ClientConn, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
+	err = attemptWhileLive(r.ctx, pb.NewCoordinatorClient(connection), r.getTimeoutExtension(connection), func(ctx context.Context) (err error) {
+		var stream timestampStream
+		defer stream.close()
+		response, err = stream.exchange(ctx, connection, request, maxAttemptDuration)
+		return err
+	})
+	return response, err
+}
+
+func (r *Router) recordOracleDelay(delay time.Duration) {
+	if delay <= oracleTimeout {
+		delay = 0
+	}
+	r.oracleDelay.Store(int64(delay))
 }
 
 // timestampStream is open to a coordinator or a relay, until its first error or a

@@ -58,7 +58,7 @@ func (r *Router) StartRelayServer(nodeID uint64) *TimestampServer {
 	go s.batcher.run(r.ctx, func(laneIndex int, waiters []*streamWaiter) {
 		answerWaiters(waiters, func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
 			request.RelayListVersion = r.relays.getList().GetVersion()
-			response, err := r.requestFromOracle(&streams[laneIndex], request, oracleTimeout)
+			response, err := r.requestFromOracle(&streams[laneIndex], request, false)
 			return &pb.TimestampResponse{First: response.GetFirst(), History: response.GetHistory(), RelayList: r.relays.getList()}, err
 		})
 	})

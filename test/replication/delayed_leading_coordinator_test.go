@@ -147,8 +147,6 @@ func TestConcurrentTimestampsPassDelayedLeaderWithoutSuccessor(t *testing.T) {
 		delayLinks(t, network, []*clustertest.Node{leader}, []*clustertest.Node{followers[1], {Name: "client"}}, roundTrip)
 		startTime := time.Now()
 		var callers sync.WaitGroup
-		var mutex sync.Mutex
-		var durations []time.Duration
 		const callerCount = 4
 		for range callerCount {
 			caller := f.NewClient()
@@ -160,9 +158,7 @@ func TestConcurrentTimestampsPassDelayedLeaderWithoutSuccessor(t *testing.T) {
 						return
 					}
 					if requestTime.Sub(startTime) > 30*time.Second {
-						mutex.Lock()
-						durations = append(durations, time.Since(requestTime))
-						mutex.Unlock()
+						assert.Less(t, time.Since(requestTime), 4*roundTrip)
 						assert.Greater(t, caller.GetTimeoutExtension(), 6*roundTrip)
 					}
 					time.Sleep(100 * time.Millisecond)
@@ -171,9 +167,5 @@ func TestConcurrentTimestampsPassDelayedLeaderWithoutSuccessor(t *testing.T) {
 			time.Sleep(700 * time.Millisecond)
 		}
 		callers.Wait()
-		// A rare batch waits for more round trips than its attempt allows, and is repeated once.
-		slices.Sort(durations)
-		require.Less(t, durations[len(durations)-1-callerCount], 4*roundTrip)
-		require.Less(t, durations[len(durations)-1], 8*roundTrip)
 	})
 }

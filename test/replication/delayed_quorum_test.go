@@ -1,29 +1,47 @@
 package replication
 
 import (
-	"context"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: the timeouts of an election and of a timestamp do not follow the delay between coordinators.
 func TestOracleServesWhileItsOnlyQuorumIsDelayed(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		network := new(memnet.Network)
-		f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1, Network: network})
-		f.CoordinatorNodes[2].Stop()
-		delayLinks(t, network, f.CoordinatorNodes[:1], f.CoordinatorNodes[1:2], 2200*time.Millisecond)
-		time.Sleep(20 * time.Second)
+	t.Parallel()
+	for _, roundTrip := range []time.Duration{1400 * time.Millisecond, 2200 * time.Millisecond} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				network := new(memnet.Network)
+				f := startFixture(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: network})
+				f.waitForCoordinatorRecovery()
+				leader := f.findLeader(coordinatorGroupID, f.CoordinatorNodes)
+				followers := excludeNode(f.CoordinatorNodes, leader)
+				// Only the replica with the longest log campaigns, since each split vote adds a random delay.
+				f.addFilter(func(m message) bool {
+					return m.isInGroup(coordinatorGroupID) && m.from != leader.Name && m.raft.GetType() == int32(raftpb.MsgPreVote)
+				})
+				followers[0].Stop()
+				delayLinks(t, network, []*clustertest.Node{leader}, followers[1:], roundTrip)
+				reconnect := f.isolateReplica(coordinatorGroupID, leader.Name)
+				time.Sleep(electionDuration)
+				reconnect()
 
-		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
-		defer cancel()
-		_, err := f.client.AllocateTimestamp(ctx)
-		knownbug.ExpectFailure(t, "delayed-only-quorum-stops-oracle", func(t require.TestingT) { require.NoError(t, err) })
-	})
+				_, err := f.client.AllocateTimestamp(f.newDeadline(time.Minute))
+				require.NoError(t, err)
+				for index := range 3 {
+					values := []client.RowValue{{Row: fmt.Sprintf("row-%d", index), Value: []byte("version-1")}}
+					f.client.SetIfNewer(f.newDeadline(20*time.Second), client.VersionedColumn{Table: "t", Column: "c"}, values, func(results []client.SetResult) { err = results[0].Err })
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
 }
