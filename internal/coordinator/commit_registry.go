@@ -14,7 +14,10 @@ func (c *coordinator) RegisterCommits(_ context.Context, request *pb.RegisterCom
 		return nil, err
 	}
 	if request.IsLossAccepted || slices.ContainsFunc(request.Registrations, func(r *pb.CommitRegistration) bool { return r.Term != 0 }) {
-		err = l.propose(&pb.CoordinatorCommand{Commits: request}, nil)
+		command := &pb.CoordinatorCommand{}
+		if command.Commits, err = l.omitOutdatedRegistrations(request); err == nil {
+			err = l.propose(command, nil)
+		}
 	} else {
 		// A read waits for no fsync.
 		err = l.confirm()

@@ -36,6 +36,8 @@ type leader struct {
 	markCurrent func()
 	// surveyWaits is what the survey of a rebuild lacks, and nil unless that is running.
 	surveyWaits atomic.Pointer[[]*pb.RecoveryWait]
+	// surveyedStores has the survey's descriptions by node ID. The map is replaced, never modified.
+	surveyedStores atomic.Pointer[map[uint64]*pb.StoreDescription]
 	// lostSplitRemedies has, by node ID, the message with which a store is to exit.
 	lostSplitRemedies sync.Map
 	// refusedBarredStores has, as keys, the node IDs of the barred stores that have reported with their data.

@@ -231,8 +231,9 @@ func (l *leader) finishRebuild() error {
 			break
 		}
 		if pollCount%pollsPerWarning == 0 {
-			l.Logger.Warn("rebuild is waiting for the leader of a shard; if its stores are lost, run cutwater recover-shards, and if they run on old copies or that finds nothing to do, "+
+			l.Logger.Warn("rebuild is waiting for the leader of a shard; start all its stores; if they are lost, run cutwater recover-shards, and if they run on old copies or that finds nothing to do, "+
 				"first restart each (all stores, if in doubt) with a file LOST_WRITES.accepted in its data directory", "row", pb.FormatRowKey(row), "store_count", len(l.replica.getDirectory().GetStores()))
+			l.refreshSurveyedStores()
 		}
 		if rpc.Sleep(l.ctx, pollInterval) != nil {
 			return errTermEndedInRebuild

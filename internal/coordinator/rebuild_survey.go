@@ -75,6 +75,7 @@ func (l *leader) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
 	heartbeats := l.copyCurrentHeartbeats()
 	stores := l.replica.getDirectory().GetStores()
 	descriptions := l.describeStores(slices.DeleteFunc(slices.Collect(maps.Keys(heartbeats)), func(nodeID uint64) bool { return findStore(stores, nodeID).GetIsLost() }))
+	l.surveyedStores.Store(&descriptions)
 	if err := l.registerDescribedShards(descriptions); err != nil {
 		return nil, err
 	}

@@ -52,3 +52,32 @@ func TestSoleReplicaOnCopyAfterRebuildIsRefused(t *testing.T) {
 		require.ErrorContains(t, f.waitForExit(store), "lacks writes")
 	})
 }
+
+// Failure: the resumed store needs no recovery, and the empty registry lets it and the lagging replica
+// elect a leader, which replaces the entry of the third.
+func TestStoreThatResumesBeforeRebuildElectsNoLeaderThatLacksCommits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{}, skipHeldCommitCheck())
+		intact, resumed := f.StoreNodes[0], f.StoreNodes[1]
+		f.transferLeader(leftRow, intact)
+		f.workload.verifyReplicas()
+		reconnectLagging := f.isolateReplica(firstShardID, f.StoreNodes[2].Name)
+		f.setCell(leftRow, "copied")
+		synctest.Wait()
+		disk, memory := resumed.CopyDisk(), f.copyMemory(resumed)
+		f.setCell(leftRow, "committed")
+		reconnectIntact := f.isolateReplica(firstShardID, intact.Name)
+		resumed.Kill()
+		resumed.Disk, resumed.Memory = disk, memory
+		resumed.Start()
+		f.advanceTime(electionDuration)
+
+		f.RebuildCoordinators()
+		reconnectLagging()
+		f.advanceTime(2 * electionDuration)
+		reconnectIntact()
+		f.allocateTimestamp()
+		f.connectClients()
+		require.Equal(t, "committed", f.getCell(leftRow))
+	})
+}

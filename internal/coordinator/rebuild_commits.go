@@ -1,0 +1,66 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// The commit registry of a rebuilt group starts empty. A store that has resumed from a VM snapshot
+// needs no recovery, and could lead with a voter that lags. So until a shard has a registered
+// position, the logs that its voters have shown in the survey take the place of one.
+
+// omitOutdatedRegistrations returns request without the registrations that a surveyed voter's log
+// exceeds, which are thereby refused. It fails until the survey is complete.
+func (l *leader) omitOutdatedRegistrations(request *pb.RegisterCommitsRequest) (*pb.RegisterCommitsRequest, error) {
+	if l.hasState.Load() || len(request.Registrations) == 0 {
+		return request, nil
+	}
+	if err := l.checkSurveyIsComplete(); err != nil {
+		return nil, err
+	}
+	descriptions := *l.surveyedStores.Load()
+	request = request.CloneVT()
+	request.Registrations = slices.DeleteFunc(request.Registrations, func(registration *pb.CommitRegistration) bool {
+		position := raftlog.Position{Term: registration.Term, Index: registration.Index}
+		if registration.Index == 0 {
+			position = raftlog.Position{Term: registration.PreviousTerm, Index: registration.PreviousIndex}
+		}
+		return l.replica.hasVoterWithLaterLog(registration.ShardId, position, descriptions)
+	})
+	return request, nil
+}
+
+// hasVoterWithLaterLog reports whether the shard has no registered position, and descriptions have a voter
+// whose log exceeds position. It ignores the stores that cannot lead: lost ones, and those that accept a loss.
+func (r *replica) hasVoterWithLaterLog(shardID uint64, position raftlog.Position, descriptions map[uint64]*pb.StoreDescription) bool {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	if r.state.ShardCommits[shardID].GetIndex() != 0 {
+		return false
+	}
+	for nodeID, description := range descriptions {
+		for _, described := range description.Replicas {
+			if described.State.Shard.Id != shardID || position.IsAtLeast(raftlog.Position{Term: described.LastTerm, Index: described.LastIndex}) {
+				continue
+			}
+			current, _ := r.registry.Find(described.State.Shard.Start)
+			if current.GetId() != shardID || description.IsAcceptingLoss || findStore(r.state.Directory.GetStores(), nodeID).GetIsLost() {
+				continue
+			}
+			if member := current.Membership.FindNode(nodeID); member != nil && !member.IsLearner {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// refreshSurveyedStores replaces the descriptions of the stores that answer, whose logs may have become shorter.
+func (l *leader) refreshSurveyedStores() {
+	descriptions := maps.Clone(*l.surveyedStores.Load())
+	maps.Copy(descriptions, l.describeStores(slices.DeleteFunc(slices.Collect(maps.Keys(descriptions)), func(nodeID uint64) bool { return !l.hasRecentHeartbeat(nodeID) })))
+	l.surveyedStores.Store(&descriptions)
+}
