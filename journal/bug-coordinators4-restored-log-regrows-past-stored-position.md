@@ -10,11 +10,14 @@
 
 **Tests:** `TestCoordinatorsExitIfStoreKnowsForgottenCommit/log_that_has_grown_back`, which failed 3 of 3 times without the check, and `TestAppliedCommandsAreRecognizedByTermID`.
 
-**Cost:** 10 bytes in each command, and about 15 in `STATE` for each of the last 4,096 terms. There is no additional commit.
+**Cost:** 10 bytes in each command, and about 15 in `STATE` for each term. There is no additional commit.
+
+## Two later fixes
+
+**A position that preceded the last 4,096 terms was accepted.** The state now keeps every term that had a command, which costs 15 MB for a million elections. Dropping the terms that all stores have passed was considered, but a restored group does not know the stores that joined in its forgotten run. `TestAppliedCommandsAreRecognizedByTermID` shows it.
+
+**A leader that resumes with its memory keeps its term's ID,** alone or with its followers, and its log can grow past a store's position. A position now has the [checksum](bug-resumed-store-serves-stale-reads-and-forks-log.md) of its entry, which the leader compares with its own: in memory for the last 1,024 entries, and otherwise in the log. `TestResumedCoordinatorExitsIfItsLogHasGrownBack` shows it.
 
 ## What stays open
 
-Both cases belong to [restored-coordinator-forgets-last-commits](bug-restored-coordinator-forgets-last-commits.md). They follow from the code, and were not run.
-
-- A leader that resumes with its memory, alone or with its followers, keeps its term's ID. Its log can still grow past a store's position before that store reaches it. Comparing with the last position that the leader sent to that store was considered. It would also force a rebuild after a resume that lost no commit.
-- A position that precedes the last 4,096 terms is accepted.
+That leader still passes if it has truncated the entry by the time the store reaches it, which takes 4 MiB of log. The test's second case is marked as [restored-coordinator-forgets-last-commits](bug-restored-coordinator-forgets-last-commits.md). Any index may be reported, so the state would need a checksum for each entry ever applied. Refusing a position that cannot be checked would force a rebuild after every long outage of a store.

@@ -57,4 +57,4 @@ This left a gap at [the start of a truncated log](bug-resumed-leader-keeps-trunc
 
 ## All voters at once
 
-**Open** as `resumed-voters-confirm-each-other` (`TestResumedFormerVotersConfirmNoStaleRead`). If all voters of a membership resume together, with their leader, they hold what they held before the shard went on, and exchange the same messages. Only a call to the coordinators for every commit and read could tell. That was rejected: no shard would work without their leader, for a rollback of a whole group, where the promise covers a minority.
+Voters that all resume together [still confirm each other](bug-resumed-voters-confirm-each-other.md) for a short time.

@@ -8,7 +8,7 @@
 
 **Fix:** each coordinator times its polls of its peers, and publishes the round trip in which it reaches a quorum. The leader hands over if its own is 0.5 s or more in four consecutive polls, and a ready peer's is at most half of that. It compares its fastest polls with the peer's slowest, so equally delayed links move no leader. The successor is told to campaign at once, because Raft aborts a transfer whose last append takes over a second to be acknowledged.
 
-A leader without a faster peer stays. A timestamp then takes up to three round trips, so the timeouts of its attempts, of a store's allocation and of the gateway's write now grow with the measured delay. [A quorum that is delayed by a second or more](bug-delayed-only-quorum-stops-oracle.md) can still stop the oracle.
+A leader without a faster peer stays. A timestamp then takes up to three round trips, so the timeouts of its attempts, of a store's allocation and of the gateway's write now grow with the measured delay. [A quorum that is delayed by a second or more](bug-delayed-only-quorum-stops-oracle.md) could still stop the oracle.
 
 The takeover by followers that stores use was not built: each follower would decide at another time, and they must do so within 1.6 s.
 
