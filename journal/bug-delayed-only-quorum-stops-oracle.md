@@ -15,3 +15,5 @@ Extending each attempt by the last answer's duration was considered. An idle cli
 **Cost:** a leader that is cut off right after a slow election steps down later. A client whose last answer was late gives up a paused leader after 1.5 s instead of 0.5 s.
 
 The election itself stays slow, since votes are often split on such a link. In virtual time, a timestamp that was requested 20 s after the delay began came within 6 s in 53 of 57 runs at 1.4 s, and otherwise within 56 s. At 2.2 s it took 2 to 97 s. A write then took 4 to 6 s.
+
+On real processes with four clients, from 60 s after the fault on, 50 of 50 ingests committed at 1.4 s, and 36 of 36 at 2.2 s. With aba2d07, 16 of 16 got HTTP 503 at 1.4 s. Each is one run.
