@@ -2828,7 +2828,7 @@ type CoordinatorState struct {
 	OracleEpochs []*OracleEpoch `protobuf:"bytes,240,rep,name=oracle_epochs,json=oracleEpochs,proto3" json:"oracle_epochs,omitempty"`
 	// The latest timestamps that clients have made checkpoints, and that oracle_epochs would refuse.
 	ComputedCheckpoints []uint64 `protobuf:"fixed64,242,rep,packed,name=computed_checkpoints,json=computedCheckpoints,proto3" json:"computed_checkpoints,omitempty"`
-	// The last command of each of the latest terms that had one, oldest first.
+	// The last command of each term that had one, oldest first.
 	LastTermCommands []*TermCommand `protobuf:"bytes,270,rep,name=last_term_commands,json=lastTermCommands,proto3" json:"last_term_commands,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
 	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
