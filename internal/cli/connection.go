@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"regexp"
@@ -112,12 +113,25 @@ func (o *connectionOptions) addTimeoutFlag(command *cobra.Command, defaultTimeou
 	addDurationFlag(command, &o.timeout, "timeout", usage)
 }
 
+// Dialer opens a connection to a gateway.
+type Dialer func(ctx context.Context, network, address string) (net.Conn, error)
+
+type dialerKey struct{}
+
+// WithDialer returns a context in which the commands of Run reach their gateway through dial instead of TCP.
+func WithDialer(ctx context.Context, dial Dialer) context.Context {
+	return context.WithValue(ctx, dialerKey{}, dial)
+}
+
 // openConnection returns once the gateway has responded, ready or not.
 func openConnection(ctx context.Context, options connectionOptions, stdout io.Writer, stderr *console) (*connection, error) {
 	options.endpoint = addDefaultScheme(cmp.Or(options.endpoint, os.Getenv(endpointVariable), defaultGatewayAddress), options.credentials)
 	gateway, err := api.NewClientWithCredentials(options.endpoint, options.credentials)
 	if err != nil {
 		return nil, usageError{err}
+	}
+	if dial, isSet := ctx.Value(dialerKey{}).(Dialer); isSet {
+		gateway.SetDialer(dial)
 	}
 	result := &connection{connectionOptions: options, gateway: gateway, stdout: stdout, stderr: stderr}
 	if err := result.probeGateway(ctx); err != nil {

@@ -29,11 +29,14 @@ var (
 	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds")
 	parallelism     = flag.Int("jobs", runtime.GOMAXPROCS(0), "number of seeds that run at once")
 	outputDirectory = flag.String("output-dir", os.TempDir(), "`directory` in which each seed creates its own")
+	scenarioName    = flag.String("scenario", "", "`name` of the scenario that replaces the standard load")
 	keepsFiles      = flag.Bool("keep", false, "keep the files of seeds that pass")
 )
 
 const (
 	defaultSeedCount = 6
+	// scenarioSeedCount applies to each scenario, unless -scenario selects one.
+	scenarioSeedCount = 2
 	// processTimeout, in real time, ends a seed in which a goroutine never blocks.
 	processTimeout = 3 * time.Minute
 	// maxFailureCount ends a campaign, whose failed seeds would otherwise fill the disk.
@@ -55,13 +58,16 @@ type result struct {
 // process of its own, in which the test executes that seed.
 func TestSimulation(t *testing.T) {
 	if simruntime.IsEnabled {
-		executeSeed(t, *firstSeed, *outputDirectory)
+		executeSeed(t, *scenarioName, *firstSeed, *outputDirectory)
 		return
 	}
 	if testing.Short() {
 		t.Skip("the simulation builds the standard library again")
 	}
 	binaryPath := buildSimulator(t)
+	if *scenarioName == "" {
+		runScenarioSeeds(t, binaryPath)
+	}
 	var group errgroup.Group
 	group.SetLimit(*parallelism)
 	var mutex sync.Mutex
@@ -70,7 +76,7 @@ func TestSimulation(t *testing.T) {
 	totals := map[string]int{}
 	for seed, canContinue := *firstSeed, true; seed-*firstSeed < *seedCount && canContinue; seed++ {
 		group.Go(func() error {
-			actual, err := runSeedProcess(t.Context(), binaryPath, seed, *keepsFiles)
+			actual, err := runSeedProcess(t.Context(), binaryPath, *scenarioName, seed, *keepsFiles)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -95,16 +101,33 @@ func TestSimulation(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		fmt.Fprintf(t.Output(), "%-44s %d\n", name, totals[name])
 	}
-	if *seedCount >= defaultSeedCount {
+	if *scenarioName == "" && *seedCount >= defaultSeedCount {
 		for _, check := range contendedChecks {
 			require.Greater(t, totals["check "+check], totals[contendedAttemptCountName], "the load never evaluated check %q", check)
 		}
 	}
 
-	replayed, err := runSeedProcess(t.Context(), binaryPath, *firstSeed, false)
+	replayed, err := runSeedProcess(t.Context(), binaryPath, *scenarioName, *firstSeed, false)
 	require.NoError(t, err)
 	// About one replay in ten diverges, for a cause that is unknown, so this is no assertion.
 	t.Logf("seed %d had the fingerprint %s, and its replay %s", *firstSeed, firstResult.Fingerprint, replayed.Fingerprint)
+}
+
+// runScenarioSeeds runs the first scenarioSeedCount seeds of each scenario.
+func runScenarioSeeds(t *testing.T, binaryPath string) {
+	var group errgroup.Group
+	group.SetLimit(*parallelism)
+	for _, name := range slices.Sorted(maps.Keys(scenarios)) {
+		for seed := uint64(1); seed <= scenarioSeedCount; seed++ {
+			group.Go(func() error {
+				if _, err := runSeedProcess(t.Context(), binaryPath, name, seed, *keepsFiles); err != nil {
+					t.Errorf("scenario %s, seed %d: %v", name, seed, err)
+				}
+				return nil
+			})
+		}
+	}
+	_ = group.Wait()
 }
 
 func buildSimulator(t *testing.T) (binaryPath string) {
@@ -120,14 +143,14 @@ func buildSimulator(t *testing.T) (binaryPath string) {
 }
 
 // runSeedProcess removes the seed's directory if it passes and keepsFiles is false.
-func runSeedProcess(ctx context.Context, binaryPath string, seed uint64, keepsFiles bool) (actual result, err error) {
+func runSeedProcess(ctx context.Context, binaryPath, scenarioName string, seed uint64, keepsFiles bool) (actual result, err error) {
 	directory, err := os.MkdirTemp(*outputDirectory, fmt.Sprintf("cutwater-simulation-%d-", seed))
 	if err != nil {
 		return actual, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, processTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, binaryPath, "-test.run", "^TestSimulation$", "-seed", strconv.FormatUint(seed, 10), "-output-dir", ".")
+	command := exec.CommandContext(ctx, binaryPath, "-test.run", "^TestSimulation$", "-scenario", scenarioName, "-seed", strconv.FormatUint(seed, 10), "-output-dir", ".")
 	command.Dir, command.Env = directory, append(os.Environ(), simruntime.Environment...)
 	// SIGQUIT prints the stacks of all goroutines.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }

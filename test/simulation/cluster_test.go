@@ -37,6 +37,7 @@ func (s *simulation) createProcesses(t *testing.T) {
 		SplitBytes: s.SplitBytes, LogRetentionBytes: s.LogRetentionBytes, MemoryBytes: s.MemoryBytes,
 		Clock:   func() time.Time { return time.Now().Add(s.clockOffset) },
 		Network: &s.network, GetServerOptions: s.getServerOptions, Logger: s.logger,
+		GetDialOptions: func(string) []grpc.DialOption { return s.tlsDialOptions },
 	})
 	for _, node := range slices.Concat(s.cluster.CoordinatorNodes, s.cluster.StoreNodes) {
 		nodeRole, _, _ := strings.Cut(node.Name, "-")
@@ -62,7 +63,7 @@ func (s *simulation) getServerOptions(nodeName string) []grpc.ServerOption {
 	injector := network.NewInjector(nodeName)
 	s.injectors = append(s.injectors, injector)
 	s.applyRules()
-	options := injector.GetServerOptions()
+	options := append(injector.GetServerOptions(), s.tlsServerOptions...)
 	if s.UsesRelays && strings.HasPrefix(nodeName, string(roleCoordinator)) {
 		options = append(options, grpc.ChainStreamInterceptor(network.MultiplyOracleLoad))
 	}
@@ -107,8 +108,8 @@ func (s *simulation) readNodeFile(nodeName, fileName string) ([]byte, error) {
 	return io.ReadAll(file)
 }
 
-func (p *process) getDialOptions(host *memnet.Host) []grpc.DialOption {
-	return []grpc.DialOption{link.WithDialer(host.Dial), p.staller.GetDialOption()}
+func (p *process) getDialOptions(host *memnet.Host, tlsOptions []grpc.DialOption) []grpc.DialOption {
+	return append([]grpc.DialOption{link.WithDialer(host.Dial), p.staller.GetDialOption()}, tlsOptions...)
 }
 
 func (s *simulation) runGateway(ctx context.Context, p *process, host *memnet.Host) error {
@@ -117,13 +118,13 @@ func (s *simulation) runGateway(ctx context.Context, p *process, host *memnet.Ho
 		return err
 	}
 	return gateway.Run(ctx, gateway.Config{
-		Listener: listener, Coordinators: s.cluster.Coordinators(), DialOptions: p.getDialOptions(host),
+		Listener: listener, Coordinators: s.cluster.Coordinators(), DialOptions: p.getDialOptions(host, s.tlsDialOptions),
 		ShutdownTimeout: time.Second, Logger: s.logger.With("node", p.name),
 	})
 }
 
 func (s *simulation) runWorkload(ctx context.Context, p *process, host *memnet.Host) error {
-	opened, err := client.Open(client.Config{Coordinators: s.cluster.Coordinators(), DialOptions: p.getDialOptions(host)})
+	opened, err := client.Open(client.Config{Coordinators: s.cluster.Coordinators(), DialOptions: p.getDialOptions(host, s.tlsDialOptions)})
 	if err != nil {
 		return err
 	}

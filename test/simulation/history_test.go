@@ -32,12 +32,12 @@ var requiredChecks = []string{
 var contendedChecks = []string{history.CheckWriteConflict, history.CheckReadLock, history.CheckExactlyOnce}
 
 // checkHistory checks the promises, and writes the result of a run that keeps them.
-// lastRandomValue depends on every wakeup of a goroutine in the run.
-func (s *simulation) checkHistory(t *testing.T, lastRandomValue uint64) {
+// Each of checks must have been evaluated. lastRandomValue depends on every wakeup of a goroutine in the run.
+func (s *simulation) checkHistory(t *testing.T, checks []string, lastRandomValue uint64) {
 	events, err := history.Load(filepath.Join(s.directory, historyDirectoryName))
 	require.NoError(t, err)
 	report := history.Check(events, workload.GetSchema())
-	if err := report.GetError(requiredChecks); err != nil {
+	if err := report.GetError(checks); err != nil {
 		t.Fatal(err)
 	}
 	for name, count := range report.CheckCounts {

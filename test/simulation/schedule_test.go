@@ -18,6 +18,7 @@ const (
 	scheduleStream
 	sustainedStream
 	stalledWriteStream
+	scenarioStream
 )
 
 // faultType is a row of a table of faults.

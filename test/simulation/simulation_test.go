@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/cutwater/cutwater/clustertest"
@@ -56,6 +57,9 @@ type simulation struct {
 	processes []*process
 	injectors []*network.Injector
 	rules     []network.Rule
+	// These apply to the processes that start after a scenario has set them.
+	tlsDialOptions   []grpc.DialOption
+	tlsServerOptions []grpc.ServerOption
 	// clockOffset applies to the clocks of the coordinators.
 	clockOffset time.Duration
 	// storeDiskMutex is held by the fault that makes a store lose data.
@@ -73,8 +77,9 @@ type simulation struct {
 	backfillStarted chan struct{}
 }
 
-// executeSeed writes its files to directory, and fails t unless the seed passes.
-func executeSeed(t *testing.T, seed uint64, directory string) {
+// executeSeed writes its files to directory, and fails t unless the seed passes. Unless scenarioName
+// is empty, that scenario replaces the standard load.
+func executeSeed(t *testing.T, scenarioName string, seed uint64, directory string) {
 	cryptotest.SetGlobalRandom(t, seed)
 	logFile, err := os.Create(filepath.Join(directory, "cluster.log"))
 	require.NoError(t, err)
@@ -84,6 +89,7 @@ func executeSeed(t *testing.T, seed uint64, directory string) {
 		logger: slog.New(slog.NewTextHandler(logFile, &slog.HandlerOptions{Level: slog.LevelDebug})), counts: map[string]int{},
 	}
 	var lastRandomValue uint64
+	checks := requiredChecks
 	synctest.Test(t, func(t *testing.T) {
 		simruntime.Seed(seed)
 		// A bubble starts in 2000, before the fetch times of the workload.
@@ -98,11 +104,16 @@ func executeSeed(t *testing.T, seed uint64, directory string) {
 		s.createProcesses(t)
 		s.connectHarness(t)
 		s.startCluster()
-		s.runLoad()
-		s.recordFinalState()
+		if scenarioName == "" {
+			s.runLoad()
+			s.recordFinalState()
+		} else {
+			checks = []string{operator.CheckReplicas}
+			s.runScenario(t, scenarioName)
+		}
 		s.counts["virtual seconds"], lastRandomValue = int(time.Since(startTime).Seconds()), rand.Uint64()
 	})
-	s.checkHistory(t, lastRandomValue)
+	s.checkHistory(t, checks, lastRandomValue)
 }
 
 // superviseProcesses fails the run if a process exits by itself.
@@ -139,7 +150,11 @@ func (s *simulation) connectHarness(t *testing.T) {
 	require.NoError(t, os.Mkdir(historyDirectory, 0o755))
 	recorder, err := history.NewRecorder(historyDirectory, "events")
 	require.NoError(t, err)
-	router, err := routing.New(s.cluster.Coordinators(), s.cluster.NewDialOptions())
+	s.openHarnessClients(t, recorder)
+}
+
+func (s *simulation) openHarnessClients(t *testing.T, recorder *history.Recorder) {
+	router, err := routing.New(s.cluster.Coordinators(), s.cluster.NewDialOptions(s.tlsDialOptions...))
 	require.NoError(t, err)
 	t.Cleanup(router.Close)
 	gateway, err := api.NewClient("http://" + gatewayAddress)
@@ -148,7 +163,7 @@ func (s *simulation) connectHarness(t *testing.T) {
 	t.Cleanup(host.Close)
 	gateway.SetDialer(func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) })
 	s.operator = &operator.Operator{
-		Client: s.cluster.NewClient(), Router: router, Recorder: recorder, Logger: s.logger,
+		Client: s.cluster.NewClient(s.tlsDialOptions...), Router: router, Recorder: recorder, Logger: s.logger,
 		ReplicaCount: replicaCount, MaxShardCount: s.MaxForcedShardCount, StoreNames: listNames(s.listProcesses(roleStore)), ReadFile: s.readNodeFile,
 	}
 	s.storage = &workload.Storage{Client: s.operator.Client, Recorder: recorder}
