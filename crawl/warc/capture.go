@@ -21,6 +21,10 @@ const (
 
 var requestMethodPattern = regexp.MustCompile(`\A[\r\n]{0,4}([A-Za-z_-]{1,32}) `)
 
+// ambiguousPathPattern matches a URI whose path has a backslash or an escaped dot segment. Its key
+// has another path, for which not every server gives the same response.
+var ambiguousPathPattern = regexp.MustCompile(`(?i)\A[^?#]*(?:\\|/(?:%2e|%2e%2e|%2e\.|\.%2e)(?:[/?#]|\z))`)
+
 // capture is what a crawler recorded, read from the WARC record itself or from the WAT
 // envelope that describes it. The rules are written against it, so that both agree.
 type capture struct {
@@ -70,7 +74,8 @@ func (c *capture) classifyHeader() (skipReason string) {
 	default:
 		return SkipOtherType
 	}
-	scheme, _, hasScheme := strings.Cut(c.header.getURI("WARC-Target-URI"), ":")
+	targetURI := c.header.getURI("WARC-Target-URI")
+	scheme, _, hasScheme := strings.Cut(targetURI, ":")
 	switch isHTTP := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https"); {
 	case !isHTTP && c.recordType == typeResource:
 		return SkipResource
@@ -78,6 +83,8 @@ func (c *capture) classifyHeader() (skipReason string) {
 		return SkipNonHTTP
 	case c.header.getValue("WARC-Segment-Number") != "":
 		return SkipSegmented
+	case isHTTP && strings.ContainsAny(targetURI, `%\`) && ambiguousPathPattern.MatchString(targetURI):
+		return SkipAmbiguousURL
 	}
 	return ""
 }

@@ -24,6 +24,7 @@ const (
 	SkipOtherType         = "other_record_type"
 	SkipSegmented         = "segmented"
 	SkipNonHTTP           = "non_http"
+	SkipAmbiguousURL      = "ambiguous_url"
 	SkipNonHTML           = "non_html"
 	SkipServerError       = "status_5xx"
 	SkipRateLimited       = "status_429"
