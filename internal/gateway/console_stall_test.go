@@ -6,11 +6,12 @@ import (
 	"net/http/httptest"
 	"testing"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// Failure: the badge says Healthy, and the list shows the coordinator like any other.
-func TestConsoleNamesStalledCoordinator(t *testing.T) {
+// openChangedOverview opens the console of a healthy cluster, and then applies changeOverview to each overview.
+func openChangedOverview(t *testing.T, changeOverview func(*api.OverviewResponse)) *browser {
 	skipWithoutChromium(t)
 	gateway, _ := startSystem(t)
 	browser := startBrowser(t, gateway)
@@ -25,14 +26,38 @@ func TestConsoleNamesStalledCoordinator(t *testing.T) {
 		request.Header.Del("Accept-Encoding")
 		browser.forward.ServeHTTP(recorder, request)
 		var overview api.OverviewResponse
-		if json.Unmarshal(recorder.Body.Bytes(), &overview) != nil || len(overview.Coordinators) == 0 {
+		if json.Unmarshal(recorder.Body.Bytes(), &overview) != nil || len(overview.Coordinators) == 0 || len(overview.Stores) == 0 {
 			http.Error(writer, recorder.Body.String(), http.StatusBadGateway)
 			return
 		}
-		overview.Coordinators[0].StallCause = "a write of the Raft log has been pending for 4s"
+		changeOverview(&overview)
 		writeJSON(writer, http.StatusOK, overview)
 	})))
+	return browser
+}
+
+// Failure: the badge says Healthy, and the list shows the coordinator like any other.
+func TestConsoleNamesStalledCoordinator(t *testing.T) {
+	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
+		overview.Coordinators[0].StallCause = "a write of the Raft log has been pending for 4s"
+	})
 	browser.waitForText("#health, .alert", `^1 coordinator stalled\|.*: a write of the Raft log has been pending for 4s\.`)
 	browser.activateControl("1 coordinator stalled")
 	browser.waitForText("td .badge.warning", `^leader, stalled$`)
+}
+
+// Failure: the badge says Healthy while a disk refuses writes.
+func TestConsoleNamesStoreWithoutDiskSpace(t *testing.T) {
+	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
+		overview.Stores[0].Name, overview.Stores[0].Disk = "store-a", &client.DiskStatus{Level: "full"}
+	})
+	browser.waitForText("#health, .alert", `^1 store without disk space\|.*store-a: disk full\.`)
+}
+
+// Failure: the badge says Healthy although status names the store as slow.
+func TestConsoleNamesSlowStore(t *testing.T) {
+	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
+		overview.Stores[0].Name, overview.Stores[0].SlowCause = "store-a", "its fsyncs take 2s"
+	})
+	browser.waitForText("#health, .alert", `^1 store slow\|.*store-a: its fsyncs take 2s\.`)
 }

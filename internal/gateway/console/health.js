@@ -3,6 +3,7 @@ import { formatRoute } from "./route.js";
 
 // A watermark that is older than this is not explained by batching or a failover.
 const MAX_HEALTHY_LAG_MS = 10_000;
+const MAX_NAMED_STORE_COUNT = 10;
 
 /** Returns what is wrong in an overview, worst first: severity, title, explanation and href. */
 export function listProblems(overview) {
@@ -10,6 +11,9 @@ export function listProblems(overview) {
   const silentStoreCount = overview.stores.filter(isStoreSilent).length;
   const downCoordinatorCount = overview.coordinators.filter((coordinator) => coordinator.state === "down").length;
   const stalledCoordinators = overview.coordinators.filter((coordinator) => coordinator.stall_cause);
+  const reportingStores = overview.stores.filter(isStoreReporting);
+  const fullStores = reportingStores.filter((store) => ["full", "exhausted"].includes(store.disk?.level));
+  const slowStores = reportingStores.filter((store) => store.slow_cause);
   const quarantinedCount = overview.index?.quarantined_count;
   const storeAdvice = degraded > 0 ? `${formatCount(degraded, "shard")} serving with a replica missing.` : "Restart a store, or run cutwater declare-lost if its disk is gone.";
   return [
@@ -21,10 +25,17 @@ export function listProblems(overview) {
     downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
     stalledCoordinators.length && ["warning", `${formatCount(stalledCoordinators.length, "coordinator")} stalled`,
       stalledCoordinators.map(({ address, stall_cause }) => `${address}: ${stall_cause}.`).join(" "), formatRoute("nodes", { role: "coordinators" })],
+    fullStores.length && ["warning", `${formatCount(fullStores.length, "store")} without disk space`,
+      `${describeStores(fullStores, (store) => `disk ${store.disk.level}`)} A shard refuses new pages unless a quorum has space.`, formatRoute("nodes")],
     !quarantinedCount && overview.index?.lag_ms > MAX_HEALTHY_LAG_MS && ["warning", "Indexing is behind", `${formatCount(overview.index.backlog, "page")} in the backlog.`, formatRoute("nodes", { role: "workers" })],
     ...(overview.observers ?? []).map((observer) => findObserverProblem(observer, overview.leader_is_new)),
+    slowStores.length && ["warning", `${formatCount(slowStores.length, "store")} slow`, describeStores(slowStores, (store) => store.slow_cause), formatRoute("nodes")],
     overview.leader_is_new && ["warning", "New coordinator leader", "Stores and workers are reporting to it.", formatRoute("nodes", { role: "coordinators" })],
   ].filter(Boolean).map(([severity, title, explanation, href]) => ({ severity, title, explanation, href }));
+}
+
+function describeStores(stores, getCause) {
+  return stores.slice(0, MAX_NAMED_STORE_COUNT).map((store) => `${store.name}: ${getCause(store)}.`).join(" ");
 }
 
 function findObserverProblem({ name, worker_count, backlog, quarantined_count }, isLeaderNew) {
@@ -33,6 +44,10 @@ function findObserverProblem({ name, worker_count, backlog, quarantined_count },
     return ["warning", `Observer ${name} has no worker`, `${formatCount(backlog, "row")} in its backlog. Start its program, or run cutwater remove-observer.`, href];
   }
   return quarantined_count > 0 && ["warning", `Observer ${name} is failing`, `${formatCount(quarantined_count, "row")} quarantined.`, href];
+}
+
+export function isStoreReporting(store) {
+  return ["live", "draining"].includes(store.state);
 }
 
 /** A dead store counts even after its replicas are rebuilt, until it is drained or declared lost. */

@@ -4,16 +4,13 @@ import {
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatBytes, formatDuration, formatInteger } from "./format.js";
+import { isStoreReporting } from "./health.js";
 import { changeRoute, formatRoute } from "./route.js";
 
 const STORE_STATES = ["lost", "dead", "suspect", "unknown", "draining", "live", "drained"];
 // The grid helps only when the table does not show all stores at a glance.
 const MIN_GRID_STORE_COUNT = 12;
 const compareNames = new Intl.Collator("en", { numeric: true }).compare;
-
-function isStoreReporting(store) {
-  return ["live", "draining"].includes(store.state);
-}
 
 function createTextColumn(title, order, getText, renderText = (text) => text || "–") {
   return { title, order, getText, renderCell: (node) => renderText(getText(node)), compare: (first, second) => compareNames(getText(first), getText(second)) };
