@@ -30,6 +30,7 @@ from scrapy.exceptions import DropItem
 from scrapy.extensions.httpcache import DbmCacheStorage, FilesystemCacheStorage
 from scrapy.http import Response
 from scrapy.settings import BaseSettings
+from scrapy.utils.job import job_dir
 from scrapy.utils.misc import load_object
 from scrapy.utils.request import fingerprint
 from twisted.internet.error import ConnectionDone
@@ -46,6 +47,8 @@ REQUEST_TIMEOUT_SECONDS = 120
 # The default executor of asyncio has at most this many threads.
 MAX_CONNECTION_COUNT = 32
 FAILURE_REASON = "cutwater_failed"
+# This file is in JOBDIR unless every page that the job has fetched was sent.
+UNSENT_PAGES_NAME = "cutwater_unsent_pages"
 RESULT_FIELDS = {"committed", "skipped", "rejected", "rejections"}
 # These show that a request is not for a whole page. Others, such as Cookie, are not sent.
 FORWARDED_REQUEST_HEADERS = ("Sec-Fetch-Mode", "X-Requested-With", "X-PJAX", "HX-Request", "Turbo-Frame", "X-Up-Target")
@@ -153,6 +156,17 @@ def check_download_handlers(settings: BaseSettings) -> None:
                 f"download handler {handler} may return a body that a connection reset has truncated as complete; "
                 f"set TWISTED_REACTOR_ENABLED=True and use one of {sorted(SUPPORTED_DOWNLOAD_HANDLERS)}"
             )
+
+
+def create_job_marker(settings: BaseSettings) -> Path | None:
+    """Return the file to delete after a clean end, or None without JOBDIR. Scrapy never repeats a request whose item was lost."""
+    if not (job_directory := job_dir(settings)):
+        return None
+    marker_path = Path(job_directory, UNSENT_PAGES_NAME)
+    if marker_path.exists():
+        raise ValueError(f"the previous run in JOBDIR {job_directory} failed or was killed, and a resumed job would omit its unsent pages; use an empty JOBDIR")
+    marker_path.touch()
+    return marker_path
 
 
 def retain_encoded_body(response: Response, request: Request) -> None:
@@ -372,10 +386,12 @@ class CutwaterPipeline:
         )
         check_download_handlers(crawler.settings)
         report_resets_as_data_loss()
+        self.job_marker_path = create_job_marker(crawler.settings)
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
         crawler.signals.connect(record_revalidation, signals.response_downloaded)
         crawler.signals.connect(check_cache_reads, signals.spider_opened)
         crawler.signals.connect(self.report_failure, signals.spider_closed)
+        crawler.signals.connect(self.delete_job_marker, signals.spider_closed)
 
     @classmethod
     def from_crawler(cls, crawler: Crawler) -> Self:
@@ -407,6 +423,10 @@ class CutwaterPipeline:
         if self.closing_task:
             self.crawler.stats.set_value("finish_reason", FAILURE_REASON)
             self.crawler.stats.set_value("finish_reason_error", True)
+
+    def delete_job_marker(self) -> None:
+        if self.job_marker_path and not self.closing_task:
+            self.job_marker_path.unlink()
 
     def post_record(self, record: bytes) -> dict[str, Any]:
         """Retry for RETRY_TIMEOUT_SECONDS, however long an attempt takes, or until another item has failed."""

@@ -3,11 +3,12 @@
     scrapy runspider site_spider.py -a url_file=urls.txt
 """
 
+import math
 import re
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 import scrapy
 from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, has_empty_url_component
@@ -17,6 +18,8 @@ from scrapy.linkextractors import IGNORED_EXTENSIONS, LinkExtractor
 
 DEFAULT_PORT_BY_SCHEME = {"http": 80, "https": 443}
 FILE_SUFFIXES = tuple(f".{extension}" for extension in IGNORED_EXTENSIONS)
+# The response to a link with such a suffix is cut here unless it is HTML. A 404 or a redirect is shorter, and so stays complete.
+MAX_FILE_BYTES = 64 << 10
 # The last group is the URL, which may be quoted.
 REFRESH_HEADER_PATTERN = re.compile(rb"""\s*[\d.]+[\s;,]+(?:url\s*=\s*)?(["'])?(.+?)(?(1)\1|$)""", re.IGNORECASE)
 ASCII_BYTES = bytes(range(128))
@@ -30,11 +33,25 @@ def get_host_key(request: scrapy.Request) -> tuple[str, int | None]:
     return parts.hostname.removesuffix("."), None if parts.port == DEFAULT_PORT_BY_SCHEME[parts.scheme] else parts.port
 
 
-def stop_file_download(headers: Headers, request: scrapy.Request) -> None:
+def record_content_type(headers: Headers, request: scrapy.Request) -> None:
     """A link such as /File:A.jpg may be a page, which only its Content-Type shows."""
     content_type = headers.get("Content-Type")
-    if request.meta.get("has_file_suffix") and content_type and b"html" not in content_type.lower():
+    is_file = request.meta.get("has_file_suffix") and content_type and b"html" not in content_type.lower()
+    request.meta["remaining_file_bytes"] = MAX_FILE_BYTES if is_file else math.inf
+
+
+def stop_file_download(data: bytes, request: scrapy.Request) -> None:
+    request.meta["remaining_file_bytes"] -= len(data)
+    if request.meta["remaining_file_bytes"] < 0:
         raise StopDownload(fail=False)
+
+
+def create_start_request(url: str) -> scrapy.Request:
+    """Scrapy escapes characters such as '[' and '|', and the index takes the result for another URL."""
+    request = scrapy.Request(url)
+    if url.isascii() and request.url != url and unquote(request.url) == unquote(url):
+        return scrapy.Request(url, meta={"verbatim_url": True})
+    return request
 
 
 class SiteSpider(scrapy.Spider):
@@ -58,13 +75,15 @@ class SiteSpider(scrapy.Spider):
         super().__init__(**arguments)
         self.start_urls = Path(url_file).read_text(encoding="utf-8-sig").split()
         self.hosts = {get_host_key(scrapy.Request(url)) for url in self.start_urls}
+        self.start_url_set = set(self.start_urls)
         self.link_extractor = LinkExtractor(deny_extensions=())
 
     async def start(self) -> AsyncIterator[scrapy.Request]:
-        self.crawler.signals.connect(stop_file_download, scrapy.signals.headers_received)
+        self.crawler.signals.connect(record_content_type, scrapy.signals.headers_received)
+        self.crawler.signals.connect(stop_file_download, scrapy.signals.bytes_received)
         # Unlike the default, these requests pass the duplicate filter, so a page is fetched once.
         for url in self.start_urls:
-            request = scrapy.Request(url)
+            request = create_start_request(url)
             # Request removes an empty '?' component, so the pipeline cannot reject url.
             if has_empty_url_component(url) and not has_empty_url_component(request.url):
                 self.logger.warning("Cannot fetch %s: Scrapy requests %s instead", url, request.url)
@@ -81,7 +100,9 @@ class SiteSpider(scrapy.Spider):
                 self.logger.debug("Ignoring the target %r of %s: %s", reference, response.url, error)
                 continue
             if host_key in self.hosts:
-                request.meta["has_file_suffix"] = urlsplit(request.url).path.lower().endswith(FILE_SUFFIXES)
+                # A start URL may have been a page, which only a complete response can delete.
+                if request.url not in self.start_url_set:
+                    request.meta["has_file_suffix"] = urlsplit(request.url).path.lower().endswith(FILE_SUFFIXES)
                 yield request
 
     def list_targets(self, response: Response) -> list[str]:

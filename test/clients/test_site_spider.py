@@ -13,7 +13,7 @@ from local_cluster import REPOSITORY_ROOT, run_cluster
 
 SPIDER_PATH = REPOSITORY_ROOT / "examples" / "scrapy" / "site_spider.py"
 LONG_PATH = "/" + "a" * 2500
-IMAGE_BYTES = 2 << 20
+IMAGE_BYTES = 8 << 20
 
 
 def format_links(*references):
@@ -49,20 +49,23 @@ class SiteSpiderTest(unittest.TestCase):
         self.addCleanup(self.server.shutdown)
         self.site_url = f"http://localhost:{self.server.server_port}"
 
-    def run_spider(self, url_file_text, expected_exit_code=0):
+    def run_spider(self, url_file_text, *arguments, expected_exit_code=0):
         """Return the log of the spider."""
         with tempfile.TemporaryDirectory() as work_directory:
             Path(work_directory, "urls.txt").write_bytes(url_file_text.encode())
             command = [sys.executable, "-B", "-m", "scrapy", "runspider", SPIDER_PATH, "-a", "url_file=urls.txt"]
-            command += ["-s", f"CUTWATER_ENDPOINT={self.cluster.endpoint}", "-s", "ROBOTSTXT_OBEY=False"]
+            command += ["-s", f"CUTWATER_ENDPOINT={self.cluster.endpoint}", "-s", "ROBOTSTXT_OBEY=False", *arguments]
             result = subprocess.run(command, cwd=work_directory, capture_output=True, text=True, timeout=120, check=False)
         self.assertEqual(result.returncode, expected_exit_code, result.stderr)
         return result.stderr
 
-    def assert_live_pages(self, *paths):
+    def assert_page_states(self, expected_state_by_path):
         self.cluster.run_command("wait")
-        states = {path: self.cluster.run_command("page", self.site_url + path)["state"] for path in paths}
-        self.assertEqual(states, dict.fromkeys(paths, "live"))
+        state_by_path = {path: self.cluster.run_command("page", self.site_url + path)["state"] for path in expected_state_by_path}
+        self.assertEqual(state_by_path, expected_state_by_path)
+
+    def assert_live_pages(self, *paths):
+        self.assert_page_states(dict.fromkeys(paths, "live"))
 
     def test_refresh_target_is_crawled(self):
         self.server.responses = {
@@ -95,6 +98,31 @@ class SiteSpiderTest(unittest.TestCase):
         self.assertIn("'cutwater/skipped': 1,", log)
         downloaded_bytes = int(log.partition("'downloader/response_bytes': ")[2].partition(",")[0])
         self.assertLess(downloaded_bytes, IMAGE_BYTES)
+
+    def test_url_with_file_extension_can_stop_being_page(self):
+        text_headers = {"Content-Type": "text/plain"}
+        self.server.responses = {"/": (200, {}, format_links("/removed.js", "/moved.js", "/known.pdf"))}
+        self.run_spider(self.site_url)
+        self.server.responses |= {
+            "/removed.js": (404, text_headers, b"not found"),
+            "/moved.js": (301, text_headers | {"Location": "/"}, b"moved"),
+            "/known.pdf": (200, {"Content-Type": "application/pdf"}, bytes(1 << 20)),
+        }
+        self.run_spider(f"{self.site_url}\n{self.site_url}/known.pdf")
+        self.assert_page_states({"/removed.js": "deleted", "/moved.js": "redirect", "/known.pdf": "deleted"})
+
+    def test_start_url_is_requested_without_new_escapes(self):
+        self.run_spider(f"{self.site_url}/q?a[]=1\n{self.site_url}/g|h\n{self.site_url}/café")
+        self.assert_live_pages("/q?a[]=1", "/g|h", "/café")
+
+    def test_job_is_resumed_only_after_clean_end(self):
+        job_arguments = ["-s", f"JOBDIR={self.enterContext(tempfile.TemporaryDirectory())}"]
+        self.run_spider(self.site_url + "/first", *job_arguments)
+        # The site answers a POST with 501, which is not retried.
+        self.run_spider(self.site_url + "/second", *job_arguments, "-s", f"CUTWATER_ENDPOINT={self.site_url}", expected_exit_code=1)
+        self.assertEqual(self.server.requested_paths, ["/first", "/second"])
+        for _ in range(2):
+            self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url + "/second", *job_arguments, expected_exit_code=1))
 
     def test_hosts_are_compared_in_normalized_form(self):
         links = format_links("http://localhost:port/", "/relative", self.site_url.replace("//", "//user@") + "/absolute")
