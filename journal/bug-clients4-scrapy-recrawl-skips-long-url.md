@@ -6,7 +6,7 @@
 
 **Cause:** Scrapy's default `URLLENGTH_LIMIT` is 2,083 bytes, and the index accepts 4,096.
 
-**Fix:** the spider and the documented settings turn that limit off. The gateway rejects a URL that is too long, which the pipeline counts.
+**Fix:** the spider and the documented settings have the index's limit. The first version had none, which [added a bug](bug-observers6-scrapy-crawl-never-ends-on-growing-url.md).
 
 **Test:** `test_long_url_is_crawled` in `test/clients/test_site_spider.py`.
 

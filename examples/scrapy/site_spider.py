@@ -8,7 +8,7 @@ import re
 from collections.abc import AsyncIterator, Iterator
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote, unquote, urlsplit
+from urllib.parse import quote, unquote, urljoin, urlsplit
 
 import scrapy
 from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, has_empty_url_component
@@ -63,7 +63,8 @@ class SiteSpider(scrapy.Spider):
         "HTTPERROR_ALLOW_ALL": True,
         "REDIRECT_ENABLED": False,
         "METAREFRESH_ENABLED": False,
-        "URLLENGTH_LIMIT": 0,
+        # The limit of the index.
+        "URLLENGTH_LIMIT": 4096,
         "ROBOTSTXT_OBEY": True,
         "COOKIES_ENABLED": False,
         "REMOTE_CONTROL_ENABLED": False,
@@ -94,7 +95,7 @@ class SiteSpider(scrapy.Spider):
         yield FetchedPage.from_response(response)
         for reference in self.list_targets(response):
             try:
-                request = scrapy.Request(response.urljoin(reference))
+                request = scrapy.Request(urljoin(response.url, reference))
                 host_key = get_host_key(request)
             except ValueError as error:
                 self.logger.debug("Ignoring the target %r of %s: %s", reference, response.url, error)

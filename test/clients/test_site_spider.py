@@ -88,6 +88,18 @@ class SiteSpiderTest(unittest.TestCase):
         self.run_spider(self.site_url + LONG_PATH)
         self.assert_live_pages(LONG_PATH)
 
+    def test_link_past_url_limit_of_index_is_not_crawled(self):
+        path_at_limit = "/".ljust(4096 - len(self.site_url), "a")
+        self.server.responses = {"/": (200, {}, format_links(path_at_limit, path_at_limit + "a"))}
+        self.run_spider(self.site_url)
+        self.assertEqual(self.server.requested_paths, ["/", path_at_limit])
+
+    def test_header_target_is_resolved_without_base_element(self):
+        body = b'<base href="/assets/">'
+        self.server.responses = {"/docs/old": (301, {"Location": "new"}, body), "/docs/new": (200, {"Refresh": "0; url=last"}, body)}
+        self.run_spider(self.site_url + "/docs/old")
+        self.assertEqual(self.server.requested_paths, ["/docs/old", "/docs/new", "/docs/last"])
+
     def test_page_with_file_extension_is_crawled_and_image_is_not_downloaded(self):
         self.server.responses = {
             "/": (200, {}, format_links("/File:A.jpg", "/highlight.js", "/image.jpg")),
