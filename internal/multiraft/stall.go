@@ -26,6 +26,8 @@ type applyProgress struct {
 	// commitIndex is Raft's, as of the last process. lastAppliedIndex is as of the last tick.
 	commitIndex, lastAppliedIndex uint64
 	stallDuration                 atomic.Int64
+	// suspensionCount is the number of calls of SuspendStallTimer that have not been resumed.
+	suspensionCount atomic.Int32
 	// appendedIndex is that of the last entry that was passed to the log writer.
 	appendedIndex uint64
 	// lastAppendedIndex is appendedIndex as of the last tick.
@@ -54,11 +56,12 @@ func (h *Host) updateStalls() {
 	writeAge := h.getPendingWriteAge()
 	for _, g := range h.groups {
 		p := &g.progress
-		if g.appliedIndex == p.lastAppliedIndex && g.appliedIndex < p.commitIndex {
-			longest = max(longest, p.stallDuration.Add(int64(tickInterval)))
-		} else {
+		if g.appliedIndex != p.lastAppliedIndex || g.appliedIndex >= p.commitIndex {
 			p.stallDuration.Store(0)
+		} else if p.suspensionCount.Load() == 0 {
+			p.stallDuration.Add(int64(tickInterval))
 		}
+		longest = max(longest, p.stallDuration.Load())
 		p.lastAppliedIndex = g.appliedIndex
 		p.updateLag(g.leadership != nil, g.appliedIndex, writeAge)
 	}
@@ -66,6 +69,14 @@ func (h *Host) updateStalls() {
 	if time.Duration(longest) >= stallTimeout {
 		h.recordDelay(time.Duration(longest))
 	}
+}
+
+// SuspendStallTimer excludes the time until the call of resume from the replica's stall duration.
+// It is for finite work without I/O that delays applies, and whose size depends on the replicated
+// state. A successor would repeat that work, so handovers because of it might never end.
+func (g *Group) SuspendStallTimer() (resume func()) {
+	g.progress.suspensionCount.Add(1)
+	return func() { g.progress.suspensionCount.Add(-1) }
 }
 
 // IsStalledLeader reports whether the replica leads, and has applied no committed entry for

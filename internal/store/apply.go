@@ -88,6 +88,8 @@ func (a *applier) publish() {
 	a.replica.state.Store(a.state)
 	queue.Signal(a.store.storageSignal)
 	if l := a.leader.Load(); l != nil && len(a.leaderUpdates) > 0 {
+		// The updates, and other holders of the mutex, may process all locks or notifications.
+		defer a.group.SuspendStallTimer()()
 		l.mutex.Lock()
 		for _, update := range a.leaderUpdates {
 			update(l)
@@ -203,6 +205,8 @@ func (a *applier) applyLocking(command *pb.LockCommand, entry *multiraft.Entry) 
 }
 
 func (a *applier) applyRelease(command *pb.ReleaseCommand) {
+	// One command releases all rows that a transaction has in the shard.
+	defer a.group.SuspendStallTimer()()
 	releases := a.writer.ReleaseLocks(command, a.state.ObservedColumns)
 	a.state.MaxTimestamp = max(a.state.MaxTimestamp, command.StartTimestamp, command.CommitTimestamp)
 	if slices.ContainsFunc(releases, func(release mvcc.Release) bool { return release.HasReadLocks }) {

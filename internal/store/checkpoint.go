@@ -46,10 +46,16 @@ func (r *replica) betweenBatches(read func()) error {
 	return nil
 }
 
+// buildCheckpoint copies the locks and notifications of state's shard. The caller holds applyMutex.
+func (r *replica) buildCheckpoint(state *pb.ShardState) *pb.Checkpoint {
+	defer r.group.SuspendStallTimer()()
+	return r.writer.GetCheckpoint(state)
+}
+
 // writeCheckpoint makes everything that has been applied durable.
 func (r *replica) writeCheckpoint() error {
 	var c checkpoint
-	if err := r.betweenBatches(func() { c = checkpoint{r.writer.GetCheckpoint(r.state.Load()), r.tree.Freeze()} }); err != nil {
+	if err := r.betweenBatches(func() { c = checkpoint{r.buildCheckpoint(r.state.Load()), r.tree.Freeze()} }); err != nil {
 		return err
 	}
 	return r.storeCheckpoint(c)
@@ -93,7 +99,7 @@ func (a *applier) changeRange(change func() error) error {
 	position, checksum := multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
 	setPosition(a.state, a.previousPosition, a.previousChecksum)
 	a.publish()
-	c := checkpoint{a.writer.GetCheckpoint(a.state), a.tree.Freeze()}
+	c := checkpoint{a.buildCheckpoint(a.state), a.tree.Freeze()}
 	a.begin()
 	setPosition(a.state, position, checksum)
 
@@ -115,7 +121,7 @@ func (a *applier) changeRange(change func() error) error {
 // applier has published. changeRuns returns the replica's next runs, and adds the
 // other shard's part of the change to edit.
 func (a *applier) storeNewRange(changeRuns func(runs lsm.Partitions, edit *catalogEdit) (lsm.Partitions, error)) error {
-	c := checkpoint{a.writer.GetCheckpoint(a.state), a.tree.Freeze()}
+	c := checkpoint{a.buildCheckpoint(a.state), a.tree.Freeze()}
 	a.catalogMutex.Lock()
 	defer a.catalogMutex.Unlock()
 	a.endRange()
@@ -132,6 +138,7 @@ func (a *applier) storeNewRange(changeRuns func(runs lsm.Partitions, edit *catal
 		return err
 	}
 	a.tree.Replace(next)
+	defer a.group.SuspendStallTimer()()
 	a.writer = mvcc.NewWriter(a.tree, c.Checkpoint)
 	return nil
 }

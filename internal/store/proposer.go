@@ -229,6 +229,8 @@ func (l *leader) buildProposal(changes []*lockChange, onEntryDone func(report fu
 }
 
 func (l *leader) finishChanges(changes []*lockChange, err error) {
+	// This runs on the apply goroutine, and may wait for the mutex while a large spill is planned.
+	defer l.replica.group.SuspendStallTimer()()
 	l.mutex.Lock()
 	for _, change := range changes {
 		l.concurrency.FinishChange(change.Change, cmp.Or(err, change.refusal))

@@ -47,7 +47,12 @@ func (r *replica) getShard() *pb.ShardDescriptor { return r.state.Load().Shard }
 // BecomeLeader implements multiraft.StateMachine. It is also called when the
 // epoch changes, since a leader's memory describes one range of rows.
 func (r *replica) BecomeLeader(term uint64) error {
+	defer r.group.SuspendStallTimer()()
 	r.StepDown()
+	// Several terms can end during one long apply, and newLeader may take seconds for each.
+	if r.group.HasEndedLeadership(term) {
+		return nil
+	}
 	l := newLeader(r, term)
 	// It may have inherited locks and claims.
 	l.recordRequest()

@@ -85,7 +85,7 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		return a.changeEpoch(func(wasLeader bool) error {
 			err := a.storeNewRange(func(runs lsm.Partitions, edit *catalogEdit) (lsm.Partitions, error) {
 				leftRuns, rightRuns, err := runs.Split(mvcc.KeyspaceData.GetBound(command.Row))
-				edit.putReplica(a.writer.GetCheckpoint(right), rightRuns)
+				edit.putReplica(a.buildCheckpoint(right), rightRuns)
 				return leftRuns, err
 			})
 			if err != nil {

@@ -30,7 +30,7 @@ func (r *replica) openView() (view *shardView, err error) {
 
 // openViewLocked must be called with applyMutex held, and everything published.
 func (r *replica) openViewLocked() *shardView {
-	return &shardView{View: r.tree.OpenView(), Checkpoint: r.writer.GetCheckpoint(r.state.Load()), store: r.store}
+	return &shardView{View: r.tree.OpenView(), Checkpoint: r.buildCheckpoint(r.state.Load()), store: r.store}
 }
 
 // visitPendingEntries visits the locks and the notifications.
