@@ -107,6 +107,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
 			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx), FreesSpace: c.freesSpace,
+			TransactionBytes: int64(c.countBytes(0, len(c.rows))),
 		}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
 	}

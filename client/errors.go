@@ -18,7 +18,8 @@ var (
 	ErrUndetermined = errors.New("transaction outcome is undetermined")
 	// ErrOverloaded reports that observers or compactions lag too far behind.
 	ErrOverloaded = errors.New("cluster is overloaded")
-	// ErrDiskFull is the ErrOverloaded of stores that have only their disk reserve left.
+	// ErrDiskFull is the ErrOverloaded of stores that have only their disk reserve left, or too little
+	// space for one large transaction.
 	ErrDiskFull = fmt.Errorf("%w: disks are full", ErrOverloaded)
 	// ErrUnavailable reports that a shard has had no leader for several seconds, or
 	// is being restored.

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -19,6 +21,7 @@ func (b *balancer) weighDisks(stores []placement.Store, shards []placement.Shard
 		}
 	}
 	b.mutex.Unlock()
+	b.quorumSpareBytes.Store(findQuorumSpareBytes(disks, shards))
 	limiting := findLimitingDisk(disks, shards)
 	if previous := b.limitingDisk.Swap(limiting); limiting == nil && previous != nil {
 		b.Logger.Info("disks have space again; writes are accepted")
@@ -63,24 +66,52 @@ func compareFullness(first, second *pb.DiskStatus) int {
 // findLimitingDisk returns the fullest of disks that a shard needs for its quorum, or nil if
 // that is not full. So a minority of full disks, like one of failed stores, refuses no write.
 func findLimitingDisk(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) (limiting *pb.DiskStatus) {
-	var voterDisks []*pb.DiskStatus
-	for _, shard := range shards {
-		voterDisks = voterDisks[:0]
-		voterCount := 0
-		for _, replica := range shard.Replicas {
-			if replica.Learner {
-				continue
-			}
-			if voterCount++; disks[replica.Store] != nil {
-				voterDisks = append(voterDisks, disks[replica.Store])
-			}
-		}
-		slices.SortFunc(voterDisks, compareFullness)
-		for _, disk := range voterDisks[:min(voterCount/2+1, len(voterDisks))] {
-			if disk.Level > pb.DiskStatus_LOW && compareFullness(disk, limiting) > 0 {
-				limiting = disk
-			}
+	for disk := range listQuorumDisks(disks, shards, compareFullness) {
+		if disk.Level > pb.DiskStatus_LOW && compareFullness(disk, limiting) > 0 {
+			limiting = disk
 		}
 	}
 	return limiting
+}
+
+// findQuorumSpareBytes returns the least space above the level EXHAUSTED of the disks that a
+// shard needs for its quorum, or nil if disks has none of those.
+func findQuorumSpareBytes(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) (least *int64) {
+	getSpareBytes := func(disk *pb.DiskStatus) int64 {
+		return disk.SpareBytes + diskspace.Growth.GetFloorBytes(disk.ReserveBytes) - diskspace.AcceptedWork.GetFloorBytes(disk.ReserveBytes)
+	}
+	compareSpace := func(first, second *pb.DiskStatus) int {
+		return cmp.Compare(getSpareBytes(second), getSpareBytes(first))
+	}
+	for disk := range listQuorumDisks(disks, shards, compareSpace) {
+		if spareBytes := getSpareBytes(disk); least == nil || spareBytes < *least {
+			least = new(spareBytes)
+		}
+	}
+	return least
+}
+
+// listQuorumDisks yields, for each shard, the disks of the quorum that comes first in the order of compare.
+func listQuorumDisks(disks map[uint64]*pb.DiskStatus, shards []placement.Shard, compare func(first, second *pb.DiskStatus) int) iter.Seq[*pb.DiskStatus] {
+	return func(yield func(*pb.DiskStatus) bool) {
+		var voterDisks []*pb.DiskStatus
+		for _, shard := range shards {
+			voterDisks = voterDisks[:0]
+			voterCount := 0
+			for _, replica := range shard.Replicas {
+				if replica.Learner {
+					continue
+				}
+				if voterCount++; disks[replica.Store] != nil {
+					voterDisks = append(voterDisks, disks[replica.Store])
+				}
+			}
+			slices.SortFunc(voterDisks, compare)
+			for _, disk := range voterDisks[:min(voterCount/2+1, len(voterDisks))] {
+				if !yield(disk) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -50,6 +50,8 @@ type leader struct {
 
 	// limitingDisk is the balancer's value for pb.HeartbeatResponse.
 	limitingDisk atomic.Pointer[pb.DiskStatus]
+	// quorumSpareBytes is another such value.
+	quorumSpareBytes atomic.Pointer[int64]
 
 	// directoryMutex is held from reading the directory until its change is applied.
 	directoryMutex queue.LongMutex

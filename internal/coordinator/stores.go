@@ -82,6 +82,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	l.addSlowStores(response, nodeID)
 	response.CoordinatorGroup = l.replica.describeGroup()
 	response.LimitingDisk, response.TimestampLimit = l.limitingDisk.Load(), l.getRequestedLimit()
+	response.QuorumSpareBytes = l.quorumSpareBytes.Load()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
 	}

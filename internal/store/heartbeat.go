@@ -164,6 +164,9 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		h.answeredHeartbeatCount.Add(1)
 	}
 	h.setLimitingDisk(response.LimitingDisk)
+	if response.QuorumSpareBytes != nil {
+		h.diskReservations.quorumSpareBytes.Store(response.QuorumSpareBytes)
+	}
 	return response, nil
 }
 

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -145,8 +147,8 @@ func (b *lockBudget) recordPrimaryCheck(startTimestamp, unavailableShardID uint6
 	}
 }
 
-// deferLargePrewrite reports whether the call is a prewrite that the lock budget delays. It
-// then drops the request, and tells the client after discardDelay to repeat it.
+// deferLargePrewrite reports whether the call is a prewrite that the disk reservations or the lock
+// budget do not admit. It then drops the request, and sends the failure after discardDelay.
 func (c call) deferLargePrewrite() bool {
 	s, request := c.store, c.GetPrewrite()
 	byteCount := int64(len(request.GetRows()))
@@ -154,12 +156,13 @@ func (c call) deferLargePrewrite() bool {
 		return false
 	}
 	owner := lockOwner{strings.Join(request.DrainedObservers, " "), s.router.FindCachedShardID(request.PrimaryRow), rowRange{string(c.Start), string(c.End)}}
-	if s.lockBudget.admit(request.StartTimestamp, owner, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
+	err := s.diskReservations.admitPrewrite(request, s.Disk.GetSpareBytes(diskspace.AcceptedWork), time.Now())
+	if err == nil && s.lockBudget.admit(request.StartTimestamp, owner, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
 		return false
 	}
 	deferred := c
 	deferred.Request = &pb.Request{Id: c.Id}
-	time.AfterFunc(discardDelay, func() { deferred.respond(nil, errPending) })
+	time.AfterFunc(discardDelay, func() { deferred.respond(nil, cmp.Or[error](err, errPending)) })
 	return true
 }
 

@@ -84,7 +84,8 @@ type store struct {
 	sweepSlots                                   chan struct{}
 	heartbeatSignal, stableSignal, storageSignal chan struct{}
 	// limitingDisk is that of the last pb.HeartbeatResponse.
-	limitingDisk atomic.Pointer[pb.DiskStatus]
+	limitingDisk     atomic.Pointer[pb.DiskStatus]
+	diskReservations diskReservations
 	// coordinatorPosition is that of the last pb.HeartbeatResponse that had one.
 	coordinatorPosition atomic.Pointer[pb.CoordinatorPosition]
 	// answeredHeartbeatCount is as in pb.StoreDescription.

@@ -1270,6 +1270,8 @@ type HeartbeatResponse struct {
 	FirstShard *ShardDescriptor `protobuf:"bytes,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	// The fullest disk that a shard needs for its quorum, if that is FULL or worse.
 	LimitingDisk *DiskStatus `protobuf:"bytes,33,opt,name=limiting_disk,json=limitingDisk,proto3" json:"limiting_disk,omitempty"`
+	// The space that a quorum of each shard has above the level EXHAUSTED. Unset if that is unknown.
+	QuorumSpareBytes *int64 `protobuf:"varint,240,opt,name=quorum_spare_bytes,json=quorumSpareBytes,proto3,oneof" json:"quorum_spare_bytes,omitempty"`
 	// If not empty, why the store is to lead no shard.
 	SlowCause string `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The stores whose shards the other replicas are to take over.
@@ -1368,6 +1370,13 @@ func (x *HeartbeatResponse) GetLimitingDisk() *DiskStatus {
 		return x.LimitingDisk
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetQuorumSpareBytes() int64 {
+	if x != nil && x.QuorumSpareBytes != nil {
+		return *x.QuorumSpareBytes
+	}
+	return 0
 }
 
 func (x *HeartbeatResponse) GetSlowCause() string {
@@ -3543,7 +3552,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\xd4\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\x9f\x06\n" +
 	"\x11HeartbeatResponse\x12E\n" +
 	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
@@ -3554,7 +3563,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0ecurrent_shards\x18\x04 \x03(\v2\x19.cutwater.ShardDescriptorR\rcurrentShards\x12:\n" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x129\n" +
-	"\rlimiting_disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x12\x1d\n" +
+	"\rlimiting_disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x122\n" +
+	"\x12quorum_spare_bytes\x18\xf0\x01 \x01(\x03H\x00R\x10quorumSpareBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"slow_cause\x18F \x01(\tR\tslowCause\x12\"\n" +
 	"\rslow_node_ids\x18G \x03(\x06R\vslowNodeIds\x120\n" +
@@ -3563,7 +3573,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xff\x02\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroupB\x15\n" +
+	"\x13_quorum_spare_bytes\"\xff\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -4014,6 +4025,7 @@ func file_cutwater_coordinator_proto_init() {
 	file_cutwater_shard_proto_init()
 	file_cutwater_store_proto_init()
 	file_cutwater_timestamp_proto_init()
+	file_cutwater_coordinator_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

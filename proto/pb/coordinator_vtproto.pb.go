@@ -415,6 +415,10 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 		}
 		r.CurrentShards = tmpContainer
 	}
+	if rhs := m.QuorumSpareBytes; rhs != nil {
+		tmpVal := *rhs
+		r.QuorumSpareBytes = &tmpVal
+	}
 	if rhs := m.SlowNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1811,6 +1815,9 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if !this.RebuildAttempts.EqualVT(that.RebuildAttempts) {
+		return false
+	}
+	if p, q := this.QuorumSpareBytes, that.QuorumSpareBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4095,6 +4102,13 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuorumSpareBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuorumSpareBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RebuildAttempts != nil {
 		size, err := m.RebuildAttempts.MarshalToSizedBufferVT(dAtA[:i])
@@ -6685,6 +6699,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.RebuildAttempts != nil {
 		l = m.RebuildAttempts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QuorumSpareBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuorumSpareBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10816,6 +10833,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumSpareBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuorumSpareBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19304,6 +19341,26 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuorumSpareBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuorumSpareBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

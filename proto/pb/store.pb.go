@@ -1814,8 +1814,10 @@ type PrewriteRequest struct {
 	FreesSpace bool `protobuf:"varint,160,opt,name=frees_space,json=freesSpace,proto3" json:"frees_space,omitempty"`
 	// As in AwaitRetryRequest, or zero in a first attempt.
 	FirstStartTimestamp uint64 `protobuf:"varint,16,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The size of the rows of all prewrites of the transaction.
+	TransactionBytes int64 `protobuf:"varint,240,opt,name=transaction_bytes,json=transactionBytes,proto3" json:"transaction_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1893,6 +1895,13 @@ func (x *PrewriteRequest) GetFreesSpace() bool {
 func (x *PrewriteRequest) GetFirstStartTimestamp() uint64 {
 	if x != nil {
 		return x.FirstStartTimestamp
+	}
+	return 0
+}
+
+func (x *PrewriteRequest) GetTransactionBytes() int64 {
+	if x != nil {
+		return x.TransactionBytes
 	}
 	return 0
 }
@@ -4349,7 +4358,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\x9e\x02\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xcc\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
@@ -4359,7 +4368,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\x12 \n" +
 	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +
 	"freesSpace\x122\n" +
-	"\x15first_start_timestamp\x18\x10 \x01(\x04R\x13firstStartTimestamp\"\xe7\x01\n" +
+	"\x15first_start_timestamp\x18\x10 \x01(\x04R\x13firstStartTimestamp\x12,\n" +
+	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytes\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +

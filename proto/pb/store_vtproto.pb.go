@@ -660,6 +660,7 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 	r.UsesDiskReserve = m.UsesDiskReserve
 	r.FreesSpace = m.FreesSpace
 	r.FirstStartTimestamp = m.FirstStartTimestamp
+	r.TransactionBytes = m.TransactionBytes
 	if rhs := m.PrimaryRow; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2892,6 +2893,9 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 		return false
 	}
 	if this.FreesSpace != that.FreesSpace {
+		return false
+	}
+	if this.TransactionBytes != that.TransactionBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5662,6 +5666,13 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TransactionBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionBytes))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FreesSpace {
 		i--
@@ -8595,6 +8606,9 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.FreesSpace {
 		n += 3
+	}
+	if m.TransactionBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13300,6 +13314,25 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FreesSpace = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionBytes", wireType)
+			}
+			m.TransactionBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransactionBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22078,6 +22111,25 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FreesSpace = bool(v != 0)
+		case 240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TransactionBytes", wireType)
+			}
+			m.TransactionBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TransactionBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
