@@ -30,8 +30,8 @@ paths:
       summary: Commit page changes
       description: |
         The body may have any length and is committed while it streams. Its format and
-        compression are detected from its bytes, whatever its Content-Type, but a multipart form gets 400. A gzip member
-        or zstd frame is committed only after its checksum has passed.
+        compression are detected from its bytes, whatever its Content-Type, but a multipart
+        form gets 400. A gzip member or zstd frame is committed only after its checksum has passed.
 
         Status 200 means that every valid record is committed, not that every record was
         valid: check `rejected`. After any other outcome, any subset of the records may be
@@ -299,8 +299,9 @@ paths:
       tags: [queries]
       summary: Stream one export file
       description: |
-        The default snapshot is a fresh one, and is pinned while the response streams. For a
-        consistent set, request the other files at that `snapshot` before the first one ends.
+        The default snapshot is a fresh one, and is pinned while the response streams, and for as
+        long again after a complete one. For a consistent set, request the other files at that
+        `snapshot` before the first one ends.
 
         A complete stream ends with the trailer `Cutwater-Row-Count`. After a failure the last
         line is an ErrorResponse, and the connection closes without the final chunk.
@@ -364,8 +365,9 @@ paths:
         line. The views at `since`, plus the batch, equal the views at the checkpoint. Apply a
         batch atomically with its checkpoint, and resume with that as `since`.
 
-        A `since` that is past the retention period gets 410. After a later failure the last
-        line is an ErrorResponse, and the connection closes without the final chunk.
+        A `since` stays valid for at least the retention period, and gets 410 once garbage
+        collection has passed it. After a later failure the last line is an ErrorResponse, and
+        the connection closes without the final chunk.
       parameters:
         - name: since
           in: query
@@ -885,7 +887,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: No shard has the observer.
+          description: No shard has the observer. It may have been removed before.
           content: {application/json: {schema: {$ref: "#/components/schemas/Empty"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
@@ -1014,7 +1016,7 @@ components:
       name: store
       in: query
       required: true
-      description: The name of a store.
+      description: The name or the ID of a store.
       schema: {type: string, minLength: 1}
 
   responses:
@@ -1069,11 +1071,11 @@ components:
                 - `unauthorized` (401): the token is missing or unknown
                 - `forbidden` (403): a token of too low a scope, a browser's cross-origin request, or a foreign Host on a loopback address
                 - `not_found` (404), `method_not_allowed` (405): no such endpoint, export file or method
-                - `blocked` (409): the pages in `blocked_rows` hold the watermark back
+                - `blocked` (409): the pages in `blocked_rows` hold the watermark back, or a change of a block has not reached them
                 - `superseded` (409): a concurrent request has reversed this change of a block
                 - `restore_refused` (409): the cluster has data, or is not restoring that backup
-                - `snapshot_too_old` (410): garbage collection has passed the snapshot or cursor
-                - `overloaded` (429): a queue or concurrency limit is full
+                - `snapshot_too_old` (410): garbage collection has passed the snapshot, cursor or checkpoint, or it is of another index or of lost commits
+                - `overloaded` (429): a queue, a concurrency limit or the disks are full
                 - `internal` (500): stored data is malformed, or a bug
                 - `unavailable` (503): the gateway is starting or stopping, or a shard has no leader or is being restored
                 - `timeout` (504): the request's `timeout` expired
@@ -1633,7 +1635,7 @@ components:
       properties:
         processed: {$ref: "#/components/schemas/Timestamp", description: "The watermark: the views reflect every change at or below it."}
         lag_ms: {type: integer, format: int64, description: How far `processed` is behind the oracle.}
-        backlog: {$ref: "#/components/schemas/Count", description: Pages that wait to be indexed.}
+        backlog: {$ref: "#/components/schemas/Count", description: "Pages that wait to be indexed, apart from quarantined ones."}
         blocked_count: {$ref: "#/components/schemas/Count", description: Pages whose last run failed. Only the quarantined ones are not part of `backlog`.}
         quarantined_count: {$ref: "#/components/schemas/Count", description: Those of them that are quarantined.}
         blocked_rows: {type: array, items: {$ref: "#/components/schemas/BlockedRow"}, description: The oldest 20 of each shard.}
