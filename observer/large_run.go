@@ -10,7 +10,7 @@ import (
 // The size of a run is unknown until it has read its cells. So each run starts without a
 // reservation, and needs one of the worker's largeRunSlots to pass maxSmallRunBytes. If none is
 // free, it is discarded and repeated once it has one. It holds no data and no lock meanwhile, and
-// the wait does not count toward runTimeout.
+// the wait does not count toward runTimeout. Up to maxWaitingRunCount runs wait without a batch slot.
 
 const (
 	// maxSmallRunBytes bounds the values that a run gets and the keys and values that it writes. With
@@ -19,6 +19,9 @@ const (
 	// memoryBytesPerLargeRun is the share of Options.MemoryBytes for one larger run, which can hold
 	// nearly half of it, and the small runs beside it.
 	memoryBytesPerLargeRun = 1 << 30
+	// maxWaitingRunCount bounds the claimed rows that wait in one worker, where no other worker can
+	// process them. Further runs keep their batch slots, so the worker stops claiming rows.
+	maxWaitingRunCount = 16
 )
 
 var errNoLargeRunSlot = errors.New("the run exceeds the memory that is free in its worker, and will be repeated")
@@ -49,16 +52,43 @@ func (a *runAdmission) tryAcquireSlot() bool {
 	return a.hasSlot
 }
 
+// waitForSlot gives up the caller's batch slot during the wait, and always returns with one.
 func (a *runAdmission) waitForSlot(ctx context.Context) error {
-	// A worker whose runs all wait for a call of Observe is stalled by its observer.
-	a.observingCount.Add(1)
-	defer a.observingCount.Add(-1)
+	if err := a.suspendBatch(ctx); err != nil {
+		return err
+	}
+	defer a.resumeBatch()
 	select {
 	case a.largeRunSlots <- struct{}{}:
 		a.hasSlot = true
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
+	}
+}
+
+// suspendBatch exchanges the caller's element of slots for one of waitingRunSlots, unless ctx ends first.
+func (w *worker) suspendBatch(ctx context.Context) error {
+	// A worker whose runs all wait for a call of Observe is stalled by its observer.
+	w.observingCount.Add(1)
+	defer w.observingCount.Add(-1)
+	select {
+	case w.waitingRunSlots <- struct{}{}:
+		<-w.slots
+	case <-w.slotExchanges:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
+}
+
+// resumeBatch reverses suspendBatch. If every element of slots belongs to a run that is blocked
+// in suspendBatch, only a direct exchange with one of them avoids a deadlock.
+func (w *worker) resumeBatch() {
+	select {
+	case w.slots <- struct{}{}:
+		<-w.waitingRunSlots
+	case w.slotExchanges <- struct{}{}:
 	}
 }
 

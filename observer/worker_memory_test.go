@@ -2,6 +2,7 @@ package observer_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"sync/atomic"
@@ -29,6 +30,12 @@ func measureLiveHeapBytes() int64 {
 // Failure: each concurrent batch holds its data, however large that is. The test measures
 // the heap of the process, so it is not parallel.
 func TestConcurrentLargeRunsHoldMemoryOfOne(t *testing.T) {
+	for _, memoryBytes := range []int64{768 << 20, 1 << 30, 3 << 29} {
+		t.Run(fmt.Sprintf("%dMiB", memoryBytes>>20), func(t *testing.T) { checkConcurrentLargeRuns(t, memoryBytes) })
+	}
+}
+
+func checkConcurrentLargeRuns(t *testing.T, memoryBytes int64) {
 	const largeRowCount, valueBytes, valueCount = 3, 1 << 20, 48
 	value, valueKey := make([]byte, valueBytes), newKey("values", "large")
 	for name, accessValue := range map[string]func(context.Context, client.ReadWriter, string) ([]client.Cell, error){
@@ -75,7 +82,7 @@ func TestConcurrentLargeRunsHoldMemoryOfOne(t *testing.T) {
 					// A refused run must not commit, even without an error.
 					return nil
 				}
-				f.startWorkerWithOptions(observer.Options{MemoryBytes: 3 << 29, Logger: slog.New(slog.DiscardHandler)}, target)
+				f.startWorkerWithOptions(observer.Options{MemoryBytes: memoryBytes, Logger: slog.New(slog.DiscardHandler)}, target)
 				initialBytes := measureLiveHeapBytes()
 
 				f.setRows(largeRowCount, "value")
