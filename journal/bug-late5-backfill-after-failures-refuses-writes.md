@@ -12,4 +12,4 @@ That alone left written rows queued behind all those rows: in a test of the queu
 
 **Tests:** `TestIncompleteRetriesOfFailedBackfillDoNotFillBacklog`, `TestWrittenRowsDoNotWaitForAllRetriesOfFailedBackfill`, `TestRestoredClaimKeepsDeferredRows`, `TestNewLeaderCountsOnlyWrittenRowsAsBacklog` and `TestIncompleteRetriesOfFailedBackfillStayWithinMemoryLimit`. The original load had 0 of 236 writes refused, at a backlog of 23,331.
 
-**Cost:** one lookup of the registration for each notification in the leader. After such a period, workers hold at most 2,048 of a shard's backfilled rows at once. The limits on a queue's memory and on its blocked rows still apply, so a merge of two shards that each have nearly the most failed rows refuses writes until some succeed.
+**Cost:** one lookup of the registration for each notification in the leader. After such a period, workers hold at most 2,048 of a shard's backfilled rows at once. The limits on a queue's memory and on its blocked rows still counted them, until [a later fix](bug-observers6-split-after-failed-backfill-refuses-writes.md).

@@ -52,7 +52,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	if q.backfillStep.isComplete() {
 		weight = q.measureBlocked().weight + q.backfilledKeyBytes + q.backfilledCount*notificationOverhead
 	}
-	// Beyond this limit, further failures would make IsFull refuse writes.
+	// This queue never spills and IsFull ignores the rows of a backfill, so only this limit bounds them.
 	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || weight > s.maxWeight/2) {
 		return 0
 	}

@@ -31,7 +31,7 @@ type queue struct {
 	weight, redundantWeight int
 	// keyBytes is the size of the keys of all rows, and blockedKeyBytes that of the blocked ones.
 	keyBytes, blockedKeyBytes int
-	// backfillTimestamp is that of the notifications of the observer's backfill, or zero.
+	// backfillTimestamp is at or above the first notification of each row of the observer's backfill, or zero.
 	backfillTimestamp uint64
 	// backfilledCount and backfilledKeyBytes measure the rows with isBackfilled that are not blocked.
 	backfilledCount, backfilledKeyBytes int
@@ -39,6 +39,10 @@ type queue struct {
 	// so that a written row does not wait for all that have accumulated during failures.
 	maxActiveBackfilled int
 	deferred            []*notifiedRow
+	// blockedBackfilledCount and blockedBackfilledKeyBytes measure the blocked rows with isBackfilled.
+	blockedBackfilledCount, blockedBackfilledKeyBytes int
+	// backfilledWeight is that of up to maxStepNotifications notifications of each row with isBackfilled.
+	backfilledWeight int
 	// ready, deferred and due may still have rows that have left rows.
 	ready   []*notifiedRow
 	blocked map[*notifiedRow]struct{}
@@ -99,9 +103,11 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 	if isNew {
 		q.enqueue(row, now)
 	}
+	q.countBackfilled(row, -1)
 	if row.timestamps = append(row.timestamps, notification.Timestamp); len(row.timestamps) > 2 {
 		q.redundantWeight += row.getWeight(1)
 	}
+	q.countBackfilled(row, 1)
 	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
 	if row.blockage != nil && row.blockage.failureCount > 0 {
 		// The observer may succeed on the new version.
@@ -138,10 +144,12 @@ func (q *queue) remove(row *notifiedRow, timestamps []uint64) {
 		timestamps = slices.Sorted(slices.Values(timestamps))
 	}
 	previousCount := len(row.timestamps)
+	q.countBackfilled(row, -1)
 	row.timestamps = slices.DeleteFunc(row.timestamps, func(timestamp uint64) bool {
 		_, isRemoved := slices.BinarySearch(timestamps, timestamp)
 		return isRemoved
 	})
+	q.countBackfilled(row, 1)
 	removedCount := previousCount - len(row.timestamps)
 	q.notificationCount, q.weight = q.notificationCount-removedCount, q.weight-row.getWeight(removedCount)
 	q.redundantWeight -= row.getWeight(min(removedCount, max(previousCount-2, 0)))
@@ -176,13 +184,16 @@ func (q *queue) setBackfilled(row *notifiedRow, isBackfilled bool) {
 	q.countBackfilled(row, 1)
 }
 
-// countBackfilled adds row to backfilledCount and backfilledKeyBytes if they cover it, or with a
+// countBackfilled adds row to the counters of the rows with isBackfilled if it is one, or with a
 // sign of -1 subtracts it.
 func (q *queue) countBackfilled(row *notifiedRow, sign int) {
 	if !row.isBackfilled {
 		return
 	}
-	if _, isBlocked := q.blocked[row]; !isBlocked {
+	q.backfilledWeight += sign * row.getWeight(min(len(row.timestamps), maxStepNotifications))
+	if _, isBlocked := q.blocked[row]; isBlocked {
+		q.blockedBackfilledCount, q.blockedBackfilledKeyBytes = q.blockedBackfilledCount+sign, q.blockedBackfilledKeyBytes+sign*len(row.key)
+	} else {
 		q.backfilledCount, q.backfilledKeyBytes = q.backfilledCount+sign, q.backfilledKeyBytes+sign*len(row.key)
 	}
 }

@@ -59,8 +59,11 @@ func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
 			s.byObserver[notification.Observer] = q
 		}
 		column := FindColumn(s.Columns, notification.Observer)
+		// A merge or a concurrent registration can lower the timestamp with which the backfill notifies,
+		// but not BackfillTimestamp.
+		q.backfillTimestamp = max(GetNotificationTimestamp(column), column.GetBackfillTimestamp())
 		// Only ready rows can be spilled, so a queue that spills defers none.
-		if q.backfillTimestamp, q.maxActiveBackfilled = GetNotificationTimestamp(column), math.MaxInt; column.GetThrottlesWrites() {
+		if q.maxActiveBackfilled = math.MaxInt; column.GetThrottlesWrites() {
 			q.maxActiveBackfilled = 2 * s.getBackfillStepRows()
 		}
 		q.add(notification, now)
@@ -71,9 +74,16 @@ func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
 func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer) }
 
 // IsFull reports whether the backlog of observer is at its limit.
+//
+// Invariant: the result is that of the queue without the rows that still have the notification
+// of a backfill, apart from the weight of their notifications beyond maxStepNotifications.
+// measureBackfillCapacity bounds those rows when it admits them. They can exceed any limit later,
+// as maxWeight falls or shards merge, and a refused write would free none of them.
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
-	return q != nil && (s.hasFullBacklog(q) || q.getUnreservedWeight() >= s.maxWeight || len(q.blocked) >= blockedBacklogFactor*s.maxBacklog || q.blockedKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
+	return q != nil && (s.hasFullBacklog(q) || q.weight-q.backfilledWeight >= s.maxWeight ||
+		len(q.blocked)-q.blockedBackfilledCount >= blockedBacklogFactor*s.maxBacklog ||
+		q.blockedKeyBytes-q.blockedBackfilledKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
 }
 
 // HasFailedRow reports whether observer has failed on the latest version of row. A write of that
@@ -100,7 +110,9 @@ func (s *Queues) getKeyBytesLimit() int {
 func (s *Queues) DescribeBacklog(observer string) string {
 	if q := s.byObserver[observer]; q != nil && !s.hasFullBacklog(q) {
 		for row := range q.blocked {
-			return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s", observer, len(q.blocked), row.blockage.cause)
+			if !row.isBackfilled {
+				return fmt.Sprintf("observer %q is blocked on %d rows, one of them by: %s", observer, len(q.blocked), row.blockage.cause)
+			}
 		}
 		if q.weight >= s.maxWeight {
 			return fmt.Sprintf("the backlog of observer %q has used up its share of the store's --memory, %d bytes", observer, s.maxWeight*memoryPerWeight)

@@ -19,7 +19,6 @@ type reservedStep struct {
 	// pendingRows has the rows of the step whose first run has not ended, or for a backfill, whose
 	// notifications from the step are not cleared. None is blocked.
 	pendingRows map[*notifiedRow]struct{}
-	keyBytes    int
 	// hasFinishedRun reports that a run of any row has ended since the step, so a worker exists.
 	hasFinishedRun bool
 }
@@ -35,7 +34,7 @@ func (r *reservedStep) replaceRows(q *queue, notifications []mvcc.Notification) 
 	for _, notification := range notifications {
 		row := q.findRow(notification.Row)
 		if row.step == nil && row.blockage == nil {
-			row.step, row.stepTimestamp, r.pendingRows[row], r.keyBytes = r, 0, struct{}{}, r.keyBytes+len(row.key)
+			row.step, row.stepTimestamp, r.pendingRows[row] = r, 0, struct{}{}
 		}
 		if row.step == r {
 			row.stepTimestamp = max(row.stepTimestamp, notification.Timestamp)
@@ -46,7 +45,7 @@ func (r *reservedStep) replaceRows(q *queue, notifications []mvcc.Notification) 
 func (r *notifiedRow) leaveStep() {
 	if r.step != nil {
 		delete(r.step.pendingRows, r)
-		r.step.keyBytes, r.step = r.step.keyBytes-len(r.key), nil
+		r.step = nil
 	}
 }
 
@@ -60,11 +59,6 @@ func (q *queue) measureUnreserved() queueSize {
 		}
 	}
 	return size
-}
-
-// getUnreservedWeight is the weight of q without one notification of each pending row of its backfill.
-func (q *queue) getUnreservedWeight() int {
-	return q.weight - q.backfillStep.keyBytes - len(q.backfillStep.pendingRows)*notificationOverhead
 }
 
 // FollowBackfill mirrors an applied pb.BackfillCommand of observer, which has added notifications.
