@@ -29,12 +29,20 @@ func (s *store) handOverShards(ctx context.Context) {
 // plan transfers, since the log of an exhausted store may already be unable to append.
 func (s *store) handOverWhileExhausted() {
 	rpc.Repeat(s.ctx, idleMaintenanceInterval, func() {
-		if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED {
+		if s.isTooFullToLead() {
 			ctx, cancel := context.WithTimeout(s.ctx, idleMaintenanceInterval)
 			defer cancel()
 			s.handOverShards(ctx)
 		}
 	})
+}
+
+// isTooFullToLead decides both to hand leaders over and to refuse them, so that no store does the one
+// without the other.
+func (s *store) isTooFullToLead() bool {
+	// Once a quorum is exhausted, any store that takes deletions is as good a leader as there is.
+	isAmongBest := s.limitingDisk.Load().GetLevel() == pb.DiskStatus_EXHAUSTED && s.canStoreDeletions()
+	return s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED && !isAmongBest
 }
 
 // handOverStalledShards runs until the store stops. The takeover from a slow store does not
@@ -82,9 +90,7 @@ func (s *store) checkLeadershipOffer(row []byte) error {
 	if s.IsStopping() {
 		return pb.NewFailure(pb.Failure_INVALID, "store %q is stopping", s.Name)
 	}
-	// Once a quorum is exhausted, any store that takes deletions is as good a leader as there is.
-	isAmongBest := s.limitingDisk.Load().GetLevel() == pb.DiskStatus_EXHAUSTED && s.canStoreDeletions()
-	if s.getDiskLevel(0) == pb.DiskStatus_EXHAUSTED && !isAmongBest {
+	if s.isTooFullToLead() {
 		return pb.NewFailure(pb.Failure_INVALID, "the disk of store %q is exhausted", s.Name)
 	}
 	r := s.findReplica(row)
