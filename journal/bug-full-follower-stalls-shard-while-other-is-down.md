@@ -16,7 +16,7 @@
 | The follower acknowledges entries that it has not stored | A commit would be on one disk. |
 | A bound on each leader's uncommitted bytes | A follower has any number of leaders, and one entry can exceed the bound. |
 
-**What no fix can do:** an entry that is committed cannot be withdrawn. Nor can one that a leader found in its log at its election, as after a restart, since it may have been committed with the follower that is down. The shard then needs a majority that can store it.
+**What no fix can do:** an entry that is committed cannot be withdrawn. Nor can one that a leader found in its log at its election, as after a restart, since it may have been committed with the follower that is down. The shard then needs a majority that can store it. `TestGroupCommitsIfLagOfFullFollowerExceedsEmergencySpace` and `TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm` show these two cases, and are marked as expected to fail.
 
 **Other triggers:** [a follower that lags](bug-disks4-lagging-full-follower-stops-reads.md), and [five replicas](bug-disks4-five-replicas-never-withdraw.md), which is open.
 

@@ -14,41 +14,67 @@ import (
 	"github.com/cutwater/cutwater/test/knownbug"
 )
 
+// commitSafePointAfterRefusedEntry has the first store propose an entry that does not fit on the disk of
+// the second. It calls injectFault before any follower has the entry, and then tries to commit a safe point.
+func (f *fixture) commitSafePointAfterRefusedEntry(injectFault func()) (errorWhileFull error) {
+	f.setCell(leftRow, "before")
+	f.workload.verifyReplicas()
+	f.transferLeader(leftRow, f.StoreNodes[0])
+	f.getCell(leftRow)
+	hasLargeEntry := func(m message) bool {
+		return m.hasCommand(func(command *pb.Command) bool { return command.SizeVT() > 4<<10 })
+	}
+	resumeEntries, entryCount := f.addFilter(hasLargeEntry), f.countMessages(hasLargeEntry)
+	writeContext, cancelWrite := context.WithTimeout(f.ctx, 20*time.Second)
+	defer cancelWrite()
+	result := startCall(func() error {
+		return f.commitMutations(writeContext, func(transaction client.ReadWriter) { transaction.Set(newPlainKey(leftRow), make([]byte, 512<<10)) })
+	})
+	f.waitUntil("the leader sends the entry", func() bool { return entryCount.Load() > 0 })
+	full := f.StoreNodes[1]
+	full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 7 << 20, TotalBytes: 1 << 40})
+	injectFault()
+	time.Sleep(1100 * time.Millisecond)
+	resumeEntries()
+	require.Error(f.t, <-result)
+
+	commitSafePoint := func() error {
+		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+		defer cancel()
+		_, err := f.router.CallRow(ctx, encodeRow(leftRow), &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.allocateTimestamp()}}})
+		return err
+	}
+	errorWhileFull = commitSafePoint()
+	full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+	f.retryUntilSuccess("commit a safe point once the follower has space", commitSafePoint)
+	return errorWhileFull
+}
+
 // Failure: the healthy follower has the entry, and so does not vote for the shorter log of the full one.
 func TestEntryIsWithdrawnIfOneOfFiveReplicasIsFullAndTwoAreDown(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{StoreCount: 5, ReplicaCount: 5})
-		f.setCell(leftRow, "before")
-		f.workload.verifyReplicas()
-		f.transferLeader(leftRow, f.StoreNodes[0])
-		f.getCell(leftRow)
-		hasLargeEntry := func(m message) bool {
-			return m.hasCommand(func(command *pb.Command) bool { return command.SizeVT() > 4<<10 })
-		}
-		resumeEntries, entryCount := f.addFilter(hasLargeEntry), f.countMessages(hasLargeEntry)
-		writeContext, cancelWrite := context.WithTimeout(f.ctx, 20*time.Second)
-		defer cancelWrite()
-		result := startCall(func() error {
-			return f.commitMutations(writeContext, func(transaction client.ReadWriter) { transaction.Set(newPlainKey(leftRow), make([]byte, 512<<10)) })
+		errorWhileFull := f.commitSafePointAfterRefusedEntry(func() {
+			f.StoreNodes[3].Stop()
+			f.StoreNodes[4].Stop()
 		})
-		f.waitUntil("the leader sends the entry", func() bool { return entryCount.Load() > 0 })
-		full := f.StoreNodes[1]
-		full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 7 << 20, TotalBytes: 1 << 40})
-		f.StoreNodes[3].Stop()
-		f.StoreNodes[4].Stop()
-		time.Sleep(1100 * time.Millisecond)
-		resumeEntries()
-		require.Error(t, <-result)
+		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) {
+			require.NoError(t, errorWhileFull)
+		})
+	})
+}
 
-		commitSafePoint := func() error {
-			ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
-			defer cancel()
-			_, err := f.router.CallRow(ctx, encodeRow(leftRow), &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.allocateTimestamp()}}})
-			return err
-		}
-		errorWhileFull := commitSafePoint()
-		full.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
-		f.retryUntilSuccess("commit a safe point once the follower has space", commitSafePoint)
+// Failure: the restarted leader cannot tell whether the entry was committed with the stopped store, and so keeps it.
+func TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		errorWhileFull := f.commitSafePointAfterRefusedEntry(func() {
+			f.StoreNodes[2].Stop()
+			// Virtual time advances only after the leader has written the entry to its log.
+			time.Sleep(time.Millisecond)
+			f.StoreNodes[0].Stop()
+			f.StoreNodes[0].Start()
+		})
 		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) {
 			require.NoError(t, errorWhileFull)
 		})
