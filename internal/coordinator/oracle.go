@@ -36,6 +36,7 @@ type oracle struct {
 	// behind the clock, which would pass each ceiling before it is committed.
 	isCommitSlow bool
 	epochs       epochPlanner
+	floor        timestampFloor
 	// committedEpoch is the last one of epochs that is known to be committed.
 	committedEpoch *pb.OracleEpoch
 }
@@ -56,11 +57,12 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 	}
 	for {
 		limit := o.leader.replica.getTimestampLimit()
-		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)
+		maxTarget := max(limit, limitReserve) - limitReserve
+		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, maxTarget)
 		o.mutex.Lock()
-		target := now
+		target := max(now, min(o.floor.advanceTimestamp(o.last), maxTarget))
 		if o.isCommitSlow {
-			target = min(now, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
+			target = min(target, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
 		}
 		epoch := o.epochs.selectEpoch(max(o.last+1, target), count, limit)
 		o.last = max(o.last, epoch.StartTimestamp-1)

@@ -115,7 +115,6 @@ func TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		lostTimestamp := f.allocateTimestamp()
 		rollBack()
-		isRefused := f.isRefused(lostTimestamp)
-		knownbug.ExpectFailure(t, "rollback-window-grows-while-oracle-is-ahead", func(t require.TestingT) { require.True(t, isRefused) })
+		require.True(t, f.isRefused(lostTimestamp))
 	})
 }
