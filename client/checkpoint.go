@@ -17,10 +17,12 @@ func (c *Client) NewCheckpoint(ctx context.Context, tag uint16) (*Snapshot, erro
 }
 
 // NewCheckpointAt is NewSnapshotAt for a timestamp that the program may have computed.
-// CheckTimestamp with the same tag then accepts it in this cluster.
+// CheckTimestamp with the same tag then accepts the snapshot's timestamp in this cluster. That is up
+// to 1 ms later if timestamp is in the downtime of a reboot of all coordinators, since the same
+// value may be a checkpoint that a rollback has lost.
 func (c *Client) NewCheckpointAt(ctx context.Context, timestamp Timestamp, tag uint16) (*Snapshot, error) {
 	snapshot, err := c.NewSnapshotAt(ctx, timestamp)
-	if err != nil || c.isAcceptedWithoutCall(timestamp) {
+	if err != nil || (c.isAcceptedWithoutCall(timestamp) && uint64(timestamp) >= c.router.GetOracleEpoch().GetStartTimestamp()) {
 		return snapshot, err
 	}
 	return c.createCheckpoint(ctx, &pb.CreateCheckpointRequest{Tag: uint32(tag), Timestamp: uint64(timestamp)})

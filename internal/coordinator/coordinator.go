@@ -138,6 +138,9 @@ func (c *coordinator) run() (err error) {
 	if err := c.registerIncarnation(); err != nil {
 		return err
 	}
+	if err := c.RestartRecord.MarkPossibleRollback(); err != nil {
+		return err
+	}
 	c.host = c.NewHost(recoveryOwner{c}, nil, c.fetchMembership)
 	defer c.host.Close()
 	if state != nil {

@@ -30,6 +30,8 @@ type epochPlanner struct {
 	// drainTime. So an oracle that is ahead of its clock advances at half its speed at most.
 	backlog   float64
 	drainTime time.Time
+	// mayFollowRollback is the value of that field in new epochs.
+	mayFollowRollback bool
 }
 
 // selectEpoch returns the epoch in which to allocate count timestamps at or above minimum. That is
@@ -53,7 +55,7 @@ func (p *epochPlanner) selectEpoch(minimum, count, limit uint64) *pb.OracleEpoch
 }
 
 func (p *epochPlanner) startEpoch(minimum, counterCount uint64) {
-	epoch := &pb.OracleEpoch{StartTimestamp: minimum, TagMask: 1 + rand.Uint32N(math.MaxUint16)}
+	epoch := &pb.OracleEpoch{StartTimestamp: minimum, TagMask: 1 + rand.Uint32N(math.MaxUint16), MayFollowRollback: p.mayFollowRollback}
 	if p.current != nil {
 		epoch.StartTimestamp, epoch.TagMask = max(minimum, p.current.StartTimestamp+1), p.current.TagMask
 	}

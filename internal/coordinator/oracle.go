@@ -42,7 +42,10 @@ type oracle struct {
 }
 
 func newOracle(l *leader, committedCeiling uint64) *oracle {
-	return &oracle{leader: l, initialCeiling: committedCeiling, last: committedCeiling, ceiling: committedCeiling}
+	o := &oracle{leader: l, initialCeiling: committedCeiling, last: committedCeiling, ceiling: committedCeiling}
+	// A new or rebuilt group has no ceiling, and so no gap between two epochs.
+	o.epochs.mayFollowRollback = committedCeiling != 0 && l.RestartRecord.HasPossibleRollback()
+	return o
 }
 
 // allocate returns the first of count consecutive timestamps.
@@ -60,7 +63,7 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		maxTarget := max(limit, limitReserve) - limitReserve
 		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, maxTarget)
 		o.mutex.Lock()
-		target := max(now, min(o.floor.advanceTimestamp(o.last), maxTarget))
+		target := max(now, min(o.floor.advanceTimestamp(o.last, now), maxTarget))
 		if o.isCommitSlow {
 			target = min(target, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
 		}
@@ -109,6 +112,7 @@ func (o *oracle) raiseCeiling(ceiling uint64, epoch *pb.OracleEpoch) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.ceiling, o.isCommitSlow = max(o.ceiling, ceiling), time.Since(startTime) >= slowCommitDuration
+	o.epochs.mayFollowRollback = false
 	if epoch == o.epochs.current {
 		o.committedEpoch = epoch
 	}

@@ -89,6 +89,12 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 			return fmt.Errorf("decode entry %d: %w", entry.Position.Index, err)
 		}
 		r.applyCommand(&command)
+		// The oracle of a running term has an epoch that follows any rollback of this directory.
+		if command.OracleEpoch != nil && entry.Position.Term == r.group.GetLastLeaderTerm() {
+			if err := r.coordinator.RestartRecord.ClearPossibleRollback(); err != nil {
+				return err
+			}
+		}
 		r.recordTermCommand(command.TermId, entry.Position.Index)
 		r.recentChecksums[entry.Position.Index%recentChecksumCount] = entry.Checksum
 		if shardID, isProposer := entry.Attachment.(*uint64); isProposer {

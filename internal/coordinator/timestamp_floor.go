@@ -18,11 +18,12 @@ type timestampFloor struct {
 }
 
 // advanceTimestamp returns the bound, which is the first timestamp of a millisecond. It trails
-// lastTimestamp by ceilingMargin, so that its rate is not added to that of the allocations.
-func (f *timestampFloor) advanceTimestamp(lastTimestamp uint64) uint64 {
+// lastTimestamp by ceilingMargin, so that its rate is not added to that of the allocations, and
+// advances only while it exceeds clockTimestamp.
+func (f *timestampFloor) advanceTimestamp(lastTimestamp, clockTimestamp uint64) uint64 {
 	now := time.Now()
 	f.timestamp = max(f.timestamp, max(lastTimestamp, ceilingMargin)-ceilingMargin)
-	if !f.updateTime.IsZero() {
+	if f.timestamp > clockTimestamp && !f.updateTime.IsZero() {
 		f.timestamp += uint64(float64(now.Sub(f.updateTime)) / float64(time.Millisecond) * floorRatePerMillisecond)
 	}
 	f.updateTime = now

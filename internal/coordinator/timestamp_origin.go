@@ -41,12 +41,27 @@ func (e epochList) mayHaveAllocated(timestamp uint64) bool {
 	return index < 0 || e[index].MayAllocate(timestamp)
 }
 
+// findGapCheckpoint returns the checkpoint that replaces a computed timestamp in the gap before an
+// epoch with MayFollowRollback, or zero outside such a gap. A consumer may hold the computed value
+// from a lost history, so that is never recorded. The replacement is the next timestamp with the tag
+// of the epoch after the gap, which no lost history has returned.
+func (e epochList) findGapCheckpoint(timestamp uint64, tag uint16) uint64 {
+	index := e.findIndex(timestamp) + 1
+	if index == len(e) || !e[index].MayFollowRollback || timestamp <= e[index].PreviousCeiling {
+		return 0
+	}
+	if checkpoint := pb.GetNextTaggedTimestamp(timestamp, tag^uint16(e[index].TagMask)); checkpoint < e[index].StartTimestamp {
+		return checkpoint
+	}
+	return 0
+}
+
 // isForeign reports whether timestamp is evidently not of this history. tag is that of the request
 // for a checkpoint.
 func (e epochList) isForeign(timestamp uint64, tag uint16) bool {
 	index := e.findIndex(timestamp)
 	switch actualTag, isTagged := pb.GetTimestampTag(timestamp); {
-	case index < 0 && len(e) == maxEpochCount, pb.IsMillisecondBoundary(timestamp):
+	case index < 0 && len(e) == maxEpochCount, pb.IsMillisecondBoundary(timestamp), e.findGapCheckpoint(timestamp, tag) == timestamp:
 		return false
 	case isTagged && index >= 0:
 		return timestamp > e[index].LastCheckpoint || actualTag != tag^uint16(e[index].TagMask)
@@ -89,6 +104,12 @@ func (r *replica) isForeign(timestamp uint64, tag uint16) bool {
 	return epochList(r.state.OracleEpochs).isForeign(timestamp, tag) && !slices.Contains(r.state.ComputedCheckpoints, timestamp)
 }
 
+func (r *replica) findGapCheckpoint(timestamp uint64, tag uint16) uint64 {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	return epochList(r.state.OracleEpochs).findGapCheckpoint(timestamp, tag)
+}
+
 // CreateCheckpoint implements pb.CoordinatorServer.
 func (c *coordinator) CreateCheckpoint(ctx context.Context, request *pb.CreateCheckpointRequest) (*pb.CreateCheckpointResponse, error) {
 	l, err := c.getLeader()
@@ -100,6 +121,9 @@ func (c *coordinator) CreateCheckpoint(ctx context.Context, request *pb.CreateCh
 		return nil, err
 	}
 	if request.Timestamp != 0 {
+		if checkpoint := l.replica.findGapCheckpoint(request.Timestamp, uint16(request.Tag)); checkpoint != 0 {
+			return &pb.CreateCheckpointResponse{Timestamp: checkpoint}, nil
+		}
 		if l.replica.isForeign(request.Timestamp, uint16(request.Tag)) {
 			err = l.propose(&pb.CoordinatorCommand{ComputedCheckpoint: request.Timestamp}, nil)
 		}

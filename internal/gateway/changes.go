@@ -21,6 +21,7 @@ import (
 
 const (
 	restartAdvice = "export the views again, and watch from the snapshot of that export"
+	sinceAdvice   = "if since is the until of an earlier request, pass the checkpoint that its batch has returned; if that is the same value, " + restartAdvice
 	// maxClusterDelay is how long the stores and the gateway may delay a batch, beyond the
 	// time that it covers, before its pin ends.
 	maxClusterDelay = time.Minute
@@ -57,7 +58,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkSnapshotOrigin(ctx, "parameter since", options.Since, restartAdvice); err != nil {
+	if err := s.checkFeedCheckpoint(ctx, "parameter since", options.Since, sinceAdvice); err != nil {
 		return nil, err
 	}
 	stream := &changeStream{service: s, options: options, output: &streamWriter{writer: incoming.writer}, query: buildChangeQuery(options), releasePin: func() {}}
@@ -121,7 +122,7 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 }
 
 // openFirstBatchEnd accepts any past parameter until, since parameter since has identified the index.
-// A consumer that catches up in steps computes it, and passes it as since of its next request.
+// A consumer that catches up in steps computes it, and passes the batch's checkpoint as the next since.
 func (c *changeStream) openFirstBatchEnd(ctx context.Context) (*client.Snapshot, error) {
 	if c.options.Until == 0 {
 		return c.selectSnapshot(ctx, api.ReadOptions{}, c.openBatchEnd)
@@ -173,10 +174,14 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 // checkBatchOrigin refuses a batch if a rollback has lost either of its ends. The calls that created
 // until and read the batch are retried, so they may have continued on the restored directories.
 func (c *changeStream) checkBatchOrigin(ctx context.Context, until client.Timestamp) error {
-	if err := c.recheckSnapshotOrigin(ctx, "the end of the batch", until, restartAdvice); err != nil {
+	// The new timestamp updates the client's epoch.
+	if _, err := c.cluster.AllocateTimestamp(ctx); err != nil {
 		return err
 	}
-	return c.checkSnapshotOrigin(ctx, "the start of the batch", c.checkpoint, restartAdvice)
+	if err := c.checkFeedCheckpoint(ctx, "the end of the batch", until, restartAdvice); err != nil {
+		return err
+	}
+	return c.checkFeedCheckpoint(ctx, "the start of the batch", c.checkpoint, restartAdvice)
 }
 
 // checkFirstView is export.CheckRange for the export file that has the name of the first view.

@@ -71,7 +71,6 @@ func TestUnverifiedLowerBoundNeedsNoCoordinator(t *testing.T) {
 	})
 }
 
-// A consumer could have computed the same value of parameter since.
 func TestLostCheckpointAtMillisecondBoundaryIsRefused(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t)
@@ -81,12 +80,12 @@ func TestLostCheckpointAtMillisecondBoundaryIsRefused(t *testing.T) {
 		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
 		rollBack()
 		f.restartService()
-		err := f.requestBatch(lostCheckpoint, f.createCheckpoint())
-		knownbug.ExpectFailure(t, "rollback-accepts-boundary-checkpoint", func(t require.TestingT) { require.Error(t, err) })
+		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
+		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint-1, f.createCheckpoint()))
 	})
 }
 
-// The coordinators record parameter until for all consumers.
+// Failure: the coordinators record parameter until for all consumers.
 func TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t)
@@ -99,12 +98,11 @@ func TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer(t *testing.T) {
 		f.restartService()
 		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
 		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
-		err := f.requestBatch(lostCheckpoint, f.createCheckpoint())
-		knownbug.ExpectFailure(t, "second-consumer-validates-lost-checkpoint", func(t require.TestingT) { require.Error(t, err) })
+		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
 	})
 }
 
-// While the clock is behind, timestamps stay below the ceiling that the copy has.
+// Failure: while the clock is behind, timestamps stay below the ceiling that the copy has.
 func TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t)
@@ -114,7 +112,26 @@ func TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock(t *testing.T) {
 		f.stepClock(30 * time.Second)
 		time.Sleep(3 * time.Second)
 		lostTimestamp := f.allocateTimestamp()
+		// The next epoch starts above lostTimestamp, so its random counters do not matter.
+		f.stepClock(95 * time.Second)
 		rollBack()
 		require.True(t, f.isRefused(lostTimestamp))
+	})
+}
+
+// The epoch after the rollback starts below the lost checkpoint, which is then in no gap.
+func TestLostComputedCheckpointIsRefusedAfterBackwardClockStep(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t)
+		keptCheckpoint := f.createCheckpoint()
+		rollBack := f.copyBeforeClockStep()
+		lostCheckpoint := f.allocateTimestamp() >> pb.TimestampCounterBits << pb.TimestampCounterBits
+		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
+		f.stepClock(-4 * time.Second)
+		rollBack()
+		f.restartService()
+		f.stepClock(4 * time.Second)
+		err := f.requestBatch(lostCheckpoint, f.createCheckpoint())
+		knownbug.ExpectFailure(t, "computed-checkpoint-accepted-outside-downtime", func(t require.TestingT) { require.Error(t, err) })
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Two clusters that run at the same time allocate timestamps from the same range, so their
@@ -63,6 +64,20 @@ func (s *service) checkSnapshotOrigin(ctx context.Context, name string, timestam
 		return newError(api.CodeSnapshotTooOld, "%s is %s, which index %s has not returned: it is of another index, or of commits that a rollback of the data directories has lost, "+
 			"or was computed and is not the first or last timestamp of its millisecond; %s",
 			name, timestamp, indexID, advice)
+	}
+	return err
+}
+
+// checkFeedCheckpoint is checkSnapshotOrigin for either end of a batch. That accepts each millisecond
+// boundary, but one at which no batch of this history can end is a checkpoint of a lost history.
+func (s *service) checkFeedCheckpoint(ctx context.Context, name string, timestamp client.Timestamp, advice string) error {
+	if err := s.checkSnapshotOrigin(ctx, name, timestamp, advice); err != nil || timestamp == 0 || !pb.IsMillisecondBoundary(uint64(timestamp)) {
+		return err
+	}
+	snapshot, err := s.cluster.NewCheckpointAt(ctx, timestamp, computeIndexTag(s.index.GetCreationTimestamp()))
+	if err == nil && snapshot.Timestamp() != timestamp {
+		return newError(api.CodeSnapshotTooOld, "%s is %s, which is in the downtime of a reboot of all coordinators, and so may be of commits that a rollback of the data directories has lost; %s",
+			name, timestamp, advice)
 	}
 	return err
 }

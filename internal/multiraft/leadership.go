@@ -149,10 +149,16 @@ func (g *Group) ConfirmLeadership(term uint64) error {
 	return g.host.awaitResult(result)
 }
 
+// GetLastLeaderTerm returns the last term whose leader this replica has known since it started, or zero.
+func (g *Group) GetLastLeaderTerm() uint64 { return g.progress.lastLeaderTerm.Load() }
+
 // updateLeadership follows Raft's role, and submits what the leader has queued.
 func (g *Group) updateLeadership() {
 	status := g.node.BasicStatus()
 	g.term, g.progress.commitIndex = status.GetTerm(), status.GetCommit()
+	if status.Lead != raft.None {
+		g.progress.lastLeaderTerm.Store(g.term)
+	}
 	if g.probe.IsActive(status.Lead) {
 		g.leaderNodeID.Store(g.probe.FindNodeID(status.Lead))
 	} else {

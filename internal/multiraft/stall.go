@@ -26,6 +26,8 @@ type applyProgress struct {
 	// commitIndex is Raft's, as of the last process. lastAppliedIndex is as of the last tick.
 	commitIndex, lastAppliedIndex uint64
 	stallDuration                 atomic.Int64
+	// lastLeaderTerm is the result of GetLastLeaderTerm. An applied entry of that term is no replay.
+	lastLeaderTerm atomic.Uint64
 	// suspensionCount is the number of calls of SuspendStallTimer that have not been resumed.
 	suspensionCount atomic.Int32
 	// appendedIndex is that of the last entry that was passed to the log writer.

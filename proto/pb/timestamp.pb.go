@@ -243,8 +243,11 @@ type OracleEpoch struct {
 	TagMask uint32 `protobuf:"varint,5,opt,name=tag_mask,json=tagMask,proto3" json:"tag_mask,omitempty"`
 	// The greatest checkpoint that was created in the epoch.
 	LastCheckpoint uint64 `protobuf:"varint,6,opt,name=last_checkpoint,json=lastCheckpoint,proto3" json:"last_checkpoint,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if all directories may have been rolled back since the previous epoch, as after a reboot
+	// of all coordinators. Lost commits would then lie between previous_ceiling and start_timestamp.
+	MayFollowRollback bool `protobuf:"varint,7,opt,name=may_follow_rollback,json=mayFollowRollback,proto3" json:"may_follow_rollback,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *OracleEpoch) Reset() {
@@ -319,10 +322,18 @@ func (x *OracleEpoch) GetLastCheckpoint() uint64 {
 	return 0
 }
 
+func (x *OracleEpoch) GetMayFollowRollback() bool {
+	if x != nil {
+		return x.MayFollowRollback
+	}
+	return false
+}
+
 type CreateCheckpointRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Tag   uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	// If not zero, this past timestamp becomes the checkpoint, instead of a new one.
+	// If not zero, this past timestamp becomes the checkpoint, instead of a new one. Before an epoch
+	// with may_follow_rollback, the next timestamp with that epoch's tag does.
 	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -640,14 +651,15 @@ const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12+\n" +
-	"\x05epoch\x18\x03 \x01(\v2\x15.cutwater.OracleEpochR\x05epoch\"\xef\x01\n" +
+	"\x05epoch\x18\x03 \x01(\v2\x15.cutwater.OracleEpochR\x05epoch\"\x9f\x02\n" +
 	"\vOracleEpoch\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10previous_ceiling\x18\x02 \x01(\x04R\x0fpreviousCeiling\x12#\n" +
 	"\rfirst_counter\x18\x03 \x01(\rR\ffirstCounter\x12#\n" +
 	"\rcounter_count\x18\x04 \x01(\rR\fcounterCount\x12\x19\n" +
 	"\btag_mask\x18\x05 \x01(\rR\atagMask\x12'\n" +
-	"\x0flast_checkpoint\x18\x06 \x01(\x04R\x0elastCheckpoint\"I\n" +
+	"\x0flast_checkpoint\x18\x06 \x01(\x04R\x0elastCheckpoint\x12.\n" +
+	"\x13may_follow_rollback\x18\a \x01(\bR\x11mayFollowRollback\"I\n" +
 	"\x17CreateCheckpointRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"8\n" +

@@ -91,6 +91,7 @@ func (m *OracleEpoch) CloneVT() *OracleEpoch {
 	r.CounterCount = m.CounterCount
 	r.TagMask = m.TagMask
 	r.LastCheckpoint = m.LastCheckpoint
+	r.MayFollowRollback = m.MayFollowRollback
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -317,6 +318,9 @@ func (this *OracleEpoch) EqualVT(that *OracleEpoch) bool {
 		return false
 	}
 	if this.LastCheckpoint != that.LastCheckpoint {
+		return false
+	}
+	if this.MayFollowRollback != that.MayFollowRollback {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -670,6 +674,16 @@ func (m *OracleEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayFollowRollback {
+		i--
+		if m.MayFollowRollback {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LastCheckpoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCheckpoint))
@@ -1057,6 +1071,9 @@ func (m *OracleEpoch) SizeVT() (n int) {
 	}
 	if m.LastCheckpoint != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCheckpoint))
+	}
+	if m.MayFollowRollback {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1685,6 +1702,26 @@ func (m *OracleEpoch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayFollowRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayFollowRollback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2743,6 +2780,26 @@ func (m *OracleEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayFollowRollback", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayFollowRollback = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
