@@ -6,6 +6,10 @@
 
 **Cause:** the first and last timestamp of each millisecond are accepted without a check, so that programs can compute timestamps.
 
-**Open,** as `rollback-accepts-boundary-checkpoint`. No fix was implemented. The coordinators could record such an `until`, and refuse an unrecorded `since` between two epochs. But an ordinary outage leaves the same gap, so that would refuse a valid `since` that a program has computed, or has stored under an earlier release.
+**Fix:** a feed refuses a boundary as either end of a batch if it lies in [a gap that may follow a rollback](bug-final4-second-consumer-validates-lost-checkpoint.md). No batch of this history ends there. Checkpoints of earlier releases are in no such gap. Queries still accept each boundary.
 
-**Test:** `TestLostCheckpointAtMillisecondBoundaryIsRefused`, marked as expected to fail.
+**Test:** `TestLostCheckpointAtMillisecondBoundaryIsRefused`.
+
+**Cost:** a `since` that is computed from a time in the downtime of a reboot of all coordinators gets 410. A boundary from before the oracle's epoch costs up to two calls to the coordinators for each batch.
+
+**Still open,** as `computed-checkpoint-accepted-outside-downtime`: the cases in that file, and another cluster if the request has no `index_id`.

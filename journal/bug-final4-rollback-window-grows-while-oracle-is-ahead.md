@@ -6,6 +6,8 @@
 
 **Cause:** the copy accepts each ordinary timestamp up to its committed ceiling. While the clock is behind, timestamps advance by only 1 ms for 64 allocations, so they stay below that ceiling.
 
-**Open,** as `rollback-window-grows-while-oracle-is-ahead`. No fix was implemented. The oracle could advance by a fraction of the monotonic clock, but that changes every allocation after a clock step, and too little time was left to test it.
+**Fix:** while the clock is more than 10 ms behind the timestamps, they advance at half the rate of the monotonic clock. They then pass any ceiling within 2 s. A first version did so with any clock, which moved the timestamps ahead of the constant clock of `TestRebuiltOracleStartsAboveTimestampsOfClockThatWasAhead`.
 
-**Test:** `TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock`, marked as expected to fail.
+**Test:** `TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock`.
+
+**Cost:** the clock needs twice as long to catch up with the timestamps, and the oracle goes on committing ceilings meanwhile. The remaining 2 s are part of `rollback-accepts-snapshot-near-copy`.

@@ -6,6 +6,14 @@
 
 **Cause:** the coordinators [record a computed `until`](bug-identity4-feed-refuses-until-between-checkpoints.md) for all clients, and the value does not tell in which term it was recorded.
 
-**Open,** as `second-consumer-validates-lost-checkpoint`. No fix was implemented. A batch could end at a timestamp with the term's tag instead of at `until`. But a consumer that passes its own `until` as the next `since` would then be refused, and the same `since` and `until` could give different lines. Without the record, each computed step is refused again.
+**Fix:** lost commits lie in the gap between the copy's ceiling and the next epoch. An `until` in that gap is no longer recorded. The batch ends at the next timestamp with the tag of the epoch after the gap, at most 1 ms later. That needs no record, is the same for each repetition, and is no checkpoint of a lost history.
 
-**Test:** `TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer`, marked as expected to fail.
+An ordinary failover leaves a gap too. So the rule applies only before an epoch with `may_follow_rollback`: its leader has inherited nothing from a restart record, and has since applied no ceiling in a term whose leader it has known. The record keeps that state across further restarts. Failovers, process restarts, rolling reboots and all epochs of earlier releases are unmarked.
+
+Weighed and not built: a tagged checkpoint for every computed `until`. Outside a gap, commits can lie between the two values, and a consumer that passes its own `until` on would apply them twice.
+
+**Tests:** `TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer`, `TestLostCheckpointIsRefusedAfterRollbackAndRestart`. `TestFeedCatchesUpInComputedStepsAcrossReboot` and `TestFeedEndsAtComputedUntilAfterRollingReboot` cover the cases without a rollback.
+
+**Cost:** after a reboot of all coordinators, a consumer that passes an `until` from the downtime as `since`, instead of the batch's checkpoint, gets 410. Its request equals that of a consumer with a lost checkpoint. The error names the remedy. `OracleEpoch` has a new field, which earlier releases ignore.
+
+**Still open,** as `computed-checkpoint-accepted-outside-downtime` (`TestLostComputedCheckpointIsRefusedAfterBackwardClockStep`): a lost computed checkpoint is in no marked gap if the clock is behind it at the restart, or if the rollback has restored the machines' memory too.

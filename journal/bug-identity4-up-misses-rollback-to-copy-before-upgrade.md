@@ -12,4 +12,4 @@
 
 **Cost:** one file read at each start.
 
-**Not covered:** if only the nodes' directories are put back and `runs.json` stays, `up` sees no rollback. As after a reboot, [the checkpoints](bug-undetected-rollback-keeps-checkpoints.md) are refused.
+**Not covered:** if only the nodes' directories are put back and `runs.json` stays, `up` sees no rollback. As after a reboot, [the checkpoints](bug-undetected-rollback-keeps-checkpoints.md) are refused. On real processes, with a copy of a stopped and of a running `up`, the `index_id` stayed, but `ingest --checkpoint` failed and the earlier snapshot got 410.

@@ -142,7 +142,7 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 	// A feed that needs longer for a batch than the cluster did is not catching up, and
 	// must not keep garbage collection waiting.
 	c.writeBudget = until.Timestamp().Time().Sub(c.checkpoint.Time())
-	// After a backward step of the oracle's clock, timestamps stand still and do not measure that time.
+	// After a backward step of the oracle's clock, timestamps advance slowly and do not measure that time.
 	if c.clockOffset.Abs() > maxTimestampOffset {
 		c.writeBudget = max(c.writeBudget, maxClusterDelay)
 	}

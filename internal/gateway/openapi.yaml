@@ -375,7 +375,7 @@ paths:
           schema: {$ref: "#/components/schemas/Timestamp"}
         - name: until
           in: query
-          description: Send one batch, which ends at this timestamp or at `now`, and close the stream.
+          description: Send one batch, which ends at this timestamp or at `now`, and close the stream. In the downtime of a reboot of all coordinators it ends up to 1 ms later, so continue from its checkpoint.
           schema: {type: string, pattern: "^([0-9]{1,20}|now)$"}
         - name: views
           in: query
