@@ -61,6 +61,8 @@ CACHE_DIGEST_NAME = "cutwater_digest"
 # A cached response has a hash of the FORWARDED_REQUEST_HEADERS of its request in this header, or PAGE_VARIANT if there were none.
 CACHE_VARIANT_HEADER = "Cutwater-Request-Variant"
 PAGE_VARIANT = b"page"
+# A cached response has the Unix time at which it was stored in this header, since a custom storage need not report that.
+CACHE_TIME_HEADER = "Cutwater-Stored-At"
 # These handlers report a connection reset inside any body, the first through report_resets_as_data_loss.
 SUPPORTED_DOWNLOAD_HANDLERS = {
     "scrapy.core.downloader.handlers.http11.HTTP11DownloadHandler",
@@ -164,7 +166,7 @@ def create_job_marker(settings: BaseSettings) -> Path | None:
         return None
     marker_path = Path(job_directory, UNSENT_PAGES_NAME)
     if marker_path.exists():
-        raise ValueError(f"the previous run in JOBDIR {job_directory} failed or was killed, and a resumed job would omit its unsent pages; use an empty JOBDIR")
+        raise ValueError(f"the last run in JOBDIR {job_directory} failed or was aborted, so a resumed job would omit pages; use an empty JOBDIR")
     marker_path.touch()
     return marker_path
 
@@ -265,11 +267,16 @@ def check_cache_reads(spider: Spider) -> None:
     store_response, retrieve_response = storage.store_response, storage.retrieve_response
 
     def store_response_with_variant(spider: Spider, request: Request, response: Response) -> None:
+        # A hit would hide the complete response, and a custom storage may lose the flags.
+        if not INCOMPLETE_FLAGS.isdisjoint(response.flags):
+            return
         response = response.replace()
         response.headers[CACHE_VARIANT_HEADER] = encode_request_variant(request)
+        response.headers[CACHE_TIME_HEADER] = repr(time.time())
         store_response(spider, request, response)
 
     def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
+        request.meta.pop("cache_timestamp", None)
         response = retrieve_response(spider, request)
         # Another fingerprinter may have stored the response for another URL under the key of request.
         if response is None or is_cache_entry_cut(request, response) or normalize_url(response.url) != normalize_url(request.url):
@@ -277,6 +284,8 @@ def check_cache_reads(spider: Spider) -> None:
         if (response.headers.get(CACHE_VARIANT_HEADER) or default_variant) != encode_request_variant(request):
             return None
         response.headers.pop(CACHE_VARIANT_HEADER, None)
+        for stored_at in response.headers.pop(CACHE_TIME_HEADER, []):
+            request.meta.setdefault("cache_timestamp", float(stored_at))
         if encodings := response.headers.getlist("Content-Encoding"):
             cached_body_by_request[request] = (list(encodings), response.body)
         return response
@@ -425,7 +434,8 @@ class CutwaterPipeline:
             self.crawler.stats.set_value("finish_reason_error", True)
 
     def delete_job_marker(self) -> None:
-        if self.job_marker_path and not self.closing_task:
+        # A fast stop, as after a second signal, drops the requests that are being downloaded.
+        if self.job_marker_path and not self.closing_task and self.crawler.engine._stop_mode != "fast":
             self.job_marker_path.unlink()
 
     def post_record(self, record: bytes) -> dict[str, Any]:

@@ -1,6 +1,8 @@
 """Check which URLs the example spider requests, against a site and a gateway on loopback."""
 
 import contextlib
+import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -14,6 +16,27 @@ from local_cluster import REPOSITORY_ROOT, run_cluster
 SPIDER_PATH = REPOSITORY_ROOT / "examples" / "scrapy" / "site_spider.py"
 LONG_PATH = "/" + "a" * 2500
 IMAGE_BYTES = 8 << 20
+# Has only the methods that Scrapy documents, and so sets no cache_timestamp.
+MINIMAL_STORAGE = """
+import shelve
+from scrapy.utils.response import response_from_dict
+
+class MinimalStorage:
+    def __init__(self, settings):
+        self.path = settings["HTTPCACHE_DIR"] + "/entries"
+
+    def open_spider(self, spider):
+        self.entries = shelve.open(self.path)
+
+    def close_spider(self, spider):
+        self.entries.close()
+
+    def store_response(self, spider, request, response):
+        self.entries[request.url] = response.to_dict()
+
+    def retrieve_response(self, spider, request):
+        return response_from_dict(self.entries[request.url]) if request.url in self.entries else None
+"""
 
 
 def format_links(*references):
@@ -25,6 +48,10 @@ class SiteHandler(BaseHTTPRequestHandler):
 
     def do_GET(self):
         self.server.requested_paths.append(self.path)
+        if self.path == "/pending":
+            self.server.has_pending_request.set()
+            self.rfile.read(1)  # Until the client closes the connection.
+            return
         status, headers, body = self.server.responses.get(self.path, (200, {}, b"<p>text"))
         self.send_response(status)
         for name, value in ({"Content-Type": "text/html", "Content-Length": len(body)} | headers).items():
@@ -45,19 +72,27 @@ class SiteSpiderTest(unittest.TestCase):
     def setUp(self):
         self.server = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 0), SiteHandler))
         self.server.responses, self.server.requested_paths = {}, []
+        self.server.has_pending_request = threading.Event()
+        self.work_directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
         threading.Thread(target=self.server.serve_forever).start()
         self.addCleanup(self.server.shutdown)
         self.site_url = f"http://localhost:{self.server.server_port}"
 
+    def start_spider(self, url_file_text, *arguments):
+        (self.work_directory / "urls.txt").write_bytes(url_file_text.encode())
+        command = [sys.executable, "-B", "-m", "scrapy", "runspider", SPIDER_PATH, "-a", "url_file=urls.txt"]
+        command += ["-s", f"CUTWATER_ENDPOINT={self.cluster.endpoint}", "-s", "ROBOTSTXT_OBEY=False", *arguments]
+        environment = os.environ | {"PYTHONPATH": str(self.work_directory)}
+        process = self.enterContext(subprocess.Popen(command, cwd=self.work_directory, env=environment, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(process.kill)
+        return process
+
     def run_spider(self, url_file_text, *arguments, expected_exit_code=0):
         """Return the log of the spider."""
-        with tempfile.TemporaryDirectory() as work_directory:
-            Path(work_directory, "urls.txt").write_bytes(url_file_text.encode())
-            command = [sys.executable, "-B", "-m", "scrapy", "runspider", SPIDER_PATH, "-a", "url_file=urls.txt"]
-            command += ["-s", f"CUTWATER_ENDPOINT={self.cluster.endpoint}", "-s", "ROBOTSTXT_OBEY=False", *arguments]
-            result = subprocess.run(command, cwd=work_directory, capture_output=True, text=True, timeout=120, check=False)
-        self.assertEqual(result.returncode, expected_exit_code, result.stderr)
-        return result.stderr
+        process = self.start_spider(url_file_text, *arguments)
+        _, log = process.communicate(timeout=120)
+        self.assertEqual(process.returncode, expected_exit_code, log)
+        return log
 
     def assert_page_states(self, expected_state_by_path):
         self.cluster.run_command("wait")
@@ -128,13 +163,43 @@ class SiteSpiderTest(unittest.TestCase):
         self.assert_live_pages("/q?a[]=1", "/g|h", "/café")
 
     def test_job_is_resumed_only_after_clean_end(self):
-        job_arguments = ["-s", f"JOBDIR={self.enterContext(tempfile.TemporaryDirectory())}"]
+        job_arguments = ["-s", "JOBDIR=job"]
         self.run_spider(self.site_url + "/first", *job_arguments)
         # The site answers a POST with 501, which is not retried.
         self.run_spider(self.site_url + "/second", *job_arguments, "-s", f"CUTWATER_ENDPOINT={self.site_url}", expected_exit_code=1)
         self.assertEqual(self.server.requested_paths, ["/first", "/second"])
         for _ in range(2):
             self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url + "/second", *job_arguments, expected_exit_code=1))
+
+    def test_job_is_not_resumed_after_fast_stop(self):
+        process = self.start_spider(self.site_url + "/pending", "-s", "JOBDIR=job")
+        self.assertTrue(self.server.has_pending_request.wait(120))
+        process.send_signal(signal.SIGTERM)
+        self.assertTrue(any("Closing spider" in line for line in process.stderr))
+        process.send_signal(signal.SIGTERM)
+        process.communicate(timeout=120)
+        self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url + "/pending", "-s", "JOBDIR=job", expected_exit_code=1))
+
+    def test_stopped_download_is_not_cached(self):
+        self.run_spider(self.site_url + "/report.pdf")
+        self.server.responses = {
+            "/": (200, {}, format_links("/report.pdf")),
+            "/report.pdf": (200, {"Content-Type": "application/pdf"}, bytes(1 << 20)),
+        }
+        for path in ("/", "/report.pdf"):
+            self.run_spider(self.site_url + path, "-s", "HTTPCACHE_ENABLED=True", "-s", f"HTTPCACHE_DIR={self.work_directory}")
+        self.assert_page_states({"/report.pdf": "deleted"})
+
+    def test_entry_of_custom_storage_has_date_of_its_download(self):
+        (self.work_directory / "minimal_storage.py").write_text(MINIMAL_STORAGE)
+        cache_arguments = ["-s", "HTTPCACHE_ENABLED=True", "-s", f"HTTPCACHE_DIR={self.work_directory}"]
+        cache_arguments += ["-s", "HTTPCACHE_STORAGE=minimal_storage.MinimalStorage"]
+        self.run_spider(self.site_url, *cache_arguments)
+        self.server.responses = {"/": (404, {}, b"")}
+        self.run_spider(self.site_url)
+        self.run_spider(self.site_url, *cache_arguments)
+        self.assertEqual(self.server.requested_paths, ["/", "/"])
+        self.assert_page_states({"/": "deleted"})
 
     def test_hosts_are_compared_in_normalized_form(self):
         links = format_links("http://localhost:port/", "/relative", self.site_url.replace("//", "//user@") + "/absolute")
