@@ -18,6 +18,14 @@
 
 **What no fix can do:** an entry that is committed cannot be withdrawn. Nor can one that a leader found in its log at its election, as after a restart, since it may have been committed with the follower that is down. The shard then needs a majority that can store it. `TestGroupCommitsIfLagOfFullFollowerExceedsEmergencySpace` and `TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm` show these two cases, and are marked as expected to fail.
 
+**Further options, argued but neither built nor tested:**
+
+| Case | Option | Why not |
+|---|---|---|
+| An entry from before the election | Withdraw it, since the full follower lacks it | The leader cannot tell a follower that never had the entry from one that was silently rolled back after all voters had it. Such an entry commits without a registration, and the withdrawal would lose it. |
+| Five replicas | The healthy follower votes by the leader's final commit index | If the leader and the full follower, a minority, both resume from VM snapshots, they could discard a commit that all voters had. |
+| A follower that lags | More emergency space | It only moves the limit. |
+
 **Other triggers:** [a follower that lags](bug-disks4-lagging-full-follower-stops-reads.md), and [five replicas](bug-disks4-five-replicas-never-withdraw.md), which is open.
 
 **Tests:** `TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown`, `TestLeaderVotesForFollowerThatLacksOnlyUncommittedEntries`, `TestLeaderKeepsEntriesWhileAnotherFollowerAnswers` and `TestLeaderRefusesVoteIfWithdrawnEntryCommitsAfterAll`.
