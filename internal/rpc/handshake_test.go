@@ -85,6 +85,21 @@ func TestProtocolVersionsMustBeCompatible(t *testing.T) {
 	}
 }
 
+// Failure: coordinators wait, in a rebuild, for registrations that a store of version 4 never sends.
+func TestPeerWithoutRenewedRegistrationsIsRefused(t *testing.T) {
+	client, _ := newTestHandshaker(Protocol{Version: 4, MinPeerVersion: 4})
+	serverHandshaker, _ := newTestHandshaker(CurrentProtocol)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := NewServer([]grpc.ServerOption{grpc.Creds(serverHandshaker)})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+
+	err = callHeartbeat(t, listener.Addr().String(), grpc.WithTransportCredentials(client))
+	_, isRefusal := GetRefusal(err)
+	require.True(t, isRefusal, err)
+}
+
 // Every release must be able to read the greeting of every other.
 func TestGreetingLayoutIsFixed(t *testing.T) {
 	var buffer bytes.Buffer
