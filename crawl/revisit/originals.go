@@ -145,7 +145,8 @@ func isVoidedBy(request warc.RequestKind, original *warc.Record) bool {
 		return false
 	}
 	result, _ := converter.ConvertRecord(original, time.Now()) // Exchange is valid beside an error.
-	return result.Exchange != nil && result.Exchange.ClassifyResponse(request) != ""
+	// A response with an ambiguous path has no change by which to classify it.
+	return result.SkipReason == warc.SkipAmbiguousURL || result.Exchange != nil && result.Exchange.ClassifyResponse(request) != ""
 }
 
 func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request warc.RequestKind, err error) {

@@ -239,6 +239,52 @@ func TestOtherSiteCannotChangePageThroughItsRevisit(t *testing.T) {
 	require.Equal(t, resolvedPage, readRevisitOutcome(t, revisit, formatOriginal(otherSite, htmlHeader+compressed.String())))
 }
 
+const ambiguousURLField = "WARC-Target-URI: https://example.com/x/%2e%2e/old/\r\n"
+
+func TestResponseWithAmbiguousPathIsOriginalOfOtherURL(t *testing.T) {
+	original := formatOriginal("WARC-Record-ID: <urn:page>\r\n"+ambiguousURLField, htmlHeader+pageBody)
+	for _, records := range []string{
+		formatRevisit("WARC-Refers-To: <urn:page>\r\n", htmlHeader) + original,
+		formatRevisit(digestField, htmlHeader) + original,
+		formatRevisit(digestField, "") + original,
+		formatRevisit("WARC-Refers-To-Target-URI: https://example.com/x/%2e%2e/old/\r\n"+referenceFields, htmlHeader) + original,
+		formatWAT("revisit", "/new/", "03", "") +
+			formatWAT("response", "/%2e/old/", "01", `"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[{"path":"A@/href","url":"link"}]}`),
+	} {
+		outcomes, err := readOutcomes(t, records)
+		require.NoError(t, err)
+		require.Equal(t, map[int64]string{1: resolvedPage, 2: "ambiguous_url"}, outcomes, records)
+	}
+}
+
+func TestScriptResponseWithAmbiguousPathIsNoOriginalWithoutDigest(t *testing.T) {
+	original := formatOriginal("WARC-Record-ID: <urn:page>\r\n"+ambiguousURLField, htmlHeader+pageBody)
+	request := formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:page>\r\n", "GET / HTTP/1.1\r\nHX-Request: true\r\n\r\n")
+	require.Equal(t, unresolved, readRevisitOutcome(t, formatRevisit("WARC-Refers-To: <urn:page>\r\n", htmlHeader), original, request))
+}
+
+func TestRecordWithAmbiguousPathIsNoCaptureOfNormalizedURL(t *testing.T) {
+	const header = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nETag: 1\r\n\r\n"
+	plain := formatOriginal("", header+pageBody)
+	ambiguous := formatOriginal("WARC-Record-ID: <urn:ambiguous>\r\nWARC-Date: 2020-01-01T00:00:00.9Z\r\n"+ambiguousURLField, header+"<a href=other>")
+	for _, revisit := range []string{
+		formatRevisit(sameURLField+notModifiedField+"WARC-Etag: 1\r\n", notModified),
+		formatRevisit(sameURLField+notModifiedField+"WARC-Etag: 1\r\nWARC-Refers-To: <urn:ambiguous>\r\n", notModified),
+		formatRevisit(sameURLField+digestField, notModified),
+		formatRevisit(sameURLField+referenceFields, ""),
+	} {
+		require.Equal(t, unresolved, readRevisitOutcome(t, revisit, ambiguous), revisit)
+		require.Equal(t, "live /old/ 01-03 /old/link", readRevisitOutcome(t, revisit, plain, ambiguous), revisit)
+	}
+	for _, record := range []string{
+		formatRevisit(ambiguousURLField+digestField, htmlHeader),
+		formatRevisit(ambiguousURLField+notModifiedField+"WARC-Etag: 1\r\n", notModified),
+		formatOriginal(ambiguousURLField, notModified),
+	} {
+		require.Equal(t, "ambiguous_url", readRevisitOutcome(t, record, plain, ambiguous), record)
+	}
+}
+
 func TestRevisitOfPageThatEndsInsideQuotedRecord(t *testing.T) {
 	block := htmlHeader + pageBody + "WARC/1.1\r\n" + sameURLField + "Content-Length: 99\r\n\r\n"
 	original := formatOriginal(fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256([]byte(block))), block)

@@ -25,6 +25,10 @@ var requestMethodPattern = regexp.MustCompile(`\A[\r\n]{0,4}([A-Za-z_-]{1,32}) `
 // has another path, for which not every server gives the same response.
 var ambiguousPathPattern = regexp.MustCompile(`(?i)\A[^?#]*(?:\\|/(?:%2e|%2e%2e|%2e\.|\.%2e)(?:[/?#]|\z))`)
 
+func hasAmbiguousPath(uri string) bool {
+	return strings.ContainsAny(uri, `%\`) && ambiguousPathPattern.MatchString(uri)
+}
+
 // capture is what a crawler recorded, read from the WARC record itself or from the WAT
 // envelope that describes it. The rules are written against it, so that both agree.
 type capture struct {
@@ -74,8 +78,7 @@ func (c *capture) classifyHeader() (skipReason string) {
 	default:
 		return SkipOtherType
 	}
-	targetURI := c.header.getURI("WARC-Target-URI")
-	scheme, _, hasScheme := strings.Cut(targetURI, ":")
+	scheme, _, hasScheme := strings.Cut(c.header.getURI("WARC-Target-URI"), ":")
 	switch isHTTP := strings.EqualFold(scheme, "http") || strings.EqualFold(scheme, "https"); {
 	case !isHTTP && c.recordType == typeResource:
 		return SkipResource
@@ -83,8 +86,6 @@ func (c *capture) classifyHeader() (skipReason string) {
 		return SkipNonHTTP
 	case c.header.getValue("WARC-Segment-Number") != "":
 		return SkipSegmented
-	case isHTTP && strings.ContainsAny(targetURI, `%\`) && ambiguousPathPattern.MatchString(targetURI):
-		return SkipAmbiguousURL
 	}
 	return ""
 }

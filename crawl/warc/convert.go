@@ -111,6 +111,8 @@ func classifyCapture(capture *capture) (kind crawl.Kind, skipReason string) {
 	switch {
 	case capture.skipReason != "":
 		return 0, capture.skipReason
+	case hasAmbiguousPath(capture.header.getURI("WARC-Target-URI")):
+		return 0, SkipAmbiguousURL // It can still be the original of a revisit.
 	case capture.recordType == typeRevisit:
 		return classifyRevisit(capture)
 	}

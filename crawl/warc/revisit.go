@@ -72,6 +72,9 @@ type reference struct {
 // listKeys returns a key for each identifying set of known fields, the most specific first.
 func (r *reference) listKeys() (keys []string) {
 	pageURL, _ := urlnorm.Normalize(r.targetURI) // An invalid URL is an unknown one.
+	if hasAmbiguousPath(r.targetURI) {
+		pageURL = r.targetURI // Its response is no capture of the normalized URL.
+	}
 	digest := normalizeDigest(r.payloadDigest)
 	var instant, second string
 	if date, err := parseDate(r.date); err == nil {
@@ -284,6 +287,8 @@ func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
 	hasOtherPayload := digest != "" && len(digest) == len(candidateDigest) && !hasSamePayload // The algorithm is the same.
 	switch {
 	case isVoid && !hasSamePayload, !revisit.hasOwnStatus() && !canLendHeader(candidate, revisit):
+		return false
+	case revisit.isNotModified() && hasAmbiguousPath(candidate.header.getURI("WARC-Target-URI")):
 		return false
 	case revisit.isNotModified():
 		entityTag, _ := revisit.getValidators()
