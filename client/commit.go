@@ -95,6 +95,11 @@ func (c *commit) prewrite(ctx context.Context) error {
 			call.Cuts, low, rowKeyBytes = append(call.Cuts, index), index, len(c.rows[index])
 		}
 	}
+	// Each row counts with its whole key, which a checkpoint stores for each notification.
+	var transactionBytes int64
+	for index := range c.rows {
+		transactionBytes += int64(c.countBytes(index, index+1))
+	}
 	call.HandleError = func(low, _ int, err error) {
 		if code, _ := routing.GetFailureCode(err); low == c.primaryIndex && code == pb.Failure_OVERLOADED {
 			c.primaryRequestCount.Add(-1)
@@ -107,7 +112,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
 			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx), FreesSpace: c.freesSpace,
-			TransactionBytes: int64(c.countBytes(0, len(c.rows))),
+			TransactionBytes: transactionBytes,
 		}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
 	}

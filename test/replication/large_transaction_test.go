@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +46,22 @@ func TestTransactionThatWouldExhaustAQuorumOfDisksIsRefused(t *testing.T) {
 		// One disk without the space refuses no write.
 		f.setAvailableMebibytes(135, 300, 300)
 		require.NoError(t, f.commitMebibytes(f.ctx, 25))
+	})
+}
+
+// Failure: the size of a transaction is taken after prefix compression, although a checkpoint
+// stores the whole row key of each notification.
+func TestDiskAdmissionCountsUncompressedRowKeys(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.setCell(leftRow, "before")
+		f.setAvailableMebibytes(135, 135, 135)
+		prefix := strings.Repeat("a", 2000)
+		require.ErrorIs(t, f.commitMutations(f.ctx, func(transaction client.ReadWriter) {
+			for index := range 13_000 {
+				transaction.Set(newPlainKey(fmt.Sprint(prefix, index)), []byte("value"))
+			}
+		}), client.ErrDiskFull)
 	})
 }
 
