@@ -32,6 +32,17 @@ type diskReservations struct {
 
 	mutex            sync.Mutex
 	byStartTimestamp map[uint64]diskReservation
+	// oldestWaiter counts against younger transactions once it has waited for reservationDuration,
+	// since only those admitted after its first prewrite can then delay it.
+	oldestWaiter diskWaiter
+}
+
+// diskWaiter is a transaction that got errPending. It expires reservationDuration after lastAttemptTime.
+type diskWaiter struct {
+	startTimestamp uint64
+	byteCount      int64
+
+	firstAttemptTime, lastAttemptTime time.Time
 }
 
 type diskReservation struct {
@@ -40,8 +51,8 @@ type diskReservation struct {
 }
 
 // admitPrewrite reserves space for the whole transaction of request. It returns errPending if that
-// fits only without the other reservations, and a failure with IsDiskFull if it does not fit at all.
-// localSpareBytes applies until the coordinators have measured the disks.
+// fits only without the other reservations and an older waiter, and a failure with IsDiskFull if it
+// does not fit at all. localSpareBytes applies until the coordinators have measured the disks.
 func (r *diskReservations) admitPrewrite(request *pb.PrewriteRequest, localSpareBytes int64, now time.Time) error {
 	if request.TransactionBytes < minReservingTransactionBytes || request.UsesDiskReserve || request.FreesSpace {
 		return nil
@@ -66,8 +77,21 @@ func (r *diskReservations) admitPrewrite(request *pb.PrewriteRequest, localSpare
 			reservedBytes += reservation.byteCount
 		}
 	}
+	waiter := &r.oldestWaiter
+	hasOlderWaiter := now.Sub(waiter.lastAttemptTime) < reservationDuration && waiter.startTimestamp < request.StartTimestamp
+	if hasOlderWaiter && now.Sub(waiter.firstAttemptTime) >= reservationDuration {
+		reservedBytes += waiter.byteCount
+	}
 	if reservedBytes+request.TransactionBytes > limitBytes {
+		if waiter.startTimestamp == request.StartTimestamp {
+			waiter.lastAttemptTime = now
+		} else if !hasOlderWaiter {
+			*waiter = diskWaiter{request.StartTimestamp, request.TransactionBytes, now, now}
+		}
 		return errPending
+	}
+	if waiter.startTimestamp == request.StartTimestamp {
+		*waiter = diskWaiter{}
 	}
 	if r.byStartTimestamp == nil {
 		r.byStartTimestamp = map[uint64]diskReservation{}

@@ -32,3 +32,32 @@ func TestConcurrentLargeTransactionsShareTheSpareDiskSpace(t *testing.T) {
 	require.NoError(t, admit(6, 20<<20))
 	require.Len(t, reservations.byStartTimestamp, 1)
 }
+
+func TestWaitingTransactionPrecedesYoungerOnes(t *testing.T) {
+	t.Parallel()
+	var reservations diskReservations
+	now := time.Now()
+	admit := func(startTimestamp uint64, mebibyteCount int64) error {
+		return reservations.admitPrewrite(&pb.PrewriteRequest{StartTimestamp: startTimestamp, TransactionBytes: mebibyteCount << 20}, 160<<20, now)
+	}
+	advanceTime := func() { now = now.Add(reservationDuration / 2) }
+	require.NoError(t, admit(1, 10))
+	require.Equal(t, errPending, admit(4, 35))
+	require.Equal(t, errPending, admit(3, 35))
+	advanceTime()
+	require.Equal(t, errPending, admit(3, 35))
+	require.NoError(t, admit(5, 10))
+	advanceTime()
+	require.Equal(t, errPending, admit(3, 35))
+	require.Equal(t, errPending, admit(6, 10), "it fits only without transaction 3")
+	require.NoError(t, admit(2, 2), "an older transaction")
+
+	advanceTime()
+	require.Equal(t, errPending, admit(4, 35))
+	require.NoError(t, admit(3, 35))
+	require.NoError(t, admit(7, 3), "transaction 3 counts only once")
+	require.Equal(t, errPending, admit(4, 35))
+
+	now = now.Add(reservationDuration)
+	require.NoError(t, admit(6, 10), "transaction 4 has sent no further prewrite")
+}
