@@ -12,6 +12,8 @@ Extending each attempt by the last answer's duration was considered. An idle cli
 
 **Test:** `TestOracleServesWhileItsOnlyQuorumIsDelayed`, at 1.4 and 2.2 s. It now forces an election with one candidate, and also writes.
 
+That test is less strict than the original, and the fix is partial: [votes split](bug-coordinators6-replaced-test-omits-split-votes.md), and [leaders are lost again](bug-coordinators6-delayed-quorum-loses-serving-leader.md).
+
 **Cost:** a leader that is cut off right after a slow election steps down later. A client whose last answer was late gives up a paused leader after 1.5 s instead of 0.5 s.
 
 The election itself stays slow, since votes are often split on such a link. In virtual time, a timestamp that was requested 20 s after the delay began came within 6 s in 53 of 57 runs at 1.4 s, and otherwise within 56 s. At 2.2 s it took 2 to 97 s. A write then took 4 to 6 s.
