@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/test/knownbug"
 )
 
@@ -29,6 +30,15 @@ func (f *fixture) commitMebibytes(ctx context.Context, mebibyteCount int) error 
 	return f.commitMutations(ctx, func(transaction client.ReadWriter) {
 		for index := range mebibyteCount {
 			transaction.Set(newPlainKey(fmt.Sprint("a", index)), value)
+		}
+	})
+}
+
+func (f *fixture) commitRowsWithLongKeys(rowCount int) error {
+	prefix := strings.Repeat("a", 2000)
+	return f.commitMutations(f.ctx, func(transaction client.ReadWriter) {
+		for index := range rowCount {
+			transaction.Set(newPlainKey(fmt.Sprint(prefix, index)), []byte("value"))
 		}
 	})
 }
@@ -56,12 +66,22 @@ func TestDiskAdmissionCountsUncompressedRowKeys(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.setCell(leftRow, "before")
 		f.setAvailableMebibytes(135, 135, 135)
-		prefix := strings.Repeat("a", 2000)
-		require.ErrorIs(t, f.commitMutations(f.ctx, func(transaction client.ReadWriter) {
-			for index := range 13_000 {
-				transaction.Set(newPlainKey(fmt.Sprint(prefix, index)), []byte("value"))
-			}
-		}), client.ErrDiskFull)
+		require.ErrorIs(t, f.commitRowsWithLongKeys(13_000), client.ErrDiskFull)
+	})
+}
+
+// Two checkpoints with four notifications of each row take 107 MiB, and 92 MiB are spare.
+func TestDiskAdmissionCountsNotificationsOfEachObserver(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		for index := range 4 {
+			require.NoError(t, observer.Register(f.ctx, f.client, observer.Observer{Name: fmt.Sprint("observer", index), Table: tableName, Column: plainColumn}))
+		}
+		f.setAvailableMebibytes(135, 135, 135)
+		err := f.commitRowsWithLongKeys(7000)
+		knownbug.ExpectFailure(t, "several-observers-exhaust-disk-reserve", func(t require.TestingT) {
+			require.ErrorIs(t, err, client.ErrDiskFull)
+		})
 	})
 }
 
