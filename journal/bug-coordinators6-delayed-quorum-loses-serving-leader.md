@@ -9,3 +9,17 @@
 **Fix:** none. It is part of the known issue `delayed-only-quorum-stops-oracle`.
 
 **Test:** `TestOracleServesOverDelayedQuorumWithTwoCandidates`, marked as expected to fail, does not force this loss.
+
+## Attempts that were not kept
+
+In virtual time, no write failed in 4 runs of this scenario, so the pauses probably come from TCP or TLS. Each number below is one run of 150 s on real processes, on a busy machine.
+
+| Change | Ingests that failed after the first commit |
+|---|---|
+| None | 3 |
+| The check for a quorum and the follower's leader timeout allow two measured round trips | 2, 1 |
+| That, and a first version of the [attempt against split votes](bug-coordinators6-replaced-test-omits-split-votes.md) | 1, 1 |
+| Only `keepaliveTimeout`, which also sets `TCP_USER_TIMEOUT`, at 9 s instead of 3 s | 3, 4, 4 |
+| All three | 0, 0 |
+
+So the longer Raft timeouts alone are no fix, and the keepalive timeout seems to be a second cause. A fixed 9 s would delay the detection of every dead connection, also on fast links. A keepalive timeout that follows the measured delay was not tried.
