@@ -13,7 +13,7 @@ import ipaddress
 import os
 import time
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -384,6 +384,7 @@ class CutwaterPipeline:
     def __init__(self, crawler: Crawler) -> None:
         self.crawler = crawler
         self.closing_task: asyncio.Task[None] | None = None
+        self.has_scheduler_failed = False
         endpoint = crawler.settings.get("CUTWATER_ENDPOINT") or os.environ.get("CUTWATER_ENDPOINT") or DEFAULT_ENDPOINT
         self.ingest_url = endpoint.rstrip("/") + "/v1/ingest"
         self.connections = urllib3.PoolManager(
@@ -399,6 +400,7 @@ class CutwaterPipeline:
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
         crawler.signals.connect(record_revalidation, signals.response_downloaded)
         crawler.signals.connect(check_cache_reads, signals.spider_opened)
+        crawler.signals.connect(self.record_scheduler_failures, signals.spider_opened)
         crawler.signals.connect(self.report_failure, signals.spider_closed)
         crawler.signals.connect(self.delete_job_marker, signals.spider_closed)
 
@@ -427,15 +429,36 @@ class CutwaterPipeline:
             raise DropItem(f"Cutwater rejected {item.url}: {result['rejections'][0]['cause']}")
         return item
 
+    def record_scheduler_failures(self) -> None:
+        """Scrapy only logs that it has lost queued requests, as when the disk of JOBDIR is full."""
+
+        def wrap_method(method: Callable[..., Any]) -> Callable[..., Any]:
+            def call_method(*arguments: Any, **options: Any) -> Any:
+                try:
+                    return method(*arguments, **options)
+                except Exception:
+                    self.has_scheduler_failed = True
+                    raise
+
+            return call_method
+
+        scheduler = self.crawler.engine.scheduler
+        for name in ("enqueue_request", "next_request", "close"):
+            if hasattr(scheduler, name):
+                setattr(scheduler, name, wrap_method(getattr(scheduler, name)))
+
+    def has_failed(self) -> bool:
+        return self.closing_task is not None or self.has_scheduler_failed
+
     def report_failure(self) -> None:
         """Make Scrapy exit with 1, even if the spider was already closing for another reason."""
-        if self.closing_task:
+        if self.has_failed():
             self.crawler.stats.set_value("finish_reason", FAILURE_REASON)
             self.crawler.stats.set_value("finish_reason_error", True)
 
     def delete_job_marker(self) -> None:
         # A fast stop, as after a second signal, drops the requests that are being downloaded.
-        if self.job_marker_path and not self.closing_task and self.crawler.engine._stop_mode != "fast":
+        if self.job_marker_path and not self.has_failed() and self.crawler.engine._stop_mode != "fast":
             self.job_marker_path.unlink()
 
     def post_record(self, record: bytes) -> dict[str, Any]:

@@ -37,6 +37,20 @@ class MinimalStorage:
     def retrieve_response(self, spider, request):
         return response_from_dict(self.entries[request.url]) if request.url in self.entries else None
 """
+FAILING_SCHEDULERS = """
+import errno
+from scrapy.core.scheduler import Scheduler
+
+class FailingClose(Scheduler):
+    def close(self, reason):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+class FailingEnqueue(Scheduler):
+    def enqueue_request(self, request):
+        if request.url.endswith("/linked"):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        return super().enqueue_request(request)
+"""
 
 
 def format_links(*references):
@@ -144,7 +158,7 @@ class SiteSpiderTest(unittest.TestCase):
         self.assert_live_pages("/File:A.jpg", "/highlight.js")
         self.assertIn("'cutwater/skipped': 1,", log)
         downloaded_bytes = int(log.partition("'downloader/response_bytes': ")[2].partition(",")[0])
-        self.assertLess(downloaded_bytes, IMAGE_BYTES)
+        self.assertLess(downloaded_bytes, 256 << 10, "the limit is 64 KiB, plus one read")
 
     def test_url_with_file_extension_can_stop_being_page(self):
         text_headers = {"Content-Type": "text/plain"}
@@ -170,6 +184,14 @@ class SiteSpiderTest(unittest.TestCase):
         self.assertEqual(self.server.requested_paths, ["/first", "/second"])
         for _ in range(2):
             self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url + "/second", *job_arguments, expected_exit_code=1))
+
+    def test_job_whose_queue_is_not_saved_fails_and_is_not_resumed(self):
+        (self.work_directory / "failing_schedulers.py").write_text(FAILING_SCHEDULERS)
+        self.server.responses = {"/": (200, {}, format_links("/linked"))}
+        for name in ("FailingClose", "FailingEnqueue"):
+            with self.subTest(name):
+                self.run_spider(self.site_url, "-s", f"JOBDIR={name}", "-s", f"SCHEDULER=failing_schedulers.{name}", expected_exit_code=1)
+                self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url, "-s", f"JOBDIR={name}", expected_exit_code=1))
 
     def test_job_is_not_resumed_after_fast_stop(self):
         process = self.start_spider(self.site_url + "/pending", "-s", "JOBDIR=job")
