@@ -61,10 +61,17 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 	for {
 		limit := o.leader.replica.getTimestampLimit()
 		maxTarget := max(limit, limitReserve) - limitReserve
-		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, maxTarget)
+		clock := o.leader.getClockMilliseconds() << pb.TimestampCounterBits
+		now := min(clock, maxTarget)
+		// The epoch must start at the clock, so that the gap before it has all that a rollback has lost.
+		if clock > maxTarget && o.mayFollowRollback() && o.leader.hasSurvivingVoter() {
+			return 0, errTimestampLimit
+		}
 		o.mutex.Lock()
 		target := max(now, min(o.floor.advanceTimestamp(o.last, now), maxTarget))
 		if o.isCommitSlow {
+			// The ceiling follows the floor too. Otherwise no raise might come that ends this state.
+			now = target
 			target = min(target, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
 		}
 		epoch := o.epochs.selectEpoch(max(o.last+1, target), count, limit)
@@ -95,6 +102,12 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		}
 		return first, nil
 	}
+}
+
+func (o *oracle) mayFollowRollback() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.epochs.mayFollowRollback
 }
 
 // computeMargin returns how far the ceiling is committed ahead of last, which matters while the

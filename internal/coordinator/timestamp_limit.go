@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -63,17 +64,32 @@ func (l *leader) followStoredLimits() {
 	}
 }
 
-// computeStoredLimit returns the greatest limit that a quorum of some shard has
-// reported. If no quorum is left, all survivors do, so that the shard can be recovered.
-func (l *leader) computeStoredLimit() (limit uint64) {
+// newSurvivorFilter returns whether a member's store is not declared lost.
+func (l *leader) newSurvivorFilter() func(*pb.Member) bool {
 	isLost := map[uint64]bool{}
 	for _, store := range l.replica.getDirectory().GetStores() {
 		isLost[store.NodeId] = store.IsLost
 	}
-	shards := l.replica.listShards(nil, math.MaxInt)
+	return func(member *pb.Member) bool { return !isLost[member.NodeId] }
+}
+
+// hasSurvivingVoter reports whether any store could still raise the limit.
+func (l *leader) hasSurvivingVoter() bool {
+	isSurvivor := l.newSurvivorFilter()
+	for _, shard := range l.replica.listShards(nil, math.MaxInt) {
+		if slices.ContainsFunc(shard.Membership.Members, func(member *pb.Member) bool { return !member.IsLearner && isSurvivor(member) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeStoredLimit returns the greatest limit that a quorum of some shard has
+// reported. If no quorum is left, all survivors do, so that the shard can be recovered.
+func (l *leader) computeStoredLimit() (limit uint64) {
+	isSurvivor, shards := l.newSurvivorFilter(), l.replica.listShards(nil, math.MaxInt)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	isSurvivor := func(member *pb.Member) bool { return !isLost[member.NodeId] }
 	for _, shard := range shards {
 		getValue, lostLimit := shard.Membership.GetQuorumValue, uint64(0)
 		if !shard.Membership.HasMemberQuorum(isSurvivor) {

@@ -85,6 +85,29 @@ func TestLostCheckpointAtMillisecondBoundaryIsRefused(t *testing.T) {
 	})
 }
 
+// Failure: the epoch after the rollback starts at the copy's timestamp limit, below the lost checkpoint.
+func TestLostCheckpointBeyondTimestampLimitOfCopyIsRefused(t *testing.T) {
+	for _, lostDuration := range []time.Duration{time.Minute, 5 * time.Minute} {
+		t.Run(lostDuration.String(), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startRollbackFixture(t)
+				keptCheckpoint := f.createCheckpoint()
+				rollBack := f.copyBeforeClockStep()
+				f.stepClock(lostDuration)
+				// The stores raise the limit meanwhile.
+				time.Sleep(5 * time.Second)
+				lostCheckpoint := f.allocateTimestamp() >> pb.TimestampCounterBits << pb.TimestampCounterBits
+				require.Greater(t, lostCheckpoint, keptCheckpoint+client.Timestamp(lostDuration.Milliseconds())<<pb.TimestampCounterBits)
+				require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
+				rollBack()
+				time.Sleep(5 * time.Second)
+				requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
+				require.NoError(t, f.requestBatch(keptCheckpoint, f.createCheckpoint()))
+			})
+		})
+	}
+}
+
 // Failure: the coordinators record parameter until for all consumers.
 func TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -112,7 +135,7 @@ func TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock(t *testing.T) {
 		f.stepClock(30 * time.Second)
 		time.Sleep(3 * time.Second)
 		lostTimestamp := f.allocateTimestamp()
-		// The next epoch starts above lostTimestamp, so its random counters do not matter.
+		// The next epoch starts above lostTimestamp, which would otherwise be refused as a future one.
 		f.stepClock(95 * time.Second)
 		rollBack()
 		require.True(t, f.isRefused(lostTimestamp))

@@ -1,12 +1,14 @@
 package replication
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/knownbug"
 )
 
@@ -36,6 +38,33 @@ func TestCoordinatorWithSlowDiskHandsOverToFasterPeer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: a slow raise of the ceiling stops the timestamps, and no further raise shows that the disk is fast again.
+func TestTimestampsAheadOfClockAdvanceAfterSlowCommit(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var clockOffset atomic.Int64
+		getClock := func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+		f := startFixture(t, clustertest.Options{CoordinatorCount: 1, StoreCount: 1, Clock: getClock})
+		fault := f.attachDiskFaults(f.CoordinatorNodes)[f.CoordinatorNodes[0]]
+		// measureAdvance returns by how much the timestamps advance in duration.
+		measureAdvance := func(duration time.Duration) time.Duration {
+			first, err := f.client.AllocateTimestamp(f.ctx)
+			require.NoError(t, err)
+			last := first
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+				last, err = f.client.AllocateTimestamp(f.ctx)
+				require.NoError(t, err)
+			}
+			return time.Duration((last-first)>>pb.TimestampCounterBits) * time.Millisecond
+		}
+		measureAdvance(time.Second)
+		clockOffset.Store(int64(-120 * time.Second))
+		fault.delayOperations(isLogSync, 600*time.Millisecond)
+		measureAdvance(5 * time.Second)
+		fault.removeInjector()
+		require.Greater(t, measureAdvance(30*time.Second), 12*time.Second)
+	})
 }
 
 // With one replica each commit is registered, and so waits for the disks of the coordinators.

@@ -12,7 +12,7 @@ const (
 	initialBulkWindow = 256
 )
 
-// Backlog describes the rows that an observer has yet to process, quarantined ones apart.
+// Backlog describes the rows that an observer has yet to process, apart from quarantined ones and those of a backfill.
 type Backlog struct {
 	RowCount int
 	// MaxAge is how long the oldest has been queued.
@@ -23,7 +23,7 @@ type Backlog struct {
 func (s *Queues) MeasureBacklog(observer string, now time.Time) (backlog Backlog) {
 	if q := s.byObserver[observer]; q != nil {
 		for _, row := range q.rows {
-			if !row.isQuarantined() {
+			if !row.isQuarantined() && !row.isBackfilled {
 				backlog.RowCount, backlog.MaxAge = backlog.RowCount+1, max(backlog.MaxAge, now.Sub(row.queuedAt))
 			}
 		}

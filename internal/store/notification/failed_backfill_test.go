@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // newFailedBackfill returns a shard with listedCount backfilled rows on which the observer has failed.
@@ -31,6 +33,39 @@ func TestIncompleteRetriesOfFailedBackfillDoNotFillBacklog(t *testing.T) {
 		require.False(t, s.IsFull(testObserver), "the retries of %d backfilled rows cause a refused write", listedCount)
 	}
 	require.EqualValues(t, listedCount, s.getProgress().Backlog)
+}
+
+// Failure: the rows of a backfill fill the window of bulk writes.
+func TestBackfilledRowsAreNoBacklogForBulkWrites(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.Columns[0].BackfillRow, s.Columns[0].BackfillTimestamp, s.Columns[0].ThrottlesWrites = []byte("backfilled"), s.allocateTimestamp(), true
+	require.Positive(t, s.applyBackfillSteps(0))
+	s.advanceTime(time.Minute)
+	s.notifyRow("written")
+	s.advanceTime(time.Second)
+	require.Equal(t, Backlog{RowCount: 1, MaxAge: time.Second}, s.MeasureBacklog(testObserver, s.now))
+}
+
+// The queue of a throttling observer never spills, but it reloads what it had spilled before.
+func TestThrottlingObserverReloadsBoundedNumberOfFailedRows(t *testing.T) {
+	t.Parallel()
+	const maxRowCount = 2 * blockedBacklogFactor * testBacklog
+	s := newTestShard(t)
+	for index := range 2 * maxRowCount {
+		s.notifyRow(fmt.Sprint("row", index))
+		s.runSpills()
+	}
+	s.Columns[0].ThrottlesWrites = true
+	for range 2 * maxRowCount {
+		s.finishClaim(s.claimRows(100*testBacklog), "the external service is unavailable")
+		s.runSpills()
+		if s.Spills.GetByObserver()[testObserver] == nil {
+			break
+		}
+	}
+	rowCount := len(s.byObserver[testObserver].rows)
+	knownbug.ExpectFailure(t, "throttling-observer-reloads-all-spilled-rows", func(t require.TestingT) { require.LessOrEqual(t, rowCount, maxRowCount) })
 }
 
 // Failure: a new leader knows neither the step nor the failures, and counts each backfilled row as backlog.
