@@ -6,7 +6,7 @@
 
 **Cause:** the election timeout [doubled with each term that had no leader](bug-operator2-slow-disks-elect-no-leader.md). A coordinator that recovers may skip a term, and its peers follow it, so a few restarts without a proof counted as failed elections.
 
-**Fix:** a term counts, and is extended, only at a replica that has voted in it, for itself or another.
+**Fix:** a term counts, and is extended, only at a replica that has voted in it, for itself or another, or [whose registration has been late](bug-slow-registration-delays-election.md).
 
 **Test:** `TestTermsWithoutCandidateDelayNoElection`.
 

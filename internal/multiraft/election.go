@@ -77,7 +77,8 @@ func (g *Group) tickElection() {
 		g.registrationTicks++
 		return
 	}
-	if len(g.heldVoteRequests) == 0 && status.GetVote() != raft.None {
+	// While registrations are late, a term without this replica's vote may have a candidate that awaits its own.
+	if len(g.heldVoteRequests) == 0 && (status.GetVote() != raft.None || g.lateRegistrationCount > 0) {
 		isSkipped := g.termBackoff.skipTick(status.GetTerm())
 		if status.RaftState == raft.StateCandidate {
 			g.termBackoff.voteWaitTicks++
