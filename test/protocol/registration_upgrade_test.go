@@ -9,6 +9,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // registerAsVersion4 gives the shard of row the column that a data directory of version 4 has.
@@ -95,5 +96,29 @@ func TestUpgradedShardsFromTwoRegistrationCallsRunEachRowOnce(t *testing.T) {
 		f.waitForObserver(newBackfilledCounter())
 		f.requireRunCounts(5, 1)
 		require.Equal(t, client.Timestamp(firstTimestamp), listed.BackfillTimestamp)
+	})
+}
+
+// Version 4 stores no timestamp for a removal or a registration, so the ack of the removed
+// observer counts as one of its successor.
+func TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:")
+		f.registerAsVersion4("t:", "t:", 0)
+		f.setCells("x", "t:a")
+		f.runClaimedRow()
+		f.waitForAllStable()
+		f.requireRunCounts(1, 1)
+		f.callRow("t:", &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: subscription.Observer}}})
+		require.Empty(t, f.listSubscriptions())
+		f.registerAsVersion4("t:", "t:", 0)
+		require.NoError(t, observer.Register(f.ctx, f.client, newBackfilledCounter()))
+		f.startWorker(f.client, newBackfilledCounter())
+		f.waitForObserver(newBackfilledCounter())
+		runCount := f.getSum("runs:a")
+		knownbug.ExpectFailure(t, "upgraded-backfill-skips-rows-of-removed-observer", func(t require.TestingT) {
+			require.EqualValues(t, 2, runCount, "expected one run for each registration")
+		})
 	})
 }

@@ -1,0 +1,20 @@
+# A backfill after the upgrade skips the rows of a removed observer
+
+**Open,** as `upgraded-backfill-skips-rows-of-removed-observer`.
+
+**Found by** a model, as the cost of [its fix for repeated runs](bug-observers-added-backfill-repeats-runs.md).
+
+**Symptom.** Under 997f42e a strong observer processes a row and is removed, and another is registered with its name, without `Backfill`. After the upgrade `Backfill` is turned on. The row gets no run.
+
+**Cause.** That release's removal leaves the acks, and it stores no timestamp for a removal or for a registration without a backfill. So the registration counts as older than each ack.
+
+| Attempt | Result |
+|---|---|
+| `Registrations.Register` replaces an unknown registration timestamp with that of the backfill | The row runs, but so does each row that the observer itself has processed: `TestAddingBackfillAfterUpgradeDoesNotRepeatProcessedChange` fails with 2 committed runs for one change. |
+| Refuse to turn `Backfill` on for such a registration | Not built. It would also refuse each observer whose name was never reused, which that test requires to succeed. |
+
+The histories with and without the removal leave the same column and the same ack, and require opposite results. No rule over the stored state is correct for both.
+
+**Workaround.** Remove the observer with this release, delete output that is not idempotent, and register it with `Backfill`.
+
+**Test.** `TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver`, marked as expected to fail.
