@@ -21,6 +21,8 @@ var (
 	// ErrDiskFull is the ErrOverloaded of stores that have only their disk reserve left, or too little
 	// space for one large transaction.
 	ErrDiskFull = fmt.Errorf("%w: disks are full", ErrOverloaded)
+	// ErrTooLargeForDisk is the ErrDiskFull of a transaction that may be admitted in smaller parts.
+	ErrTooLargeForDisk = fmt.Errorf("%w", ErrDiskFull)
 	// ErrUnavailable reports that a shard has had no leader for several seconds, or
 	// is being restored.
 	ErrUnavailable = routing.ErrUnavailable
@@ -105,6 +107,8 @@ func convertError(err error) error {
 			conflict.Keys = append(conflict.Keys, decodeKey(cell.Row, cell.Column))
 		}
 		return conflict
+	case failure.IsTooLargeForDisk:
+		return fmt.Errorf("%w: %s", ErrTooLargeForDisk, failure.Message)
 	case failure.IsDiskFull:
 		return fmt.Errorf("%w: %s", ErrDiskFull, failure.Message)
 	case failure.Code == pb.Failure_OVERLOADED:

@@ -39,9 +39,8 @@ type ReadWriter interface {
 // the cluster, so dropping it is a rollback.
 type Transaction struct {
 	reader
-	client     *Client
-	isFinished bool
-	// hasSetValue records a call of Set. A Copy does not count, although it may write a value.
+	client      *Client
+	isFinished  bool
 	hasSetValue bool
 	// firstStartTimestamp is that of the first attempt, if this is a retry of Update.
 	firstStartTimestamp Timestamp
@@ -77,10 +76,17 @@ func (t *Transaction) Copy(source Cell, column string) {
 		t.Delete(key)
 	case column < source.Column && t.writes.hasRead(source):
 		t.writes.appendCopy(key, mvcc.NewReference(source.Column, uint64(source.Timestamp)), source.Value)
-	default:
+	case column == source.Column:
+		// The value replaces that of its own cell, so it adds no lasting data.
 		t.writes.appendWrite(mvcc.OperationSet, key, source.Value)
+	default:
+		t.Set(key, source.Value)
 	}
 }
+
+// HasSetValue reports whether Set was called, or a Copy stores its value again in another column.
+// Without those, an exhausted disk admits the transaction as a deletion.
+func (t *Transaction) HasSetValue() bool { return t.hasSetValue }
 
 // Delete removes a cell.
 func (t *Transaction) Delete(key Key) { t.writes.appendWrite(mvcc.OperationDelete, key, nil) }

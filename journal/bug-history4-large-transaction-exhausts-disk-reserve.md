@@ -14,4 +14,4 @@ A first version admitted everything until the coordinators had measured the disk
 
 **Cost:** two new protocol fields. An empty disk of 230 MiB admits 39 MiB in one transaction, however well its values compress. A disk whose reserve is 768 MiB or more refuses no transaction this way before it is full.
 
-**Still open:** `uncounted-large-write-exhausts-disk-reserve`. Observers' runs, deletions and commits that use the reserve are exempt, since the estimate could refuse forever accepted work that fits. `SetIfNewer` states no total, and a store does not know what other leaders have just admitted.
+**Remainder:** observers' runs, deletions and commits that use the reserve stayed exempt, since the estimate could refuse forever accepted work that fits. They were [limited later](bug-uncounted-large-write-exhausts-disk-reserve.md), in part.

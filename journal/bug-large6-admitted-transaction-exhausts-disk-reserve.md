@@ -12,4 +12,4 @@
 
 **Cost:** the client does not know which columns are observed, so small disks also refuse such a transaction without an observer, although it would fit.
 
-**Still open:** `several-observers-exhaust-disk-reserve`. A key counts once, however many observers its row notifies. With four observers, 450,000 such rows were admitted and filled the disks in one run of one. `TestDiskAdmissionCountsNotificationsOfEachObserver` is marked as expected to fail. A fix needs the key bytes of each column in the prewrite, so that a store can multiply them by its observers; that was not tried.
+**Remainder:** a key counted once, however many observers its row notified. That has [its own fix](bug-several-observers-exhaust-disk-reserve.md).

@@ -22,7 +22,8 @@ type Expiry struct {
 	NotSeenSince time.Time
 	// AfterURL is the LastURL of the previous step, or empty.
 	AfterURL string
-	// PageLimit is the positive number of pages to scan. A step that conflicts scans fewer.
+	// PageLimit is the positive number of pages to scan. A step that conflicts, or is too large
+	// for the free disk space, scans fewer.
 	PageLimit int
 	// IsDryRun deletes nothing.
 	IsDryRun bool
@@ -83,13 +84,18 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	}
 	var commitTimestamp client.Timestamp
 	err = retryWhileTooOld(ctx, func() (err error) {
-		commitTimestamp, err = x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
-			result, err = expiry.expireRange(ctx, transaction, rows)
-			// A crawler can write some page of a long step during every attempt.
-			rows.Limit = max(rows.Limit/2, 1)
-			return err
-		})
-		return err
+		for {
+			isSinglePage := rows.Limit == 1
+			commitTimestamp, err = x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
+				result, err = expiry.expireRange(ctx, transaction, rows)
+				// A crawler can write some page of a long step during every attempt.
+				rows.Limit = max(rows.Limit/2, 1)
+				return err
+			})
+			if isSinglePage || !errors.Is(err, client.ErrTooLargeForDisk) {
+				return err
+			}
+		}
 	})
 	if err != nil || expiry.IsDryRun {
 		return result, err

@@ -162,7 +162,12 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 	} else if !hasHiddenLinks && d.indexed.hasHiddenLinks() {
 		d.transaction.Delete(buildHiddenLinkKey(url))
 	}
-	d.transaction.Copy(source, indexedColumn)
+	// A source without a timestamp has just been rewritten by applyBlocks.
+	if source.Exists && (d.source.kind == crawl.KindDeleted || source.Timestamp == 0) {
+		replacementWriter{d.transaction}.Set(indexedKey, source.Value)
+	} else {
+		d.transaction.Copy(source, indexedColumn)
+	}
 	return nil
 }
 

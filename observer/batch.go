@@ -63,14 +63,15 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 		}
 		results, err = r.runTransaction(ctx, r.client.Begin, rows)
 	}
-	if errors.Is(err, client.ErrDiskFull) {
+	isTooLargeForDisk := errors.Is(err, client.ErrTooLargeForDisk)
+	if errors.Is(err, client.ErrDiskFull) && !isTooLargeForDisk {
 		rows = r.processDeletions(ctx, rows)
 	}
 	switch {
 	case ctx.Err() != nil:
 		return
 	case err == nil:
-	case len(rows) > 1 && !errors.Is(err, client.ErrOverloaded):
+	case len(rows) > 1 && (isTooLargeForDisk || !errors.Is(err, client.ErrOverloaded)):
 		r.repeatedRowCount.Add(uint64(len(rows)))
 		r.process(ctx, r.client.Begin, rows[:len(rows)/2])
 		r.process(ctx, r.client.Begin, rows[len(rows)/2:])

@@ -1,21 +1,6 @@
 package observer
 
-import (
-	"context"
-
-	"github.com/cutwater/cutwater/client"
-)
-
-// setDetector records whether an observer sets a value.
-type setDetector struct {
-	client.ReadWriter
-	hasSetValue bool
-}
-
-func (d *setDetector) Set(key client.Key, value []byte) {
-	d.hasSetValue = true
-	d.ReadWriter.Set(key, value)
-}
+import "context"
 
 // processDeletions processes the rows whose runs set no value, and returns the others. An
 // exhausted disk admits such runs, but refused their batch. Each row is tried without a
@@ -47,6 +32,5 @@ func (r *batchRunner) isDeletionRun(ctx context.Context, row string) bool {
 	if err != nil {
 		return false
 	}
-	detector := &setDetector{ReadWriter: transaction}
-	return r.callObserver(ctx, detector, []string{row}) == nil && !detector.hasSetValue
+	return r.callObserver(ctx, transaction, []string{row}) == nil && !transaction.HasSetValue()
 }

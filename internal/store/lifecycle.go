@@ -160,6 +160,11 @@ func (s *store) removeLogs(ids ...raftlog.ID) error {
 // or isAllowed, which runs under the lifecycle lock, refuses. The tombstone is
 // zero for a replica that should be rebuilt from a snapshot.
 func (s *store) destroyReplica(r *replica, tombstone uint64, removal *pb.Membership, isAllowed func() bool) {
+	s.destroyReplicaAndLog(r, tombstone, removal, isAllowed, s.host.RemoveLog)
+}
+
+// destroyReplicaAndLog is destroyReplica with the function that removes the log.
+func (s *store) destroyReplicaAndLog(r *replica, tombstone uint64, removal *pb.Membership, isAllowed func() bool, removeLog func(raftlog.ID) error) {
 	_ = s.checkEngineError(s.withLifecycle(s.ctx.Done(), func() error {
 		if s.findShardReplica(r.getShard()) != r || (isAllowed != nil && !isAllowed()) {
 			return nil
@@ -169,7 +174,7 @@ func (s *store) destroyReplica(r *replica, tombstone uint64, removal *pb.Members
 		if err := s.catalog.commit(new(catalogEdit).removeReplica(r.id.Group, s.recordTombstone(r.id.Group, tombstone, removal))); err != nil {
 			return err
 		}
-		return s.removeLogs(r.id)
+		return removeLog(r.id)
 	}))
 }
 

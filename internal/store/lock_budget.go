@@ -2,13 +2,13 @@ package store
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -151,12 +151,15 @@ func (b *lockBudget) recordPrimaryCheck(startTimestamp, unavailableShardID uint6
 // budget do not admit. It then drops the request, and sends the failure after discardDelay.
 func (c call) deferLargePrewrite() bool {
 	s, request := c.store, c.GetPrewrite()
-	byteCount := int64(len(request.GetRows()))
-	if byteCount < minBudgetedLockBytes {
+	if request == nil {
+		return false
+	}
+	byteCount, err := int64(len(request.Rows)), c.reserveDiskSpace()
+	// A small prewrite never waits. That of a refused transaction would only write a lock to be rolled back.
+	if byteCount < minBudgetedLockBytes && (err == nil || errors.Is(err, errPending)) {
 		return false
 	}
 	owner := lockOwner{strings.Join(request.DrainedObservers, " "), s.router.FindCachedShardID(request.PrimaryRow), rowRange{string(c.Start), string(c.End)}}
-	err := s.diskReservations.admitPrewrite(request, s.Disk.GetSpareBytes(diskspace.AcceptedWork), time.Now())
 	if err == nil && s.lockBudget.admit(request.StartTimestamp, owner, byteCount, s.MemoryBudget.Scale(maxLockBytes), time.Now(), s.listLockingTransactions) {
 		return false
 	}

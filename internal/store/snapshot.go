@@ -77,12 +77,12 @@ func (sink *snapshotSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err 
 
 // destroyCopyWithoutSpace deletes the replica that the snapshot would replace, if the disk
 // holds only one of the two. The sender's log no longer reaches that replica, so a majority
-// has committed more than it has. It returns like the replica of an empty disk.
+// has committed more than it has. The restart record keeps the bounds of its promises.
 func (sink *snapshotSink) destroyCopyWithoutSpace(bulkBytes int64) {
 	s := sink.store
 	lackingBytes := bulkBytes - s.Disk.GetSpareBytes(diskspace.Snapshot)
 	if r := s.findShardReplica(sink.checkpoint.State.Shard); r != nil && lackingBytes > 0 && lackingBytes <= r.tree.GetStatus().DiskBytes {
-		s.destroyReplica(r, 0, nil, func() bool { return s.findAbsorber(r) == nil && !r.isSalvageSource.Load() })
+		s.destroyReplicaAndLog(r, 0, nil, func() bool { return s.findAbsorber(r) == nil && !r.isSalvageSource.Load() }, s.host.DiscardLog)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: the lagging store destroys its replica to make space for a snapshot, and so cannot vote for its sender.
@@ -42,8 +41,6 @@ func TestShardElectsLeaderAfterSnapshotWithoutSpaceWhileStoreIsDown(t *testing.T
 
 		stopped.Start()
 		require.Equal(t, newIncompressibleValue(32<<10), f.getCell(fmt.Sprint(leftRow, "missed", 7)))
-		knownbug.ExpectFailure(t, "replica-destroyed-for-snapshot-cannot-vote", func(t require.TestingT) {
-			require.NoError(t, errorWhileStopped)
-		})
+		require.NoError(t, errorWhileStopped)
 	})
 }

@@ -74,14 +74,11 @@ func TestDiskAdmissionCountsUncompressedRowKeys(t *testing.T) {
 func TestDiskAdmissionCountsNotificationsOfEachObserver(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
-		for index := range 4 {
-			require.NoError(t, observer.Register(f.ctx, f.client, observer.Observer{Name: fmt.Sprint("observer", index), Table: tableName, Column: plainColumn}))
-		}
+		f.registerFourObservers()
 		f.setAvailableMebibytes(135, 135, 135)
 		err := f.commitRowsWithLongKeys(7000)
-		knownbug.ExpectFailure(t, "several-observers-exhaust-disk-reserve", func(t require.TestingT) {
-			require.ErrorIs(t, err, client.ErrDiskFull)
-		})
+		require.ErrorIs(t, err, client.ErrDiskFull)
+		require.NoError(t, f.commitRowsWithLongKeys(1000))
 	})
 }
 
@@ -91,8 +88,128 @@ func TestLargeTransactionThatUsesTheReserveIsRefusedIfItDoesNotFit(t *testing.T)
 		f.setCell(leftRow, "before")
 		f.setAvailableMebibytes(45, 45, 45)
 		err := f.commitMebibytes(client.WithDiskReserve(f.ctx), 12)
+		require.ErrorIs(t, err, client.ErrDiskFull)
+		require.NoError(t, f.commitMebibytes(client.WithDiskReserve(f.ctx), 3))
+	})
+}
+
+// newExpandingObserver returns a weak observer that sets mebibyteCount MiB for each row.
+func newExpandingObserver(mebibyteCount int) observer.Observer {
+	return newWeakObserver(func(transaction client.ReadWriter, key client.Key) {
+		transaction.Set(key, make([]byte, mebibyteCount<<20))
+	})
+}
+
+// newWeakObserver returns an observer of plainColumn that calls write with another cell of each row.
+func newWeakObserver(write func(client.ReadWriter, client.Key)) observer.Observer {
+	observe := func(_ context.Context, transaction client.ReadWriter, rows []string) error {
+		for _, row := range rows {
+			write(transaction, client.Key{Table: tableName, Row: row, Column: "derived"})
+		}
+		return nil
+	}
+	return observer.Observer{Name: "weak", Table: tableName, Column: plainColumn, Weak: true, Observe: observe}
+}
+
+// processBacklog commits rowCount rows, leaves availableMebibytes on each disk, and starts a worker
+// of o. It returns a function that waits up to 30 s for those rows.
+func (f *fixture) processBacklog(o observer.Observer, rowCount int, availableMebibytes uint64) (waitForRows func() error) {
+	require.NoError(f.t, observer.Register(f.ctx, f.client, o))
+	require.NoError(f.t, f.commitRowsWithLongKeys(rowCount))
+	through := client.Timestamp(f.allocateTimestamp())
+	f.setAvailableMebibytes(availableMebibytes, availableMebibytes, availableMebibytes)
+	f.startTask(func(ctx context.Context) { _ = observer.Run(ctx, f.client, observer.Options{}, o) })
+	return func() error {
+		ctx, cancel := context.WithTimeout(f.ctx, 30*time.Second)
+		defer cancel()
+		_, err := observer.Wait(ctx, f.client, o, through)
+		return err
+	}
+}
+
+// With 45 MiB free, a run may write about 5 MiB.
+func TestObserverBatchThatIsTooLargeForTheDisksIsBisected(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		require.NoError(t, f.processBacklog(newExpandingObserver(2), 4, 45)())
+	})
+}
+
+func TestObserverRowThatIsTooLargeForTheDisksWaitsForSpace(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		waitForRows := f.processBacklog(newExpandingObserver(6), 1, 45)
+		require.ErrorContains(t, waitForRows(), "admits at most")
+		f.setAvailableMebibytes(300, 300, 300)
+		require.NoError(t, waitForRows())
+	})
+}
+
+// Failure: a run without a call of Set counts as a deletion, although its Copy stores a value.
+func TestExhaustedDiskRefusesObserverThatCopiesValues(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		copying := newWeakObserver(func(transaction client.ReadWriter, key client.Key) {
+			transaction.Copy(client.Cell{Key: newPlainKey(key.Row), Value: []byte("value"), Exists: true}, key.Column)
+		})
+		require.ErrorContains(t, f.processBacklog(copying, 2, 40)(), client.ErrDiskFull.Error())
+	})
+}
+
+// The run deletes 6 MiB of keys, whose four copies exceed the 16 MiB that are left for deletions.
+func TestLargeObserverRunThatOnlyDeletesIsRefusedIfItDoesNotFit(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		deleting := newWeakObserver(func(transaction client.ReadWriter, key client.Key) {
+			for index := range 3200 {
+				transaction.Delete(client.Key{Table: key.Table, Row: fmt.Sprint(index, key.Row), Column: key.Column})
+			}
+		})
+		err := f.processBacklog(deleting, 1, 40)()
 		knownbug.ExpectFailure(t, "uncounted-large-write-exhausts-disk-reserve", func(t require.TestingT) {
-			require.ErrorIs(t, err, client.ErrDiskFull)
+			require.ErrorContains(t, err, client.ErrDiskFull.Error())
 		})
 	})
+}
+
+// Admission reserves no space for the runs of accepted rows. The 40 MiB stand for what the runs of
+// earlier rows have left.
+func TestAcceptedBacklogIsProcessedWithoutAddedDiskSpace(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		waitForRows := f.processBacklog(newExpandingObserver(0), 2, 40)
+		errorWhileExhausted := waitForRows()
+		f.setAvailableMebibytes(300, 300, 300)
+		require.NoError(t, waitForRows())
+		knownbug.ExpectFailure(t, "backlog-beyond-disk-reserve-stalls-wait", func(t require.TestingT) {
+			require.NoError(t, errorWhileExhausted)
+		})
+	})
+}
+
+// The observed column sorts after more columns than a prewrite lists.
+func TestDiskAdmissionCountsNotificationsOfUnlistedColumn(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.registerFourObservers()
+		f.setAvailableMebibytes(45, 45, 45)
+		commitColumn := func(column string, otherColumnCount int) error {
+			return f.commitMutations(f.ctx, func(transaction client.ReadWriter) {
+				for index := range otherColumnCount {
+					transaction.Delete(client.Key{Table: tableName, Row: "a", Column: fmt.Sprint("other", index)})
+				}
+				for index := range 1000 {
+					transaction.Delete(client.Key{Table: tableName, Row: fmt.Sprint(strings.Repeat("b", 2000), index), Column: column})
+				}
+			})
+		}
+		require.ErrorIs(t, commitColumn(plainColumn, 100), client.ErrTooLargeForDisk)
+		require.NoError(t, commitColumn("unobserved", 1))
+	})
+}
+
+func (f *fixture) registerFourObservers() {
+	for index := range 4 {
+		require.NoError(f.t, observer.Register(f.ctx, f.client, observer.Observer{Name: fmt.Sprint("observer", index), Table: tableName, Column: plainColumn}))
+	}
 }

@@ -1,0 +1,38 @@
+package linkindex
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// The deletions of all pages have over 3 MiB, and 33 MiB of free space admit about 2 MiB in one transaction.
+func TestExpiryShortensStepThatIsTooLargeForTheDisk(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const pageCount = 1000
+		nodes := clustertest.Start(t, clustertest.Options{Network: &memnet.Network{}})
+		f := openFixture(t, nodes)
+		f.startWorker()
+		var changes []*crawl.Change
+		for index := range pageCount {
+			changes = append(changes, parseChange(t, formatSiteURL(fmt.Sprint(strings.Repeat("a", 3500), index)), 1, `"links":[]`))
+		}
+		f.indexChanges(changes...)
+		nodes.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 33 << 20, TotalBytes: 1 << 40})
+		// The safe point passes the pages, so that they do not count against the deletions.
+		time.Sleep(5 * time.Minute)
+
+		result, err := f.index.ExpirePages(t.Context(), Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: pageCount})
+		require.NoError(t, err)
+		require.Len(t, result.ExpiredURLs, pageCount/2)
+		require.Equal(t, result.ExpiredURLs[pageCount/2-1], result.LastURL)
+	})
+}
