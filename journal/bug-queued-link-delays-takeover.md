@@ -13,4 +13,4 @@
 | None | 7.8, 8.9, 9.1, 9.1 and 9.1 s |
 | `slowLinkDuration` and `slowDuration` are zero, so one report suffices | 5.7, 5.7, 8.2, 8.2 and 8.2 s |
 
-The attempt was not kept: it misses the limit, and one stall of 100 ms could take all leaders from a healthy store for 30 s. [Ending the clients' streams](bug-freshness-with-seconds-of-queue.md) had failed earlier. Followers that detect the delay themselves, together with clients that repeat pending requests at the new leader, were not tried.
+Without the attempt, 31 further runs ranged from 6.8 to 12.1 s. The attempt was not kept: it misses the limit, and one stall of 100 ms could take all leaders from a healthy store for 30 s. [Ending the clients' streams](bug-freshness-with-seconds-of-queue.md) had failed earlier. Followers that detect the delay themselves, together with clients that repeat pending requests at the new leader, were not tried.

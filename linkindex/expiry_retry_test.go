@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
@@ -50,14 +51,7 @@ func TestRetriedExpiryListsItsDeletionsAfterTheRetention(t *testing.T) {
 		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
 		_, err := f.index.ExpirePages(t.Context(), expiry)
 		require.NoError(t, err)
-		deleted := f.takeSnapshot().Timestamp()
-		require.Eventually(t, func() bool {
-			snapshot, err := f.cluster.NewSnapshotAt(t.Context(), deleted)
-			if err == nil {
-				_, err = snapshot.Get(t.Context(), buildPageKey(sourceA, sourceColumn))
-			}
-			return errors.Is(err, client.ErrSnapshotTooOld)
-		}, time.Minute, time.Second)
+		waitUntilSnapshotIsTooOld(t, f, f.takeSnapshot().Timestamp())
 		result, err := f.index.ExpirePages(t.Context(), expiry)
 		require.NoError(t, err)
 		require.Equal(t, []string{sourceA}, result.ExpiredURLs)
@@ -129,4 +123,63 @@ func TestExpiryDateIsAWholeMicrosecondUnlessThatFollowsTheCutoff(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetriedExpiryOmitsDeletionsOfAnotherExpiry(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 3, `"links":[]`))
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		other := Expiry{NotSeenSince: time.Unix(2, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, other))
+		require.Contains(t, listExpiredURLs(t, f, expiry), sourceB)
+		requireRetryListsOnly(t, f, expiry, sourceB)
+	})
+}
+
+func TestRetriedExpiryOmitsIngestedDeletionAfterTheRetention(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := newFixtureWithOptions(t, clustertest.Options{Network: new(memnet.Network), Retention: time.Second})
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		f.indexChanges(parseChange(t, sourceB, 2, `"deleted":true`))
+		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, expiry))
+		waitUntilSnapshotIsTooOld(t, f, f.takeSnapshot().Timestamp())
+		requireRetryListsOnly(t, f, expiry, sourceA)
+	})
+}
+
+func TestRetriedExpiryListsDeletionsOfAttemptWithoutSince(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		since := f.indexChanges(parseChange(t, sourceA, 1, linksToSpam)).Timestamp()
+		for _, attemptSince := range []client.Timestamp{0, since} {
+			require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: attemptSince}))
+		}
+	})
+}
+
+func requireRetryListsOnly(t *testing.T, f *fixture, expiry Expiry, expectedURL string) {
+	actualURLs := listExpiredURLs(t, f, expiry)
+	require.Contains(t, actualURLs, expectedURL)
+	knownbug.ExpectFailure(t, "expire-lists-concurrent-deletions", func(t require.TestingT) {
+		require.Equal(t, []string{expectedURL}, actualURLs)
+	})
+}
+
+func listExpiredURLs(t *testing.T, f *fixture, expiry Expiry) []string {
+	result, err := f.index.ExpirePages(t.Context(), expiry)
+	require.NoError(t, err)
+	return result.ExpiredURLs
+}
+
+func waitUntilSnapshotIsTooOld(t *testing.T, f *fixture, timestamp client.Timestamp) {
+	require.Eventually(t, func() bool {
+		snapshot, err := f.cluster.NewSnapshotAt(t.Context(), timestamp)
+		if err == nil {
+			_, err = snapshot.Get(t.Context(), buildPageKey(sourceA, sourceColumn))
+		}
+		return errors.Is(err, client.ErrSnapshotTooOld)
+	}, time.Minute, time.Second)
 }
