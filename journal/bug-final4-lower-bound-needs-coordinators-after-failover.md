@@ -12,4 +12,6 @@
 
 **Cost:** a gateway that outlives a rollback accepts a cached timestamp until it reaches the coordinators again, as it does those of its last epoch.
 
-**Still open,** as `lower-bound-needs-coordinators` (`TestUnverifiedLowerBoundNeedsNoCoordinator`): the first use of such a bound in each epoch, and each use of a checkpoint, needs the call. The gateway would need the list of closed epochs. That was not attempted, for lack of time to test it.
+**Still open,** as `lower-bound-needs-coordinators` (`TestUnverifiedLowerBoundNeedsNoCoordinator`): the first use of such a bound in each epoch, and each use of a checkpoint, needs the call. The gateway would need the list of closed epochs. That was not built, for lack of time to test it.
+
+**Rejected attempt:** accepting the bound if the coordinators do not answer in 1 s. The tests of rollbacks and lower bounds passed, but it accepts any lost `commit_timestamp` while there is no leader, so it replaces a timeout with a wrong answer.

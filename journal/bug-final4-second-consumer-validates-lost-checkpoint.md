@@ -17,3 +17,5 @@ Weighed and not built: a tagged checkpoint for every computed `until`. Outside a
 **Cost:** after a reboot of all coordinators, a consumer that passes an `until` from the downtime as `since`, instead of the batch's checkpoint, gets 410. Its request equals that of a consumer with a lost checkpoint. The error names the remedy. `OracleEpoch` has a new field, which earlier releases ignore.
 
 **Still open,** as `computed-checkpoint-accepted-outside-downtime` (`TestLostComputedCheckpointIsRefusedAfterBackwardClockStep`): a lost computed checkpoint is in no marked gap if the clock is behind it at the restart, or if the rollback has restored the machines' memory too.
+
+**Failed attempt:** refusing each millisecond boundary as an end of a batch, which would cover another cluster. It aborts valid batches with an `until` that is computed from a time. In general, a computed value has no bits of its history: once any consumer has used it in the new one, the holder of the lost one sends the same request. Only tagged checkpoints for every `until` separate them, with the cost above.

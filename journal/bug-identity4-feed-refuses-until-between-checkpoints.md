@@ -11,3 +11,5 @@
 **Tests:** `TestFeedCatchesUpInComputedSteps`, `TestComputedCheckpointsEvictTheOldest`.
 
 **Cost:** a commit of the coordinators for each such step, and up to 512 KiB of their state. A lost checkpoint as `until` cannot be told from a computed one. So the one batch that spans the copy of a rollback can be requested again, and then lacks the lost changes. That is part of `rollback-accepts-snapshot-near-copy`.
+
+**Failed attempt:** checking each tagged `until` as a checkpoint. A step of whole milliseconds keeps the tag of `since`, so four tests of computed steps failed, among them `TestFeedCatchesUpInComputedSteps`. Two checkpoints of one term also differ by whole milliseconds. So the repeated batch and a computed step after a plain reboot are the same request to the same state, and only a new parameter could separate them. `watch` compares a repeated batch with the lines that it has delivered, and fails if they differ.

@@ -12,4 +12,4 @@
 
 **Cost:** up to three more calls to the coordinators for each batch, and two for each file or chunk, whose end waits while they have no leader. `ingest --checkpoint` repeats the requests that an election overlaps.
 
-**Not covered:** a query with an exact snapshot is not checked again, which would cost each a call to the coordinators. That is part of `rollback-accepts-snapshot-near-copy`.
+**Not covered:** queries, which have [their own fix](bug-surviving-gateway-accepts-lost-snapshot.md).

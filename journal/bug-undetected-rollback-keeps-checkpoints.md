@@ -26,3 +26,5 @@
 **Cost:** a commit of the coordinators for each batch of a feed, each export, each pass of a backup and each request of `ingest --checkpoint`. The state grows by one record for each epoch, up to 4,096.
 
 **Still open** as `rollback-accepts-snapshot-near-copy` (`TestSnapshotOfQueryJustAfterCopyIsRefusedAfterUndetectedRollback`). An ordinary snapshot from up to a second after the copy passes: default queries need no coordinator, so nothing commits it. So does a feed's or an export's checkpoint from just before the copy, if a transaction below it was still undecided. Nodes that resume with their memory continue their epoch, and a gateway that outlives the rollback trusts the epoch that it knows until its next timestamp.
+
+The surviving gateway has [since been fixed](bug-surviving-gateway-accepts-lost-snapshot.md). The snapshot just after the copy cannot be recognized from the stored state. Compare a power failure at the instant of the copy, after a read at timestamp T, with a rollback that loses a commit at T. An allocation below the ceiling writes nothing, so the directories and the request are equal, but the first must be answered and the second refused. Separating them takes a durable write for each returned snapshot, or the refusal of the last second's valid snapshots and commit timestamps after each power failure. Neither was built.

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"sync"
 	"testing"
 	"time"
 
@@ -229,7 +230,7 @@ func TestRepeatedBatchThatSpansCopyIsRefused(t *testing.T) {
 	})
 }
 
-// A query is checked only before its reads, which are retried.
+// Failure: a query is checked only before its reads, which are retried.
 func TestRunningQueryFailsAfterUndetectedRollback(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t)
@@ -240,6 +241,34 @@ func TestRunningQueryFailsAfterUndetectedRollback(t *testing.T) {
 			require.NoError(t, err)
 			return nil
 		})
-		knownbug.ExpectFailure(t, "rollback-accepts-snapshot-near-copy", func(t require.TestingT) { require.Error(t, err) })
+		requireSnapshotTooOld(t, err)
 	})
+}
+
+// Failure: the query is not checked again, although the gateway has learnt of the new term.
+func TestRunningQueryIsCheckedAgainInNewTerm(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isLost=%t", isLost), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startRollbackFixture(t)
+				changeTerm := f.copyBeforeClockStep()
+				if !isLost {
+					changeTerm = f.restartCoordinator
+				}
+				changeTerm = sync.OnceFunc(changeTerm)
+				_, err := f.service.readViews(t.Context(), api.ReadOptions{Exact: f.allocateTimestamp()}, func(reader client.Reader) error {
+					changeTerm()
+					f.allocateTimestamp()
+					_, err := reader.Get(t.Context(), lockedKey)
+					require.NoError(t, err)
+					return nil
+				})
+				if isLost {
+					requireSnapshotTooOld(t, err)
+				} else {
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
 }

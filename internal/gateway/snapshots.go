@@ -145,6 +145,7 @@ func (s *service) readViews(ctx context.Context, options api.ReadOptions, read f
 		if err := s.index.Refresh(ctx); err != nil {
 			return api.Snapshot{}, err
 		}
+		tagMask := s.cluster.GetCheckpointTagMask()
 		snapshot, err := s.readViewsOnce(ctx, options, read)
 		// The request has named no snapshot, so a later one serves it too.
 		if options.Exact == 0 && errors.Is(err, client.ErrSnapshotTooOld) {
@@ -153,8 +154,9 @@ func (s *service) readViews(ctx context.Context, options api.ReadOptions, read f
 			}
 			continue
 		}
-		// In a new history, read may have relied on a stale suffix list or watermark.
-		if err != nil || s.index.GetCreationTimestamp() == creation {
+		// In a new history, read may have relied on a stale suffix list or watermark. In a new term of
+		// the oracle, its retries may have continued on directories that were rolled back.
+		if err != nil || (s.index.GetCreationTimestamp() == creation && s.cluster.GetCheckpointTagMask() == tagMask) {
 			return snapshot, err
 		}
 	}
@@ -166,7 +168,10 @@ func (s *service) readViewsOnce(ctx context.Context, options api.ReadOptions, re
 		if err != nil {
 			return api.Snapshot{}, err
 		}
-		err = read(snapshot)
+		if err = read(snapshot); err == nil {
+			// Only a new timestamp shows readViews that the oracle's term has changed.
+			_, err = s.cluster.AllocateTimestamp(ctx)
+		}
 		return s.describeSnapshot(snapshot.Timestamp()), err
 	}
 	if err := s.waitForLowerBounds(ctx, options); err != nil {
