@@ -66,6 +66,8 @@ type Cluster struct {
 	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on. Zero
 	// selects the number of stores that ran at RebuildCoordinators, or 1. A negative value omits the flag.
 	RebuildStoreCount int
+	// LostCoordinators has the addresses that a coordinator gets as --declare-lost at its start.
+	LostCoordinators []string
 
 	t       testing.TB
 	options Options
@@ -194,7 +196,7 @@ func (c *Cluster) newLogger(nodeName string) *slog.Logger {
 
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {
 	return coordinator.Run(ctx, coordinator.Config{
-		Node: config, Peers: c.Coordinators(), RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
+		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
 		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
 	})
