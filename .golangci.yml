@@ -75,7 +75,7 @@ linters:
     #   client
     #   internal/salvage, internal/coordinator, internal/store
     #   internal/routing, internal/node, internal/security
-    #   internal/mvcc, internal/multiraft, internal/link
+    #   internal/mvcc, internal/multiraft, internal/tunnel
     #   internal/rpc
     #   internal/queue, internal/socket, internal/reduce, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
     #   internal/diskspace
@@ -135,7 +135,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/link
+            - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/reduce
@@ -161,7 +161,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/link
+            - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/reduce
@@ -187,7 +187,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/link
+            - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/reduce
@@ -209,7 +209,7 @@ linters:
             - github.com/cutwater/cutwater/internal/node
             - github.com/cutwater/cutwater/internal/mvcc
             - github.com/cutwater/cutwater/internal/multiraft
-            - github.com/cutwater/cutwater/internal/link
+            - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
             - github.com/cutwater/cutwater/internal/pacing
@@ -230,7 +230,7 @@ linters:
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
         mvcc-multiraft:
-          files: ["${config-path}/internal/mvcc/**", "${config-path}/internal/multiraft/**", "${config-path}/internal/link/**", "!$test"]
+          files: ["${config-path}/internal/mvcc/**", "${config-path}/internal/multiraft/**", "${config-path}/internal/tunnel/**", "!$test"]
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/mvcc
@@ -283,7 +283,7 @@ linters:
             - $all
             - "!$test"
             - "!${config-path}/{cmd,test,bench,examples,clustertest,linkindex,combine,observer,client,proto,crawl}/**"
-            - "!${config-path}/internal/{cli,bench,launcher,backup,loader,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,link,rpc}/**"
+            - "!${config-path}/internal/{cli,bench,launcher,backup,loader,gateway,salvage,coordinator,store,routing,node,security,mvcc,multiraft,tunnel,rpc}/**"
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/diskspace

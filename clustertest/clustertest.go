@@ -20,9 +20,9 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/coordinator"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/store"
+	"github.com/cutwater/cutwater/internal/tunnel"
 )
 
 // waitTimeout only ends a test whose cluster will never serve, or never catch up.
@@ -176,7 +176,7 @@ func (c *Cluster) NewDialOptions(dialOptions ...grpc.DialOption) []grpc.DialOpti
 	if c.options.Network == nil {
 		return dialOptions
 	}
-	return append([]grpc.DialOption{link.WithDialer(c.options.Network.NewHost("client").Dial)}, dialOptions...)
+	return append([]grpc.DialOption{tunnel.WithDialer(c.options.Network.NewHost("client").Dial)}, dialOptions...)
 }
 
 // NewClient returns a client that is closed when the test ends.

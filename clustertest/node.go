@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/tunnel"
 )
 
 var errKilled = errors.New("the node was killed")
@@ -79,7 +79,7 @@ func (n *Node) Start() {
 		config.DialOptions = options.GetDialOptions(n.Name)
 	}
 	if n.host != nil {
-		config.DialOptions = append([]grpc.DialOption{link.WithDialer(n.host.Dial)}, config.DialOptions...)
+		config.DialOptions = append([]grpc.DialOption{tunnel.WithDialer(n.host.Dial)}, config.DialOptions...)
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	result := make(chan error, 1)

@@ -13,10 +13,10 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/internal/store"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -152,7 +152,7 @@ func newGatewayCommand() *cobra.Command {
 
 // newClientDialOptions returns the dial options of a worker or gateway.
 func (o nodeOptions) newClientDialOptions() []grpc.DialOption {
-	return append([]grpc.DialOption{link.WithReporting(o.name, o.logger, o.monitor)}, o.security.dialOptions...)
+	return append([]grpc.DialOption{tunnel.WithReporting(o.name, o.logger, o.monitor)}, o.security.dialOptions...)
 }
 
 func addStatefulNodeFlags(command *cobra.Command, config *node.Config) {

@@ -18,13 +18,13 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -119,7 +119,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		n.AdvertiseAddress = n.Listener.Addr().String()
 	}
 	n.Name = cmp.Or(n.Name, n.AdvertiseAddress)
-	n.DialOptions = append(slices.Clip(n.DialOptions), link.WithReporting(n.Name, n.Logger, n.Monitor))
+	n.DialOptions = append(slices.Clip(n.DialOptions), tunnel.WithReporting(n.Name, n.Logger, n.Monitor))
 
 	directoryLock, err := n.openDirectory(role)
 	if err != nil {

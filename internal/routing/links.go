@@ -5,13 +5,13 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // GetLinks returns the table that reroutes the router's connections.
-func (r *Router) GetLinks() *link.Table { return r.links }
+func (r *Router) GetLinks() *tunnel.Table { return r.links }
 
 func (r *Router) getTimeoutExtension(connection *grpc.ClientConn) time.Duration {
 	return r.links.GetTimeoutExtension(rpc.GetAddress(connection))
@@ -41,7 +41,7 @@ func (r *Router) getStoreTimeoutExtension(connection *grpc.ClientConn) time.Dura
 
 // setDirectory also tells the link table the members of the cluster.
 func (r *Router) setDirectory(directory *Directory) {
-	var members link.Members
+	var members tunnel.Members
 	for _, connection := range r.coordinators.connections {
 		members.Coordinators = append(members.Coordinators, rpc.GetAddress(connection))
 	}

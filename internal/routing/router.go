@@ -14,11 +14,11 @@ import (
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/shardmap"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -29,7 +29,7 @@ var ErrClosed = errors.New("client is closed")
 type Router struct {
 	ctx              context.Context
 	cancel           context.CancelCauseFunc
-	links            *link.Table
+	links            *tunnel.Table
 	dialOptions      []grpc.DialOption
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
@@ -64,7 +64,7 @@ type Directory struct {
 // New returns a router. It connects on first use.
 func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
-	links := link.NewTable(ctx, dialOptions)
+	links := tunnel.NewTable(ctx, dialOptions)
 	coordinators, err := dialCoordinators(coordinatorAddresses, links.GetDialOptions())
 	if err != nil {
 		cancel(err)

@@ -19,10 +19,10 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/gateway"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -141,7 +141,7 @@ func (c *child) runRole(ctx context.Context) error {
 	case roleCoordinator, roleStore:
 		return c.runNode(ctx)
 	case roleGateway:
-		return gateway.Run(ctx, gateway.Config{ListenAddress: c.Address, Coordinators: c.Coordinators, Logger: c.logger, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), link.WithReporting(c.Name, c.logger, nil)}})
+		return gateway.Run(ctx, gateway.Config{ListenAddress: c.Address, Coordinators: c.Coordinators, Logger: c.logger, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), tunnel.WithReporting(c.Name, c.logger, nil)}})
 	default:
 		return c.runWorkload(ctx)
 	}
@@ -190,7 +190,7 @@ func (c *child) runWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	cluster, err := client.Open(client.Config{Coordinators: c.Coordinators, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), link.WithReporting(c.Name, c.logger, nil), c.staller.GetDialOption()}})
+	cluster, err := client.Open(client.Config{Coordinators: c.Coordinators, DialOptions: []grpc.DialOption{c.injector.GetDialOption(), tunnel.WithReporting(c.Name, c.logger, nil), c.staller.GetDialOption()}})
 	if err != nil {
 		return err
 	}

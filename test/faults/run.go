@@ -18,9 +18,9 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/test/faults/history"
 	"github.com/cutwater/cutwater/test/faults/network"
@@ -90,7 +90,7 @@ func (r *run) execute() (err error) {
 		return err
 	}
 	defer r.recorder.Close()
-	dialOptions := []grpc.DialOption{network.WithName(harnessName), link.WithReporting(harnessName, r.logger, nil)}
+	dialOptions := []grpc.DialOption{network.WithName(harnessName), tunnel.WithReporting(harnessName, r.logger, nil)}
 	if r.client, err = client.Open(client.Config{Coordinators: r.cluster.coordinators, DialOptions: dialOptions}); err != nil {
 		return err
 	}

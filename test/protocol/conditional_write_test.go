@@ -13,8 +13,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -228,7 +228,7 @@ func TestConditionalWriteThatIsCutOffPastTheRetentionDoesNotCommitTwice(t *testi
 		f := startFixture(t, clustertest.Options{Retention: time.Second})
 		heals := make(chan func(), 1)
 		cutOnce := sync.OnceFunc(func() { heals <- f.network.Block([]string{"writer"}, []string{"coordinator-1", "store-1"}) })
-		writer := f.cluster.NewClient(link.WithDialer(f.network.NewHost("writer").Dial), interceptRequests(func(*pb.Request) responseInterceptor {
+		writer := f.cluster.NewClient(tunnel.WithDialer(f.network.NewHost("writer").Dial), interceptRequests(func(*pb.Request) responseInterceptor {
 			return func(response *pb.Response) {
 				if response.GetConditionalWrite().GetCommitTimestamp() != 0 && len(heals) == 0 {
 					cutOnce()

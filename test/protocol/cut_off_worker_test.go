@@ -13,8 +13,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -66,7 +66,7 @@ func TestCutOffWorkerIsExcludedUntilSoonAfterCut(t *testing.T) {
 			}
 			return open(ctx, description, connection, method, options...)
 		})
-		isActive := f.startOverloadedWorker(f.cluster.NewClient(link.WithDialer(f.network.NewHost("worker").Dial), refuseTunnels), 1)
+		isActive := f.startOverloadedWorker(f.cluster.NewClient(tunnel.WithDialer(f.network.NewHost("worker").Dial), refuseTunnels), 1)
 		isOtherActive := f.startOverloadedWorker(f.client, 2)
 		f.waitUntil("both workers are active", func() bool { return isActive.Load() && isOtherActive.Load() })
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -20,7 +20,7 @@ const delayedHost = "delayed-client"
 var coordinatorHosts = []string{"coordinator-1", "coordinator-2", "coordinator-3"}
 
 func (f *fixture) newDelayedClient() *client.Client {
-	return f.cluster.NewClient(link.WithDialer(f.network.NewHost(delayedHost).Dial))
+	return f.cluster.NewClient(tunnel.WithDialer(f.network.NewHost(delayedHost).Dial))
 }
 
 func (f *fixture) delayResponses(hosts []string, delay time.Duration) {
@@ -98,7 +98,7 @@ func TestWorkerReportsDelayedStoreAsUnreachable(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		var reported []string
-		worker := f.cluster.NewClient(link.WithDialer(f.network.NewHost(delayedHost).Dial), grpc.WithChainUnaryInterceptor(func(
+		worker := f.cluster.NewClient(tunnel.WithDialer(f.network.NewHost(delayedHost).Dial), grpc.WithChainUnaryInterceptor(func(
 			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 		) error {
 			if assignment, isAssignment := request.(*pb.AssignmentRequest); isAssignment {

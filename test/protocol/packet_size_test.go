@@ -15,9 +15,9 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -60,7 +60,7 @@ func TestLinkThatLosesLargePacketsIsRerouted(t *testing.T) {
 				leaderNodeID := f.findShard("t:a").Membership.Members[0].NodeId
 				leaderAddress := f.router.GetDirectory().Stores[leaderNodeID].Address
 				host, key, value := f.network.NewHost("limited-client"), parseKey("t:a"), make([]byte, 100<<10)
-				limitedClient := f.cluster.NewClient(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+				limitedClient := f.cluster.NewClient(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 					connection, err := host.Dial(ctx, address)
 					if err != nil || address != leaderAddress {
 						return connection, err
@@ -100,7 +100,7 @@ func TestCoordinatorLinkThatLosesLargePacketsIsRerouted(t *testing.T) {
 		f := startFixture(t, clustertest.Options{CoordinatorCount: 1, StoreCount: 2, ReplicaCount: 1})
 		time.Sleep(2 * time.Second)
 		host, coordinatorAddress := f.network.NewHost("limited-client"), f.cluster.Coordinators()[0]
-		router := f.newRouter(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		router := f.newRouter(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := host.Dial(ctx, address)
 			if err != nil || address != coordinatorAddress {
 				return connection, err
@@ -142,14 +142,14 @@ func TestLinkOnWhichHandshakesStallIsRerouted(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		require.NoError(t, f.router.Refresh(f.ctx, []byte("t:a")))
 		host, coordinatorAddress := f.network.NewHost("limited-client"), f.cluster.Coordinators()[0]
-		links := link.NewTable(f.ctx, f.cluster.NewDialOptions(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		links := tunnel.NewTable(f.ctx, f.cluster.NewDialOptions(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := host.Dial(ctx, address)
 			if err != nil || address != coordinatorAddress {
 				return connection, err
 			}
 			return &greetingOnlyConnection{Conn: connection}, nil
 		})))
-		members := link.Members{Coordinators: f.cluster.Coordinators()}
+		members := tunnel.Members{Coordinators: f.cluster.Coordinators()}
 		for _, store := range f.router.GetDirectory().Stores {
 			members.Stores = append(members.Stores, store.Address)
 		}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/tunnel"
 )
 
 const (
@@ -53,7 +53,7 @@ func (f *fixture) newSlowClient() *client.Client {
 	host, upload, download := f.network.NewHost("slow-client"), make(chan struct{}, 1), make(chan struct{}, 1)
 	// The last packets of the closed connections must leave before the virtual time ends.
 	f.t.Cleanup(func() { time.Sleep(time.Second) })
-	return f.cluster.NewClient(link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return f.cluster.NewClient(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := host.Dial(ctx, address)
 		if err != nil {
 			return nil, err

@@ -17,7 +17,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway"
-	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/test/faults/network"
@@ -109,7 +109,7 @@ func (s *simulation) readNodeFile(nodeName, fileName string) ([]byte, error) {
 }
 
 func (p *process) getDialOptions(host *memnet.Host, tlsOptions []grpc.DialOption) []grpc.DialOption {
-	return append([]grpc.DialOption{link.WithDialer(host.Dial), p.staller.GetDialOption()}, tlsOptions...)
+	return append([]grpc.DialOption{tunnel.WithDialer(host.Dial), p.staller.GetDialOption()}, tlsOptions...)
 }
 
 func (s *simulation) runGateway(ctx context.Context, p *process, host *memnet.Host) error {

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/tunnel"
 )
 
 // preambleMarker starts a preamble. HTTP/2 starts with another byte.
@@ -22,7 +22,7 @@ func WithName(name string) grpc.DialOption { return NewInjector(name).GetDialOpt
 
 // GetDialOption is WithName for the injector's node, within its bandwidth.
 func (i *Injector) GetDialOption() grpc.DialOption {
-	return link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	return tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err != nil {
 			return nil, err

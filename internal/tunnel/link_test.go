@@ -1,4 +1,4 @@
-package link_test
+package tunnel_test
 
 import (
 	"context"
@@ -21,10 +21,10 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/link"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -40,9 +40,9 @@ const (
 type fixture struct {
 	t       *testing.T
 	network memnet.Network
-	members link.Members
+	members tunnel.Members
 	hosts   map[string]*memnet.Host
-	table   *link.Table
+	table   *tunnel.Table
 	monitor *monitor.Monitor
 	target  pb.CoordinatorClient
 	// isRefused fails the client's dials to the target.
@@ -62,7 +62,7 @@ func (identifyServer) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse
 
 // startFixture gives the target targetTLS, and all others clusterTLS. Both may be nil.
 func startFixture(t *testing.T, peerCount int, clusterTLS, targetTLS *tls.Config) *fixture {
-	f := &fixture{t: t, hosts: map[string]*memnet.Host{}, members: link.Members{Coordinators: []string{targetAddress}}, monitor: monitor.New(t.Context())}
+	f := &fixture{t: t, hosts: map[string]*memnet.Host{}, members: tunnel.Members{Coordinators: []string{targetAddress}}, monitor: monitor.New(t.Context())}
 	for index := range peerCount {
 		f.members.Stores = append(f.members.Stores, fmt.Sprintf("peer-%d:1", index))
 	}
@@ -71,7 +71,7 @@ func startFixture(t *testing.T, peerCount int, clusterTLS, targetTLS *tls.Config
 		f.startNode(address, clusterTLS)
 	}
 	host := f.network.NewHost(clientName)
-	f.table = f.newTable(clusterTLS, link.WithReporting(clientName, slog.New(slog.DiscardHandler), f.monitor), link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+	f.table = f.newTable(clusterTLS, tunnel.WithReporting(clientName, slog.New(slog.DiscardHandler), f.monitor), tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 		if f.dialCount.Add(1); address != targetAddress {
 			f.tunnelCount.Add(1)
 		} else if f.isRefused.Load() {
@@ -83,8 +83,8 @@ func startFixture(t *testing.T, peerCount int, clusterTLS, targetTLS *tls.Config
 	return f
 }
 
-func (f *fixture) newTable(tlsConfig *tls.Config, options ...grpc.DialOption) *link.Table {
-	table := link.NewTable(f.t.Context(), append(options, grpc.WithTransportCredentials(rpc.NewCredentials(tlsConfig, nil))))
+func (f *fixture) newTable(tlsConfig *tls.Config, options ...grpc.DialOption) *tunnel.Table {
+	table := tunnel.NewTable(f.t.Context(), append(options, grpc.WithTransportCredentials(rpc.NewCredentials(tlsConfig, nil))))
 	table.SetMembers(f.members)
 	return table
 }
@@ -95,7 +95,7 @@ func (f *fixture) startNode(address string, tlsConfig *tls.Config) {
 	require.NoError(f.t, err)
 	server := rpc.NewServer([]grpc.ServerOption{grpc.Creds(rpc.NewCredentials(tlsConfig, nil))})
 	pb.RegisterCoordinatorServer(server, identifyServer{})
-	f.newTable(tlsConfig, link.WithDialer(f.hosts[address].Dial)).RegisterForwarder(server, address)
+	f.newTable(tlsConfig, tunnel.WithDialer(f.hosts[address].Dial)).RegisterForwarder(server, address)
 	go func() { _ = server.Serve(listener) }()
 	f.t.Cleanup(server.Stop)
 }

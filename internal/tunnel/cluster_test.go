@@ -1,4 +1,4 @@
-package link_test
+package tunnel_test
 
 import (
 	"context"
@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -113,7 +113,7 @@ func TestHealthyClusterProbesNoLink(t *testing.T) {
 		var dialCount atomic.Int64
 		cluster := clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: network, GetDialOptions: func(nodeName string) []grpc.DialOption {
 			host := network.NewHost(nodeName)
-			return []grpc.DialOption{link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return []grpc.DialOption{tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 				dialCount.Add(1)
 				return host.Dial(ctx, address)
 			})}

@@ -1,4 +1,4 @@
-package link_test
+package tunnel_test
 
 import (
 	"sync"

@@ -1,4 +1,4 @@
-package link_test
+package tunnel_test
 
 import (
 	"context"
@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/link"
+	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -34,7 +34,7 @@ func TestLinkWithWrongMTUIsReroutedUntilLargePacketsPass(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, 2, nil, nil)
 		host, hasWrongMTU := f.network.NewHost("limited-client"), new(atomic.Bool)
-		f.table = f.newTable(nil, link.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		f.table = f.newTable(nil, tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := host.Dial(ctx, address)
 			if err != nil || address != targetAddress {
 				return connection, err

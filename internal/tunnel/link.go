@@ -1,4 +1,4 @@
-// Package link keeps a process connected to a node when the network link between them
+// Package tunnel keeps a process connected to a node when the network link between them
 // fails, by routing its connections through a third node.
 //
 // It works below gRPC, so it serves every pair of roles alike, and a rerouted connection
@@ -9,7 +9,7 @@
 // first on its current path and then through a few peers. If no path answers, the node
 // itself is down or paused, and its connections are left alone. journal/partial-partitions.md
 // has the alternatives.
-package link
+package tunnel
 
 import (
 	"cmp"
