@@ -33,6 +33,9 @@ linters:
     generated: strict
     # Unchecked errors of Close, Flush, os.Remove and the print functions.
     presets: [std-error-handling]
+    rules:
+      # Like the helpers in a _test.go file, these need a comment only where the name is not enough.
+      - {path: ^test/replication/fixture/, linters: [revive], text: "^exported:"}
 
   settings:
     nolintlint:
@@ -42,7 +45,7 @@ linters:
     revive:
       rules:
         - name: context-as-argument
-          arguments: [{allowTypesBefore: "*testing.T,*testing.B,testing.TB"}]
+          arguments: [{allowTypesBefore: "*testing.T,*testing.B,testing.TB,*fixture.Fixture"}]
         - name: context-keys-type
         - name: dot-imports
         - name: error-naming

@@ -9,7 +9,16 @@ set -euo pipefail
 GO=${GO:-go}
 binary_directory=$(mktemp -d)
 trap 'rm -rf "$binary_directory"' EXIT
-CGO_ENABLED=1 "$GO" test -race -c -o "$binary_directory/" "$@"
+
+# list_tests DIRECTORY builds the package's test binary, and writes the arguments of run_test beside it.
+# The binary is named after the whole path, since two packages can have one name.
+list_tests() {
+	local binary=$binary_directory/${1//\//_}.test name
+	CGO_ENABLED=1 "$GO" test -race -c -o "$binary" "$1"
+	(cd "$1" && "$binary" -test.list '^Test') | while read -r name; do
+		printf '%s\0' "$1" "$binary" "$name"
+	done >"$binary.list"
+}
 
 # run_test DIRECTORY BINARY NAME prints the output only if the test fails.
 run_test() {
@@ -19,14 +28,13 @@ run_test() {
 		return 1
 	}
 }
-export -f run_test
+export -f list_tests run_test
+export GO binary_directory
 
-"$GO" list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" | while read -r directory; do
-	binary=$binary_directory/$(basename "$directory").test
-	(cd "$directory" && "$binary" -test.list '^Test') | while read -r name; do
-		printf '%s\0' "$directory" "$binary" "$name"
-	done
-done >"$binary_directory/tests"
+# shellcheck disable=SC2016 # The inner shell expands the argument.
+"$GO" list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" |
+	xargs -d '\n' -n 1 -P 4 bash -euo pipefail -c 'list_tests "$1"' list_tests
+cat "$binary_directory"/*.list >"$binary_directory/tests"
 # shellcheck disable=SC2016 # The inner shell expands the arguments.
 xargs -0 -n 3 -P "${JOB_COUNT:-$(nproc)}" bash -c 'run_test "$@"' run_test <"$binary_directory/tests"
 echo "$(($(tr -cd '\0' <"$binary_directory/tests" | wc -c) / 3)) tests passed with the race detector"

@@ -1,0 +1,2 @@
+// Package disk tests I/O errors, power loss and full disks.
+package disk

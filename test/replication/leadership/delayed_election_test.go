@@ -1,0 +1,59 @@
+package leadership
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/test/knownbug"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// Failure: votes split and elected leaders step down, so no timestamp arrives within 50 s of the delay.
+func TestOracleServesOverDelayedQuorumWithTwoCandidates(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1, Network: network})
+		f.CoordinatorNodes[2].Stop()
+		delayLinks(t, network, f.CoordinatorNodes[:1], f.CoordinatorNodes[1:2], 2200*time.Millisecond)
+		time.Sleep(20 * time.Second)
+
+		_, err := f.Client.AllocateTimestamp(f.NewDeadline(30 * time.Second))
+		knownbug.ExpectFailure(t, "delayed-only-quorum-stops-oracle", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+// Failure: the spacing of campaigns is below the link's delay, so the pre-votes cross and both succeed.
+func TestFailoverOverDelayedQuorumSplitsNoVote(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1, Network: network})
+		f.WaitForCoordinatorRecovery()
+		leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+		followers := fixture.ExcludeNode(f.CoordinatorNodes, leader)
+		var candidateByTerm, splitTerms sync.Map
+		f.AddFilter(func(m fixture.Message) bool {
+			if m.IsInGroup(fixture.CoordinatorGroupID) && m.HasType(raftpb.MsgVote) {
+				if candidate, _ := candidateByTerm.LoadOrStore(m.Raft.Term, m.From); candidate != m.From {
+					splitTerms.Store(m.Raft.Term, true)
+				}
+			}
+			return false
+		})
+		delayLinks(t, network, followers[:1], followers[1:], 2200*time.Millisecond)
+		leader.Kill()
+
+		_, err := f.Client.AllocateTimestamp(f.NewDeadline(50 * time.Second))
+		knownbug.ExpectFailure(t, "delayed-only-quorum-stops-oracle", func(t require.TestingT) {
+			for term := range splitTerms.Range {
+				require.Fail(t, "split vote", "term %d has two candidates", term)
+			}
+			require.NoError(t, err)
+		})
+	})
+}

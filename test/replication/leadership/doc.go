@@ -1,0 +1,2 @@
+// Package leadership tests that leadership leaves stopping, stalled and slow nodes.
+package leadership

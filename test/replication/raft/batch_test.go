@@ -1,0 +1,105 @@
+package raft
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// batchStream sends requests to one store in batches of the test's choice.
+type batchStream struct {
+	t         *testing.T
+	transport grpc.BidiStreamingClient[pb.RequestBatch, pb.ResponseBatch]
+	lastID    uint64
+	responses map[uint64]*pb.Response
+}
+
+func openBatchStream(f *fixture.Fixture, node *clustertest.Node) *batchStream {
+	transport, err := pb.NewStoreClient(f.DialNode(node)).Execute(f.Ctx)
+	require.NoError(f.T, err)
+	return &batchStream{t: f.T, transport: transport, responses: map[uint64]*pb.Response{}}
+}
+
+func (s *batchStream) sendBatch(requests ...*pb.Request) {
+	for _, request := range requests {
+		s.lastID++
+		request.Id = s.lastID
+	}
+	require.NoError(s.t, s.transport.Send(&pb.RequestBatch{Requests: requests}))
+}
+
+func (s *batchStream) awaitResponse(request *pb.Request) *pb.Response {
+	for s.responses[request.Id] == nil {
+		batch, err := s.transport.Recv()
+		require.NoError(s.t, err)
+		for _, response := range batch.Responses {
+			s.responses[response.Id] = response
+		}
+	}
+	return s.responses[request.Id]
+}
+
+// Failure: a get takes the entry of its batch's writes for a confirmation of
+// leadership, although that entry never commits.
+func TestDeposedLeaderServesNoGetBesideWrites(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SetCell(fixture.LeftRow, "old")
+		deposed, reconnect := f.DeposeLeader(fixture.FirstShardID, f.StoreNodes)
+		f.HideFromClient(deposed)
+		f.SetCell(fixture.LeftRow, "new")
+
+		// The first entry is never applied, so later batches queue behind each round.
+		stream, timestamp := openBatchStream(f, deposed), f.AllocateTimestamp()
+		var reads []*pb.Request
+		for index := range uint64(20) {
+			row := fmt.Sprint(fixture.RightRow, index)
+			reads = append(reads, fixture.NewRead(fixture.LeftRow, timestamp))
+			stream.sendBatch(fixture.NewPrewrite(row, row, timestamp+index), reads[index])
+		}
+		f.WaitForHeartbeats(fixture.FirstShardID, deposed)
+		reconnect()
+		for _, read := range reads {
+			fixture.RequireFailure(t, pb.Failure_WRONG_STORE, stream.awaitResponse(read).Failure)
+		}
+	})
+}
+
+// Failure: a request that waits for a lock or a latch blocks the goroutine that it
+// shares, or a refused lock takes the other locks of its entry with it.
+func TestRequestsOfOneBatchHaveSeparateResults(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		tooOld, fence := f.AllocateTimestamp(), f.AllocateTimestamp()
+		require.NoError(t, f.CallRow("a", &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: fence}}}))
+		older, holder, writer := f.AllocateTimestamp(), f.AllocateTimestamp(), f.AllocateTimestamp()
+		require.NoError(t, f.CallRow("locked", fixture.NewPrewrite("locked", "locked", holder)))
+
+		readTimestamp := f.AllocateTimestamp()
+		waitingPrewrite, waitingGet := fixture.NewPrewrite("locked", "locked", older), fixture.NewRead("locked", readTimestamp)
+		refused, accepted, duplicate := fixture.NewPrewrite("a", "a", tooOld), fixture.NewPrewrite("b", "b", writer), fixture.NewPrewrite("b", "b", writer)
+		get := fixture.NewRead("c", readTimestamp)
+		stream := openBatchStream(f, f.StoreNodes[0])
+		// On a busy machine the waiting requests can time out first, so the batch is repeated.
+		f.WaitUntil("the other requests are answered before those that wait", func() bool {
+			stream.sendBatch(waitingPrewrite, waitingGet, refused, accepted, duplicate, get)
+			fixture.RequireFailure(t, pb.Failure_TOO_OLD, stream.awaitResponse(refused).Failure)
+			for _, request := range []*pb.Request{accepted, duplicate, get} {
+				require.Nil(t, stream.awaitResponse(request).Failure)
+			}
+			return stream.responses[waitingPrewrite.Id] == nil && stream.responses[waitingGet.Id] == nil
+		})
+
+		commit := &pb.DecideRequest{Action: pb.DecideRequest_COMMIT, StartTimestamp: writer, CommitTimestamp: f.AllocateTimestamp()}
+		_, err := f.Router.Decide(f.Ctx, fixture.EncodeRow("b"), commit)
+		require.NoError(t, err)
+		require.Equal(t, "prewritten", f.GetCell("b"))
+		require.Empty(t, f.GetCell("a"))
+	})
+}

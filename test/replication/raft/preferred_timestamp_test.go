@@ -1,0 +1,35 @@
+package raft
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// Failure: a View that a lock has lowered reaches a deposed leader, whose stable timestamp
+// may be below a snapshot that an earlier run of the gateway has returned.
+func TestDeposedLeaderServesNoReadWithLaterPreferredTimestamp(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		read := fixture.NewRead(fixture.LeftRow, f.AllocateTimestamp())
+		time.Sleep(time.Second)
+		deposed, reconnect := f.DeposeLeader(fixture.FirstShardID, f.StoreNodes)
+		deposedID := f.GetStoreID(deposed)
+		_, err := f.CallStore(deposedID, read)
+		require.NoError(t, err)
+
+		read.GetRead().PreferredTimestamp = f.AllocateTimestamp()
+		result := fixture.StartCall(func() error {
+			_, err := f.CallStore(deposedID, read)
+			return err
+		})
+		f.WaitForHeartbeats(fixture.FirstShardID, deposed)
+		reconnect()
+		fixture.RequireFailure(t, pb.Failure_WRONG_STORE, <-result)
+	})
+}

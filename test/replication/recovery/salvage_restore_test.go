@@ -1,0 +1,137 @@
+package recovery
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/salvage"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+var restoreOptions = client.RestoreOptions{BackupID: "backup", Snapshot: 1, MetadataTable: "metadata"}
+
+// isolateSurvivor keeps all later entries of the first shard from the third store.
+func isolateSurvivor(f *fixture.Fixture) {
+	f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+	// Each replica has applied the log once it answers with its checksum.
+	_, err := f.Client.CompareReplicas(f.Ctx)
+	require.NoError(f.T, err)
+	f.WithholdEntries(fixture.FirstShardID, f.StoreNodes[2])
+}
+
+func TestSalvageOpensSurvivorThatMissedTheEndOfARestore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+		require.NoError(t, f.Client.AddRestoreReceipt(f.Ctx, client.RestoreOptions{BackupID: restoreOptions.BackupID, MetadataTable: "imported"}, "name", "value"))
+		isolateSurvivor(f)
+		require.NoError(t, f.Client.FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
+		f.LoseStores(f.StoreNodes[:2]...)
+		f.SetCell(fixture.LeftRow, "later")
+		snapshot, err := f.Client.NewSnapshot(f.Ctx)
+		require.NoError(t, err)
+		var values []string
+		for cell, err := range snapshot.Scan(f.Ctx, client.Range{Table: "imported"}) {
+			require.NoError(t, err)
+			values = append(values, string(cell.Value))
+		}
+		require.Equal(t, []string{"value"}, values)
+	})
+}
+
+func TestSalvageOpensSurvivorThatMissedTheAbortOfARestore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SetCell(fixture.LeftRow, "live")
+		closing := &pb.RestoreState{BackupId: restoreOptions.BackupID, MetadataPrefix: []byte("metadata:"), Timestamp: f.AllocateTimestamp()}
+		require.NoError(t, f.CallRow(fixture.LeftRow, &pb.Request{Body: &pb.Request_Restore{Restore: closing}}))
+		isolateSurvivor(f)
+		require.ErrorIs(t, f.Client.BeginRestore(f.Ctx, restoreOptions), client.ErrRestoreRefused)
+		f.LoseStores(f.StoreNodes[:2]...)
+		require.Equal(t, "live", f.GetCell(fixture.LeftRow))
+	})
+}
+
+// A rebuild starts a later history, although the restore has not imported everything.
+func TestSalvageRefusesAnIncompleteRestore(t *testing.T) {
+	t.Parallel()
+	for _, isRebuilt := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRebuilt=%t", isRebuilt), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{})
+				require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+				isolateSurvivor(f)
+				if isRebuilt {
+					f.RebuildCoordinators()
+					f.AllocateTimestamp()
+				}
+				for _, store := range f.StoreNodes[:2] {
+					f.MarkCrashed(store.Name)
+					fixture.RestartWithDisk(store, vfs.NewCrashableMem())
+				}
+				f.WaitUntil("the salvage is refused", func() bool {
+					_, err := salvage.Run(f.Ctx, f.Router)
+					require.Error(t, err)
+					return strings.Contains(err.Error(), "lost a quorum during the restore")
+				})
+			})
+		})
+	}
+}
+
+// Failure: the salvage succeeds, and a shard that kept its quorum stays closed for good.
+func TestSalvageRefusesARestoreThatHasOpenedNoIntactShard(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SplitShard(fixture.BoundaryRow)
+		f.MoveReplica(fixture.RightRow, f.StoreNodes[0], f.AddStore())
+		var importTimestamp atomic.Uint64
+		f.AddFilter(func(m fixture.Message) bool {
+			if step := m.Request.GetRestore(); step.GetPhase() == pb.RestoreState_IMPORTING {
+				importTimestamp.Store(step.Timestamp)
+			}
+			return false
+		})
+		require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+		require.NotZero(t, importTimestamp.Load())
+		// FinishRestore does this before it opens the shards.
+		_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: importTimestamp.Load()})
+		require.NoError(t, err)
+		_, err = f.Client.CompareReplicas(f.Ctx)
+		require.NoError(t, err)
+		for _, store := range f.StoreNodes[:2] {
+			f.MarkCrashed(store.Name)
+			fixture.RestartWithDisk(store, vfs.NewCrashableMem())
+		}
+		f.WaitUntil("the salvage is refused", func() bool {
+			_, err := salvage.Run(f.Ctx, f.Router)
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "lost a quorum during the restore")
+		})
+	})
+}
+
+// Failure: the history that the fence starts hides that of the restore, so the recovery
+// refuses once it has barred the lost stores.
+func TestSalvageContinuesAfterItsFenceIfSurvivorMissedTheEndOfARestore(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+		isolateSurvivor(f)
+		require.NoError(t, f.Client.FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
+		// An interrupted recovery leaves this history.
+		_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{})
+		require.NoError(t, err)
+		f.LoseStores(f.StoreNodes[:2]...)
+		f.SetCell(fixture.LeftRow, "later")
+	})
+}

@@ -1,0 +1,2 @@
+// Package rollback tests nodes that return with an old or empty disk, or with old memory.
+package rollback

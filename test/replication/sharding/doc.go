@@ -1,0 +1,2 @@
+// Package sharding tests splits, merges, moves and snapshot transfers.
+package sharding
