@@ -81,7 +81,7 @@ linters:
     #   internal/mvcc, internal/multiraft, internal/tunnel
     #   internal/rpc
     #   internal/queue, internal/socket, internal/reduce, internal/pacing, internal/invariants, internal/shardmap, internal/lsm, internal/monitor, internal/memory, internal/fileio
-    #   internal/diskspace
+    #   internal/diskspace, internal/timing
     #   proto
     depguard:
       rules:
@@ -149,6 +149,7 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -175,6 +176,7 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -201,6 +203,7 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -222,6 +225,7 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -247,6 +251,7 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -264,6 +269,7 @@ linters:
             - github.com/cutwater/cutwater/internal/monitor
             - github.com/cutwater/cutwater/internal/memory
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: imports point down the layer list}
@@ -290,6 +296,7 @@ linters:
           list-mode: lax
           allow:
             - github.com/cutwater/cutwater/internal/diskspace
+            - github.com/cutwater/cutwater/internal/timing
             - github.com/cutwater/cutwater/proto
           deny:
             - {pkg: github.com/cutwater/cutwater/, desc: give this package a layer in .golangci.yml}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -69,7 +70,7 @@ func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription
 	}
 	slices.SortFunc(claim.Rows, func(first, second NotifiedRow) int { return cmp.Compare(first.Row, second.Row) })
 	ctx, claim.stopRenewal = context.WithCancel(ctx)
-	go rpc.Repeat(ctx, pb.RenewalInterval, func() {
+	go rpc.Repeat(ctx, timing.RenewalInterval, func() {
 		_, _ = c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_RenewClaim{RenewClaim: &pb.RenewClaimRequest{ClaimId: claim.id}}})
 	})
 	return claim, nil

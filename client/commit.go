@@ -10,23 +10,21 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// prewriteTimeout is how long a transaction may hold locks before its commit
-	// point. Locks hold back the stable timestamps of their shards.
-	prewriteTimeout = 30 * time.Second
 	// cleanupTimeout bounds the unlocking that follows a decision. The stores
 	// finish whatever it leaves.
-	cleanupTimeout = 2 * pb.LockTTL
+	cleanupTimeout = 2 * timing.LockTTL
 	// A transaction keeps its write buffer until its rows are unlocked. While such buffers
 	// exceed maxCleanupBytes, the caller of one above minBudgetedCleanupBytes waits for that.
 	maxCleanupBytes         = 32 << 20
 	minBudgetedCleanupBytes = 256 << 10
 )
 
-var errPrewriteTimeout = fmt.Errorf("%w: the transaction could not lock its rows within %s", ErrUnavailable, prewriteTimeout)
+var errPrewriteTimeout = fmt.Errorf("%w: the transaction could not lock its rows within %s", ErrUnavailable, timing.PrewriteTimeout)
 
 // commit is Percolator's two-phase commit of one transaction: lock every row,
 // take a commit timestamp, commit the primary row, and then the others.
@@ -45,9 +43,9 @@ type commit struct {
 }
 
 func (c *commit) run(ctx context.Context) (Timestamp, error) {
-	lockContext, cancel := context.WithTimeoutCause(ctx, prewriteTimeout, errPrewriteTimeout)
+	lockContext, cancel := context.WithTimeoutCause(ctx, timing.PrewriteTimeout, errPrewriteTimeout)
 	defer cancel()
-	keepAlive := time.AfterFunc(pb.RenewalInterval, func() { c.keepAlive(lockContext) })
+	keepAlive := time.AfterFunc(timing.RenewalInterval, func() { c.keepAlive(lockContext) })
 	defer keepAlive.Stop()
 
 	err := c.prewrite(lockContext)
@@ -126,7 +124,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 func (c *commit) keepAlive(ctx context.Context) {
 	for {
 		_, _ = c.sendAction(ctx, pb.DecideRequest_KEEP_ALIVE)
-		if rpc.Sleep(ctx, pb.RenewalInterval) != nil {
+		if rpc.Sleep(ctx, timing.RenewalInterval) != nil {
 			return
 		}
 	}
@@ -144,7 +142,7 @@ func (c *commit) sendAction(ctx context.Context, action pb.DecideRequest_Action)
 // the first, so it is sent until it is answered.
 func (c *commit) decide(ctx context.Context) (Timestamp, error) {
 	response, err := c.sendAction(ctx, pb.DecideRequest_COMMIT)
-	for errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, pb.RenewalInterval) == nil {
+	for errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, timing.RenewalInterval) == nil {
 		response, err = c.sendAction(ctx, pb.DecideRequest_COMMIT)
 	}
 	outcome := response.GetOutcome()

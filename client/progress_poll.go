@@ -9,12 +9,10 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
-	// pollTimeout bounds a shared poll, which outlives the callers that give up. It
-	// exceeds the time after which a shard counts as unavailable.
-	pollTimeout  = 10 * time.Second
 	maxPollDelay = 250 * time.Millisecond
 )
 
@@ -41,7 +39,7 @@ func (c *Client) PollStableTimestamp(ctx context.Context) (Timestamp, error) {
 
 func joinPoll[Result any](ctx context.Context, polls *sharedPolls, key string, poll func(context.Context) (Result, error)) (Result, error) {
 	shared := polls.calls.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), pollTimeout, ErrUnavailable)
+		ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), timing.ProgressPollTimeout, ErrUnavailable)
 		defer cancel()
 		if nextStart, exists := polls.nextStartTimes.Load(key); exists {
 			_ = rpc.Sleep(ctx, time.Until(nextStart.(time.Time)))

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -227,7 +228,7 @@ func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.Cond
 // handleError deals with those of rows that are not reported.
 func (s *conditionalSet) handleError(ctx context.Context, rows []conditionalRow, err error) {
 	if errors.Is(err, ErrUnavailable) && ctx.Err() == nil {
-		s.startRetry(ctx, rows, pb.RenewalInterval, err)
+		s.startRetry(ctx, rows, timing.RenewalInterval, err)
 	} else if failed := takeUnreported(rows); len(failed) > 0 {
 		s.failRows(failed, convertError(err))
 	}

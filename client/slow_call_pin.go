@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -27,7 +28,7 @@ func newSlowCallPin(router *routing.Router) *slowCallPin {
 	return &slowCallPin{router: router, pinID: rand.Uint64(), semaphore: make(chan struct{}, 1)}
 }
 
-// pinAfterDelay keeps timestamp from slowCallDelay on, until at most pb.PinTTL after end is called.
+// pinAfterDelay keeps timestamp from slowCallDelay on, until at most timing.PinTTL after end is called.
 func (p *slowCallPin) pinAfterDelay(ctx context.Context, timestamp uint64) (end func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(slowCallDelay, func() {
@@ -41,7 +42,7 @@ func (p *slowCallPin) pinAfterDelay(ctx context.Context, timestamp uint64) (end 
 		for {
 			// Once timestamp is collected, the pin passes to the next call.
 			_, err := routing.CallCoordinator(ctx, p.router, pb.CoordinatorClient.PinSnapshot, request)
-			if err != nil || rpc.Sleep(ctx, pb.PinTTL/5) != nil {
+			if err != nil || rpc.Sleep(ctx, timing.PinTTL/5) != nil {
 				return
 			}
 		}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -100,8 +101,8 @@ func (s *Snapshot) Pin(ctx context.Context) (release func(), err error) {
 	}
 	renewalContext, release := context.WithCancel(context.Background())
 	go func() {
-		rpc.Repeat(renewalContext, pb.PinTTL/5, func() { _ = sendPin(renewalContext, s.Timestamp()) })
-		releaseContext, cancel := context.WithTimeout(context.Background(), pb.PinTTL)
+		rpc.Repeat(renewalContext, timing.PinTTL/5, func() { _ = sendPin(renewalContext, s.Timestamp()) })
+		releaseContext, cancel := context.WithTimeout(context.Background(), timing.PinTTL)
 		defer cancel()
 		_ = sendPin(releaseContext, 0)
 	}()

@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -33,7 +34,7 @@ func (w undecidedWriter) Set(key client.Key, value []byte) {
 	rows := mvcc.Batch{}.Append(nil, row, mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(key.Column), Value: value}))
 	_, err = w.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: timestamp, PrimaryRow: row, Rows: rows}}})
 	require.NoError(w.t, err)
-	go rpc.Repeat(ctx, pb.RenewalInterval, func() {
+	go rpc.Repeat(ctx, timing.RenewalInterval, func() {
 		_, _ = w.router.Decide(ctx, row, &pb.DecideRequest{Action: pb.DecideRequest_KEEP_ALIVE, StartTimestamp: timestamp})
 	})
 }

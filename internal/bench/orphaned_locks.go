@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
@@ -20,7 +20,7 @@ const (
 	lockPollInterval = time.Millisecond
 	maxSignalDelay   = 20 * time.Millisecond
 	// pauseDuration outlasts a lock's TTL and its resolution.
-	pauseDuration = 2 * pb.LockTTL
+	pauseDuration = 2 * timing.LockTTL
 	// viewShardPrefix starts the rows of a table that only workers write.
 	viewShardPrefix = "ln:"
 )
@@ -83,7 +83,7 @@ func (r *orphanRun) signalWorkers(ctx context.Context) error {
 		}
 		r.unlockTimes.addSample(time.Since(signalTime))
 		// By then the coordinator no longer lists the victims as active.
-		if err := sleepUntil(ctx, signalTime.Add(pb.LockTTL)); err != nil {
+		if err := sleepUntil(ctx, signalTime.Add(timing.LockTTL)); err != nil {
 			return err
 		}
 		if r.signal == syscall.SIGSTOP {

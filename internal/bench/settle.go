@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/launcher"
-	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
@@ -43,7 +43,7 @@ func (s *session) waitForSafePoint(ctx context.Context) (hasPassed bool, err err
 	if err != nil {
 		return false, err
 	}
-	timeout := 2*s.Cluster.Retention + pb.PinTTL
+	timeout := 2*s.Cluster.Retention + timing.PinTTL
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
 		if status := s.readStatus(ctx); status != nil && status.Cluster.SafePoint >= indexed {
 			return true, nil

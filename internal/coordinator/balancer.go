@@ -11,12 +11,11 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// planInterval is just below the stores' heartbeat interval, so that a plan follows each report.
-	planInterval = 500 * time.Millisecond
 	// busyStoreLoad is the rows per second of replicas that take about two cores, by estimate.
 	busyStoreLoad = 200_000
 	// A survey holds up the planning of repairs, and so has a short timeout.
@@ -40,8 +39,8 @@ func newBalancer(l *leader) *balancer {
 
 func (b *balancer) run() {
 	// Until every live store has reported, the picture is incomplete.
-	if rpc.Sleep(b.ctx, suspectTimeout) == nil {
-		rpc.Repeat(b.ctx, planInterval, b.plan)
+	if rpc.Sleep(b.ctx, timing.StoreSuspectTimeout) == nil {
+		rpc.Repeat(b.ctx, timing.PlacementInterval, b.plan)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -51,7 +52,7 @@ func (c *collector) run() {
 	c.safePoint.Store(c.state.SafePoint)
 	roundInterval := max(c.config.Retention/roundsPerRetention, minRoundInterval)
 	// The holders of pins need time to renew them with a new leader.
-	renewalDelay := min(max(c.config.Retention, pb.PinTTL/2), pb.PinTTL)
+	renewalDelay := min(max(c.config.Retention, timing.PinTTL/2), timing.PinTTL)
 	ticksPerRound := (roundInterval + maxTickInterval - 1) / maxTickInterval
 	earlierTermsNs, isRoundDue := c.state.ElapsedNs, true
 	rpc.Repeat(c.ctx, (roundInterval+ticksPerRound-1)/ticksPerRound, func() {

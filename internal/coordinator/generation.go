@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -66,7 +67,7 @@ func (l *leader) watchGeneration() {
 	if !slices.ContainsFunc(l.replica.getDirectory().GetStores(), func(store *pb.StoreRecord) bool { return !store.IsLost }) {
 		l.markCurrent()
 	}
-	rpc.Repeat(l.ctx, suspectTimeout, l.askSilentStores)
+	rpc.Repeat(l.ctx, timing.StoreSuspectTimeout, l.askSilentStores)
 }
 
 func (l *leader) askSilentStores() {

@@ -8,11 +8,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // linkFaultTTL outlasts the loss of one report.
-const linkFaultTTL = 3 * pb.LinkReportInterval
+const linkFaultTTL = 3 * timing.LinkReportInterval
 
 // linkFaults has what the processes of the cluster have recently reported. It only informs
 // operators. The zero value is empty, and it is safe for concurrent use.

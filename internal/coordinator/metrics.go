@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -21,7 +22,7 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	scrape.AddFlag("coordinator_is_leader", "Whether the coordinator leads.", isLeader)
 	scrape.AddGauge("coordinator_gc_retention_seconds", "The value of --gc-retention.", c.config.Retention.Seconds())
 	// Until every live store has reported to a new leader, all shards look leaderless.
-	if !isLeader || time.Since(l.startTime) < suspectTimeout {
+	if !isLeader || time.Since(l.startTime) < timing.StoreSuspectTimeout {
 		return
 	}
 	cluster := l.buildStatus()

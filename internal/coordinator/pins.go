@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -69,7 +70,7 @@ func (t *pinTable) update(request *pb.PinRequest, now time.Time) error {
 	case request.Timestamp < max(t.fence, t.floor):
 		return fmt.Errorf("timestamp %d is below the garbage collection fence %d", request.Timestamp, max(t.fence, t.floor))
 	default:
-		t.pins[request.PinId] = pin{request.CloneVT(), now.Add(pb.PinTTL)}
+		t.pins[request.PinId] = pin{request.CloneVT(), now.Add(timing.PinTTL)}
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -41,7 +42,7 @@ func (c *coordinator) listStoreWaits() (waits []*pb.RecoveryWait) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, last := range l.heartbeats {
-		if len(last.recoveryWaits) > 0 && time.Since(last.time) < suspectTimeout {
+		if len(last.recoveryWaits) > 0 && time.Since(last.time) < timing.StoreSuspectTimeout {
 			waits = append(waits, last.recoveryWaits...)
 		}
 	}

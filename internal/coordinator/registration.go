@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -93,7 +94,7 @@ func (l *leader) checkDisplacement(store, other *pb.StoreRecord, isReturning boo
 
 // checkHasHeardFromStores fails while a running store may not have reached this leader yet.
 func (l *leader) checkHasHeardFromStores() error {
-	if time.Since(l.startTime) < suspectTimeout {
+	if time.Since(l.startTime) < timing.StoreSuspectTimeout {
 		return status.Error(codes.Unavailable, "the new leader is still hearing from the stores")
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -158,7 +159,7 @@ func (l *leader) addSlowStores(response *pb.HeartbeatResponse, nodeID uint64) {
 	}
 	response.SlowCause, response.SlowNodeIds = l.slowCauses[nodeID], slices.Collect(maps.Keys(l.slowCauses))
 	for _, store := range stores {
-		if last := l.heartbeats[store.NodeId]; time.Since(last.time) >= suspectTimeout || last.isCatchingUp || l.slowCauses[store.NodeId] != "" {
+		if last := l.heartbeats[store.NodeId]; time.Since(last.time) >= timing.StoreSuspectTimeout || last.isCatchingUp || l.slowCauses[store.NodeId] != "" {
 			response.UnavailableNodeIds = append(response.UnavailableNodeIds, store.NodeId)
 		}
 	}

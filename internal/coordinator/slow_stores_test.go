@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
@@ -18,7 +20,7 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 		for index, delay := range milliseconds {
 			heartbeats[uint64(index+1)] = heartbeat{delay: delay * time.Millisecond}
 		}
-		for end := now.Add(duration); now.Before(end); now = now.Add(planInterval) {
+		for end := now.Add(duration); now.Before(end); now = now.Add(timing.PlacementInterval) {
 			nodeIDs = slices.Sorted(maps.Keys(detector.update(now, heartbeats)))
 		}
 		return nodeIDs

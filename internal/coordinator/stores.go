@@ -12,11 +12,9 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// suspectTimeout is how long a store may be silent and still be given replicas.
-const suspectTimeout = 2 * time.Second
 
 type heartbeat struct {
 	delay                    time.Duration
@@ -145,10 +143,12 @@ func (l *leader) getSilence(nodeID uint64) time.Duration {
 		return time.Since(last.time)
 	}
 	// A store is given nothing until it has been heard from.
-	return suspectTimeout + time.Since(l.startTime)
+	return timing.StoreSuspectTimeout + time.Since(l.startTime)
 }
 
-func (l *leader) hasRecentHeartbeat(nodeID uint64) bool { return l.getSilence(nodeID) < suspectTimeout }
+func (l *leader) hasRecentHeartbeat(nodeID uint64) bool {
+	return l.getSilence(nodeID) < timing.StoreSuspectTimeout
+}
 
 // isAddressTaken reports whether another store has sent a later heartbeat from the address of
 // store. That is enough to rebuild its replicas, but unlike IsLost it excuses no voter from a recovery.
@@ -163,9 +163,9 @@ func (l *leader) isAddressTaken(store *pb.StoreRecord) bool {
 
 func (l *leader) getStoreState(store *pb.StoreRecord) placement.StoreState {
 	switch silence := l.getSilence(store.NodeId); {
-	case store.IsLost || silence >= suspectTimeout+l.config.DeadStoreTimeout || l.isAddressTaken(store):
+	case store.IsLost || silence >= timing.StoreSuspectTimeout+l.config.DeadStoreTimeout || l.isAddressTaken(store):
 		return placement.StoreDead
-	case silence >= suspectTimeout:
+	case silence >= timing.StoreSuspectTimeout:
 		return placement.StoreSuspect
 	case store.IsDraining:
 		return placement.StoreDraining

@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -50,7 +51,7 @@ var defaultIngestLimits = ingestLimits{
 		MaxQueuedBytes:  64 << 20,
 		MaxRequestBytes: 8 << 20,
 		MaxBlockedBytes: 64 << 20,
-		WriteTimeout:    10 * time.Second,
+		WriteTimeout:    timing.IngestWriteTimeout,
 		RetryTimeout:    5 * time.Second,
 	},
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 // waitForSafePoint returns the first safe point that it sees at or above timestamp.
@@ -71,7 +71,7 @@ func TestInterruptedFeedLeavesItsCheckpointPinned(t *testing.T) {
 	}), io.EOF)
 	f.waitForAge(f.allocateTimestamp(), shortRetention)
 	// On a machine that stalls for as long as the pin lasts, nothing can be observed.
-	if safePoint := f.getSafePoint(); time.Since(stopTime) < pb.PinTTL {
+	if safePoint := f.getSafePoint(); time.Since(stopTime) < timing.PinTTL {
 		require.Equal(t, checkpoint.Checkpoint, safePoint)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -31,7 +32,7 @@ func holdUndecidedLock(ctx context.Context, t *testing.T, cluster *clustertest.C
 	prewrite := &pb.PrewriteRequest{StartTimestamp: lockTimestamp, PrimaryRow: row, Rows: mvcc.Batch{}.Append(nil, row, mutations)}
 	_, err = router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Prewrite{Prewrite: prewrite}})
 	require.NoError(t, err)
-	go rpc.Repeat(ctx, pb.RenewalInterval, func() {
+	go rpc.Repeat(ctx, timing.RenewalInterval, func() {
 		_, _ = router.Decide(ctx, row, &pb.DecideRequest{Action: pb.DecideRequest_KEEP_ALIVE, StartTimestamp: lockTimestamp})
 	})
 }

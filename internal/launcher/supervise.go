@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
@@ -20,8 +21,6 @@ const (
 	minRestartDelay = 500 * time.Millisecond
 	maxRestartDelay = 4 * time.Second
 	stableRunTime   = 2 * time.Second
-	// stopTimeout is the time from SIGTERM to SIGKILL.
-	stopTimeout = 15 * time.Second
 	// usageExitCode is the exit code of a node that rejects its flags.
 	usageExitCode = 2
 )
@@ -85,7 +84,7 @@ func (c *Cluster) runProcess(ctx context.Context, supervised *node) error {
 	command.Stdout, command.Stderr = logFile, logFile
 	command.ExtraFiles = []*os.File{c.directory.nodeLock}
 	command.SysProcAttr = newProcessAttributes()
-	command.WaitDelay = stopTimeout
+	command.WaitDelay = timing.ProcessStopTimeout
 	command.Cancel = func() error {
 		// A stopped process handles SIGTERM only after SIGCONT.
 		return errors.Join(command.Process.Signal(syscall.SIGTERM), command.Process.Signal(syscall.SIGCONT))

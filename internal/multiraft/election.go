@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -15,7 +16,7 @@ import (
 // after a split vote. Raft's timeout remains for a group that has no leader.
 const (
 	// leaderTimeoutTicks spans four heartbeats, so that a few late ones cause no election.
-	leaderTimeoutTicks = 12
+	leaderTimeoutTicks = timing.LeaderTimeoutTicks
 	// campaignSpacingTicks separates the campaigns of a group's followers. It exceeds
 	// the difference between the times at which they last heard from the leader.
 	campaignSpacingTicks = heartbeatTicks + 1

@@ -29,18 +29,18 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	tickInterval   = 100 * time.Millisecond
-	heartbeatTicks = 3
-	// electionTicks makes a replica without a leader campaign every one to two seconds.
-	electionTicks = 10
+	tickInterval   = timing.RaftTick
+	heartbeatTicks = timing.RaftHeartbeatTicks
+	electionTicks  = timing.ElectionTicks
 
 	// HeartbeatInterval is how often Host.ConfirmAll probes every follower, if it is
 	// called at least that often.
-	HeartbeatInterval = heartbeatTicks * tickInterval
+	HeartbeatInterval = timing.RaftHeartbeatInterval
 )
 
 var (

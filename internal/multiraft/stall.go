@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 // A leader sends heartbeats without its disk or its state machine, so no follower times it
@@ -12,13 +14,10 @@ import (
 // its log too. If all disks are equally slow, no entry commits before the replica has it.
 
 const (
-	// stallTimeout exceeds the apply of the largest entry on a busy machine, and leaves time
-	// for a handover within the 10 s that a gateway waits for a write.
-	stallTimeout = 3 * time.Second
 	// minLaggingWriteAge is the age from which a pending log write counts toward IsLaggingLeader.
 	minLaggingWriteAge = 200 * time.Millisecond
 	// StallCheckInterval is how often an owner should look for stalled leaders.
-	StallCheckInterval = 500 * time.Millisecond
+	StallCheckInterval = timing.HealthCheckInterval
 )
 
 // applyProgress counts ticks, so that a pause of the process is not taken for a stall.
@@ -68,7 +67,7 @@ func (h *Host) updateStalls() {
 		p.updateLag(g.leadership != nil, g.appliedIndex, writeAge)
 	}
 	h.longestStall.Store(longest)
-	if time.Duration(longest) >= stallTimeout {
+	if time.Duration(longest) >= timing.StallTimeout {
 		h.recordDelay(time.Duration(longest))
 	}
 }
@@ -82,29 +81,29 @@ func (g *Group) SuspendStallTimer() (resume func()) {
 }
 
 // IsStalledLeader reports whether the replica leads, and has applied no committed entry for
-// stallTimeout. Its owner should then hand the leadership to a peer that is making progress.
+// timing.StallTimeout. Its owner should then hand the leadership to a peer that is making progress.
 func (g *Group) IsStalledLeader() bool {
-	return time.Duration(g.progress.stallDuration.Load()) >= stallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
+	return time.Duration(g.progress.stallDuration.Load()) >= timing.StallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
 }
 
 // IsLaggingLeader reports whether the replica leads, and its slow log writes have delayed for
-// stallTimeout the applies of entries that its followers had committed at once.
+// timing.StallTimeout the applies of entries that its followers had committed at once.
 func (g *Group) IsLaggingLeader() bool {
-	return time.Duration(g.progress.lagDuration.Load()) >= stallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
+	return time.Duration(g.progress.lagDuration.Load()) >= timing.StallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
 }
 
 // IsMakingProgress reports whether the replica may succeed a stalled leader. Its limit is
 // lower, so that a cause which stalls all replicas at about the same time moves no leader.
 func (g *Group) IsMakingProgress() bool {
-	return time.Duration(g.progress.stallDuration.Load()) < stallTimeout/3
+	return time.Duration(g.progress.stallDuration.Load()) < timing.StallTimeout/3
 }
 
 // CheckProgress fails while a log write or an apply is overdue. It does not block.
 func (h *Host) CheckProgress() error {
-	if age := h.getPendingWriteAge(); age >= stallTimeout {
+	if age := h.getPendingWriteAge(); age >= timing.StallTimeout {
 		return fmt.Errorf("a write of the Raft log has been pending for %s", age.Round(time.Second))
 	}
-	if duration := time.Duration(h.longestStall.Load()); duration >= stallTimeout {
+	if duration := time.Duration(h.longestStall.Load()); duration >= timing.StallTimeout {
 		return fmt.Errorf("a replica has applied no committed entry for %s", duration.Round(time.Second))
 	}
 	return nil

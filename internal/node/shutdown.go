@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
-	handoverTimeout       = 10 * time.Second
 	readinessPollInterval = 100 * time.Millisecond
 )
 
@@ -18,7 +18,7 @@ const (
 var ErrAborted = errors.New("node is stopped without a handover")
 
 // SetHandover registers what the role does between the end of Run's context and the
-// end of its own, for up to handoverTimeout.
+// end of its own, for up to timing.ShutdownTransferTimeout.
 func (n *Node) SetHandover(handOver func(context.Context)) { n.handOver.Store(&handOver) }
 
 // IsStopping reports whether the handover has begun.
@@ -28,7 +28,7 @@ func (n *Node) IsStopping() bool { return n.isStopping.Load() }
 func (n *Node) stopRole(roleContext context.Context, cause error) {
 	n.isStopping.Store(true)
 	if handOver := n.handOver.Load(); handOver != nil && !errors.Is(cause, ErrAborted) {
-		ctx, cancel := context.WithTimeout(roleContext, handoverTimeout)
+		ctx, cancel := context.WithTimeout(roleContext, timing.ShutdownTransferTimeout)
 		defer cancel()
 		startTime := time.Now()
 		(*handOver)(ctx)

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,9 +25,6 @@ const (
 	maxRepairInterval = time.Second
 	// electionTimeout is how long an election is waited for without a repair.
 	electionTimeout = 3 * time.Second
-	// unavailableTimeout is how long a shard may have no leader before calls to
-	// it fail. It is well above the time of an election.
-	unavailableTimeout = 5 * time.Second
 )
 
 // route is the cached guess at a shard's leader.
@@ -45,7 +43,7 @@ type outage struct{ start, lastFailure time.Time }
 func (r *route) recordFailure() time.Duration {
 	now := time.Now()
 	next := &outage{start: now, lastFailure: now}
-	if previous := r.outage.Load(); previous != nil && now.Sub(previous.lastFailure) < unavailableTimeout {
+	if previous := r.outage.Load(); previous != nil && now.Sub(previous.lastFailure) < timing.ShardUnavailableTimeout {
 		next.start = previous.start
 	}
 	r.outage.Store(next)

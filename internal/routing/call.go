@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -76,7 +77,7 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 				continue
 			}
 			r.repairRoute(route, start, outageDuration)
-			if outageDuration > unavailableTimeout && failureCount > len(route.shard.Membership.Members) {
+			if outageDuration > timing.ShardUnavailableTimeout && failureCount > len(route.shard.Membership.Members) {
 				return nil, fmt.Errorf("%w: shard %d has had no leader for %.0f s (last error: %s)", ErrUnavailable, route.shard.Id, outageDuration.Seconds(), err.Error())
 			}
 		}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -15,10 +14,6 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// coordinatorTimeout is how long one coordinator has to answer before the next
-// is tried, unless attemptWhileLive extends it.
-const coordinatorTimeout = 1500 * time.Millisecond
 
 // ErrIncompatibleCluster reports that every coordinator has a protocol version or TLS
 // settings that do not match those of this process.

@@ -4,11 +4,12 @@ import (
 	"context"
 	"sync"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // identifyTimeout is what a coordinator that hangs adds to a status request.
-const identifyTimeout = coordinatorTimeout / 3
+const identifyTimeout = timing.CoordinatorCallTimeout / 3
 
 // IdentifyCoordinators asks every coordinator once, in parallel. The result is nil for each
 // that does not answer.

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -56,7 +57,7 @@ func (r *Router) setDirectory(directory *Directory) {
 
 // reportLinkFaults keeps the faults of this process in the cluster's status.
 func (r *Router) reportLinkFaults() {
-	for r.links.WaitForFault() && rpc.Sleep(r.ctx, pb.LinkReportInterval) == nil {
+	for r.links.WaitForFault() && rpc.Sleep(r.ctx, timing.LinkReportInterval) == nil {
 		if faults := r.links.ListFaults(); len(faults) > 0 {
 			// The next report replaces one that fails.
 			_, _, _ = tryCoordinators(r.ctx, r, pb.CoordinatorClient.ReportLinks, &pb.LinkReport{Faults: faults})

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -19,7 +20,7 @@ const (
 	slowRelayLatency  = 30 * time.Millisecond
 	slowRelayDuration = 500 * time.Millisecond
 	// Each move without a fast answer since the last doubles slowRelayDuration and
-	// relayTimeout, the latter up to coordinatorTimeout. The cause may be an overload of
+	// relayTimeout, the latter up to timing.CoordinatorCallTimeout. The cause may be an overload of
 	// the client or the oracle, to which new connections would add.
 	maxMoveCount = 5
 	// A relay that was slow or has failed is passed over for relayAvoidDuration.
@@ -128,7 +129,7 @@ func (s *relaySelector) findBestRelay(now time.Time) (best *pb.Relay) {
 func (s *relaySelector) getTimeout() time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return min(relayTimeout<<s.moveCount, coordinatorTimeout)
+	return min(relayTimeout<<s.moveCount, timing.CoordinatorCallTimeout)
 }
 
 // recordResult leaves a relay that has failed or stayed slow.
@@ -156,7 +157,7 @@ func (s *relaySelector) recordResult(relay *relayConnection, latency time.Durati
 // dropCurrent lets the requests in flight finish before it closes the connection.
 func (s *relaySelector) dropCurrent() {
 	if dropped := s.current; dropped != nil {
-		time.AfterFunc(coordinatorTimeout, func() { _ = dropped.connection.Close() })
+		time.AfterFunc(timing.CoordinatorCallTimeout, func() { _ = dropped.connection.Close() })
 	}
 	s.current, s.slowDuration = nil, 0
 }

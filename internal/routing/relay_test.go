@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,7 +25,7 @@ func testSelector(t *testing.T, test func(*testing.T, *relaySelector)) {
 		selector.updateList(list)
 		test(t, selector)
 		selector.close()
-		time.Sleep(coordinatorTimeout)
+		time.Sleep(timing.CoordinatorCallTimeout)
 	})
 }
 

@@ -14,14 +14,12 @@ import (
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// silenceTimeout is how long a store with unanswered requests may send
-	// nothing. A live store sends at least twice a second, also while a request is arriving.
-	silenceTimeout = 1500 * time.Millisecond
-	// minUploadBytesPerSecond extends silenceTimeout while requests or responses are large.
+	// minUploadBytesPerSecond extends timing.StreamIdleTimeout while requests or responses are large.
 	minUploadBytesPerSecond = 4 << 20
 	silenceCheckInterval    = 250 * time.Millisecond
 	// A message costs as much CPU as ten small requests, or a hundred between virtual
@@ -288,7 +286,7 @@ func (c *storeClient) watchSilence(stream *storeStream) {
 			continue
 		}
 		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load()+stream.downloadBytes.Load())*time.Second/minUploadBytesPerSecond)
-		if silence += silenceCheckInterval; silence >= silenceTimeout+uploadTime+c.router.getStoreTimeoutExtension(c.connection) {
+		if silence += silenceCheckInterval; silence >= timing.StreamIdleTimeout+uploadTime+c.router.getStoreTimeoutExtension(c.connection) {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
 			c.router.links.ReportStall(rpc.GetAddress(c.connection))
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -52,7 +53,7 @@ func (s *store) claimRows(c call, request *pb.ClaimRequest) *pb.ClaimResponse {
 		}
 		select {
 		case <-d.signal:
-		case <-time.After(pb.RenewalInterval):
+		case <-time.After(timing.RenewalInterval):
 		case <-ctx.Done():
 		}
 	}

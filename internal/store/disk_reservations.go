@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -26,7 +27,7 @@ const (
 	reservationDuration = 3 * time.Second
 	// reservationRetention is how long the prewrites of an admitted transaction pass without a
 	// check, which would count its own writes against it. A client sends none later.
-	reservationRetention = 30 * time.Second
+	reservationRetention = timing.PrewriteTimeout
 )
 
 // diskReservations keeps large transactions from exhausting the disks of a quorum, which they

@@ -14,12 +14,13 @@ import (
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
 	// Heartbeats coincide with stable rounds, so that both ends wake once for them.
-	heartbeatInterval = 2 * idleRoundInterval
+	heartbeatInterval = timing.StoreHeartbeatInterval
 	// leaderlessTimeout is how long a replica has no leader before the store asks
 	// whether it still belongs to its shard.
 	leaderlessTimeout = 2 * time.Second

@@ -3,18 +3,18 @@ package store
 import (
 	"context"
 	"errors"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // admissionTimeout lets the router pass over a coordinator that does not answer.
-const admissionTimeout = 2 * time.Second
+const admissionTimeout = timing.MoveAdmissionTimeout
 
 // move takes one step of a move. The client repeats the request until it is done.
 func (l *leader) move(c call, request *pb.MoveRequest) error {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -25,7 +26,7 @@ const (
 	// maxPrewriteBytes bounds the prewrites that a store is serving at once, under the
 	// default memory budget. The last one may exceed it, so that any size is admitted.
 	maxPrewriteBytes  = 256 << 20
-	keepAliveInterval = 400 * time.Millisecond
+	keepAliveInterval = timing.StreamKeepAliveInterval
 
 	// A larger prewrite or get has a goroutine of its own.
 	maxSharedPrewriteBytes = 2 << 10

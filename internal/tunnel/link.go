@@ -22,15 +22,15 @@ import (
 
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// A link is probed after silentCheckLimit checks without an answer, which is 600 to
-	// 800 ms. A store answers a waiting request, and a Raft leader its followers, within
-	// 400 ms. Counting checks keeps a pause of this process from being taken for silence.
-	checkInterval    = 200 * time.Millisecond
+	// A link is probed after silentCheckLimit checks without a response, of which the first may
+	// follow the request immediately. Counting checks keeps a pause of this process from causing probes.
 	silentCheckLimit = 4
+	checkInterval    = timing.LinkProbeDelay / (silentCheckLimit - 1)
 	// retryInterval separates the probes of the direct path of a rerouted link. A search
 	// that has failed is repeated after searchDelay, which must exceed the time until a probe.
 	retryInterval = time.Second

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -259,7 +260,7 @@ func TestConditionalWriteWhoseUploadOutlastsTheRetentionCommits(t *testing.T) {
 		f := startFixture(t, clustertest.Options{Retention: 3 * time.Second})
 		value := encodeVersioned(1) + string(make([]byte, 15*slowLinkBytesPerSecond))
 		result := f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(f.newSlowClient(), value, "t:a"))
-		time.Sleep(2 * pb.PinTTL)
+		time.Sleep(2 * timing.PinTTL)
 		require.Greater(t, f.getSafePoint(), result.Timestamp, "the pin has not ended")
 	})
 }

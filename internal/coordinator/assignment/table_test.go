@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -160,7 +161,7 @@ func TestStoresOfSilentWorkersAreReassigned(t *testing.T) {
 	for _, id := range s.listActiveWorkers() {
 		delete(s.workers, id)
 	}
-	s.runFor(pb.ClaimTTL)
+	s.runFor(timing.ClaimTTL)
 	require.Len(t, s.countWorkersByStore(), 100)
 	require.Less(t, s.getHighestLoad(), 1.2)
 	require.Len(t, s.table.ListWorkers(s.now), len(s.workers))

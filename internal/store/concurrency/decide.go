@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -50,7 +51,7 @@ func (d *decide) evaluate(m *Manager, inputs Inputs) Step {
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{Outcome: pb.DecideResponse_UNKNOWN, SafePoint: inputs.SafePoint}}
 	case action == pb.DecideRequest_KEEP_ALIVE:
 		// On a slow link, the primary lock may arrive long after the first secondary one.
-		m.earlyExpiries[d.startTimestamp] = inputs.Now.Add(pb.LockTTL)
+		m.earlyExpiries[d.startTimestamp] = inputs.Now.Add(timing.LockTTL)
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
 	case action == pb.DecideRequest_CHECK_OVERDUE && inputs.Now.Before(m.earlyExpiries[d.startTimestamp]):
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
@@ -72,7 +73,7 @@ func (d *decide) evaluateLocked(m *Manager, primary *Lock, now time.Time) Step {
 	case pb.DecideRequest_ROLL_BACK:
 		return d.proposeOutcome(m, 0, now)
 	case pb.DecideRequest_KEEP_ALIVE:
-		primary.expiry = now.Add(pb.LockTTL)
+		primary.expiry = now.Add(timing.LockTTL)
 	}
 	if now.Before(primary.expiry) {
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}

@@ -23,6 +23,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -76,7 +77,7 @@ func (m *Manager) addAppliedLock(lock *Lock, now time.Time) {
 
 // ApplyLock reports that the log has applied the lock of a Change. Its TTL starts now.
 func (m *Manager) ApplyLock(lock *Lock, now time.Time) {
-	lock.isApplied, lock.expiry, lock.nextCheck = true, now.Add(pb.LockTTL), now.Add(firstLockCheckDelay)
+	lock.isApplied, lock.expiry, lock.nextCheck = true, now.Add(timing.LockTTL), now.Add(firstLockCheckDelay)
 	close(lock.settled)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -47,7 +48,7 @@ func TestKeepAliveBeforePrimaryLockDelaysRollbackByOneTTL(t *testing.T) {
 	f := newFixture(t)
 	f.decide(10, "a", pb.DecideRequest_KEEP_ALIVE).expectSteps("reply UNDECIDED")
 	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("reply UNDECIDED")
-	f.Now = f.Now.Add(pb.LockTTL + 1)
+	f.Now = f.Now.Add(timing.LockTTL + 1)
 	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("roll back").applyChange()
 	f.ForgetOldCommits(f.Now)
 	require.Empty(t, f.earlyExpiries)
@@ -56,11 +57,11 @@ func TestKeepAliveBeforePrimaryLockDelaysRollbackByOneTTL(t *testing.T) {
 func TestCommitWaitsForRollbackInFlight(t *testing.T) {
 	f := newFixture(t)
 	f.prewrite(10, "a", "=a").expectSteps("lock a-a").applyChange()
-	f.Now = f.Now.Add(pb.LockTTL)
+	f.Now = f.Now.Add(timing.LockTTL)
 	f.decide(10, "a", pb.DecideRequest_KEEP_ALIVE).expectSteps("reply UNDECIDED")
 	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("reply UNDECIDED")
 
-	f.Now = f.Now.Add(pb.LockTTL)
+	f.Now = f.Now.Add(timing.LockTTL)
 	rollback := f.decide(10, "a", pb.DecideRequest_CHECK).expectSteps("roll back")
 	commit := f.commit(10, "a", 20).expectSteps("wait")
 	rollback.applyChange()
@@ -145,8 +146,8 @@ func TestOldLockIsCheckedOnceAtATime(t *testing.T) {
 	require.Empty(t, f.TakeOldLocks(f.Now))
 	lock := f.TakeOldLocks(f.Now.Add(firstLockCheckDelay))[0]
 	require.Equal(t, pb.DecideRequest_CHECK, f.BuildCheck(lock, f.Now.Add(firstLockCheckDelay)).Action)
-	require.Empty(t, f.TakeOldLocks(f.Now.Add(2*pb.LockTTL)))
+	require.Empty(t, f.TakeOldLocks(f.Now.Add(2*timing.LockTTL)))
 	f.FinishCheck(lock)
-	require.Equal(t, []*Lock{lock}, f.TakeOldLocks(f.Now.Add(3*pb.LockTTL)))
-	require.Equal(t, pb.DecideRequest_CHECK_OVERDUE, f.BuildCheck(lock, f.Now.Add(3*pb.LockTTL)).Action)
+	require.Equal(t, []*Lock{lock}, f.TakeOldLocks(f.Now.Add(3*timing.LockTTL)))
+	require.Equal(t, pb.DecideRequest_CHECK_OVERDUE, f.BuildCheck(lock, f.Now.Add(3*timing.LockTTL)).Action)
 }

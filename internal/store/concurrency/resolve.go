@@ -3,6 +3,7 @@ package concurrency
 import (
 	"time"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -10,7 +11,7 @@ const (
 	// firstLockCheckDelay is how long a lock is held before the leader asks its primary
 	// about it. On a busy cluster a live transaction holds its locks for most of a second,
 	// and checks from each of its shards would add to the load that delays it.
-	firstLockCheckDelay = pb.LockTTL - lockCheckInterval
+	firstLockCheckDelay = timing.LockTTL - lockCheckInterval
 	// lockCheckInterval separates the later checks.
 	lockCheckInterval = 500 * time.Millisecond
 )

@@ -10,6 +10,7 @@ import (
 
 	sizedqueue "github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -51,7 +52,7 @@ func (c *Claim) GetResponse() *pb.ClaimResponse {
 	return &pb.ClaimResponse{ClaimId: c.id, Rows: c.rows, IsRetry: c.isRetry, RemainingRowCount: uint32(c.remainingRowCount), WaitingObservers: c.waitingObservers}
 }
 
-func (c *Claim) renew(now time.Time) { c.expiry.Store(new(now.Add(pb.ClaimTTL))) }
+func (c *Claim) renew(now time.Time) { c.expiry.Store(new(now.Add(timing.ClaimTTL))) }
 
 func (c *Claim) isExpired(now time.Time) bool { return now.After(*c.expiry.Load()) }
 

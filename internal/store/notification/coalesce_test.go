@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,7 +43,7 @@ func TestPendingResultDoesNotRaiseWatermarkAboveOmittedChanges(t *testing.T) {
 			}
 			request := &pb.FinishClaimRequest{Observer: testObserver, ClaimId: claim.id, Rows: []*pb.NotifiedRow{{Row: row, Timestamp: claim.id}}}
 			processed := s.ListProcessed(request, 0)
-			s.advanceTime(2 * pb.ClaimTTL)
+			s.advanceTime(2 * timing.ClaimTTL)
 			// The second round reloads a spilled row.
 			omitNotifications(s)
 			omitNotifications(s)

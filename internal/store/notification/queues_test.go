@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -145,7 +146,7 @@ func TestSpillsLoseNoChangeAndBoundMemory(t *testing.T) {
 				row := fmt.Sprint(random.IntN(rowCount))
 				unprocessed[row] = append(unprocessed[row], s.notifyRow(row))
 			case choice < 34:
-				s.advanceTime(2 * pb.ClaimTTL)
+				s.advanceTime(2 * timing.ClaimTTL)
 				s.runSpills()
 				require.LessOrEqual(t, len(s.writer.ListNotifications()), testBacklog, "seed %d", seed)
 			case choice < 36:
@@ -161,7 +162,7 @@ func TestSpillsLoseNoChangeAndBoundMemory(t *testing.T) {
 			}
 			requireWatermark()
 		}
-		s.advanceTime(2 * pb.ClaimTTL)
+		s.advanceTime(2 * timing.ClaimTTL)
 		for range 2 * rowCount {
 			s.runSpills()
 			finishRun(s.claimRows(testBacklog))
@@ -222,7 +223,7 @@ func TestLateResultDoesNotRaiseWatermarkAboveSpilledChanges(t *testing.T) {
 	s := newTestShard(t)
 	s.notifyRow("a")
 	expired := s.claimRows(1)
-	s.advanceTime(2 * pb.ClaimTTL)
+	s.advanceTime(2 * timing.ClaimTTL)
 	for range testBacklog {
 		s.notifyRow("a")
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -47,7 +48,7 @@ func TestTransactionRefusedAtAdmissionStoresNothing(t *testing.T) {
 					transaction.Delete(newPlainKey(row))
 				}
 			}), client.ErrDiskFull)
-			time.Sleep(2 * pb.LockTTL)
+			time.Sleep(2 * timing.LockTTL)
 			require.Zero(t, lockCommandCount.Load(), "log entries for the rows %q", rows)
 		}
 	})
@@ -69,7 +70,7 @@ func TestPrimaryRefusedAfterUnansweredPrewriteIsRolledBack(t *testing.T) {
 		})
 		err := commitMutations(f, f.Ctx, func(transaction client.ReadWriter) { transaction.Set(newPlainKey(fixture.LeftRow), []byte("after")) })
 		require.ErrorIs(t, err, client.ErrDiskFull)
-		time.Sleep(pb.LockTTL)
+		time.Sleep(timing.LockTTL)
 		require.Positive(t, rollbackCount.Load())
 	})
 }
