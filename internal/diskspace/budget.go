@@ -98,8 +98,8 @@ type Budget struct {
 	unmeasuredBytes atomic.Int64
 	// totalsByPath is replaced by each walk of the directory.
 	totalsByPath atomic.Pointer[map[string]FileTotals]
-	// hasBallastFile is also set for the ballast of an earlier process.
-	hasBallastFile atomic.Bool
+	// allocatedBallastBytes also counts the ballast of an earlier process.
+	allocatedBallastBytes atomic.Int64
 	// isDeletionOnly is the last argument of SetDeletionOnly.
 	isDeletionOnly atomic.Bool
 
@@ -111,8 +111,7 @@ type Budget struct {
 // releases the ballast, so that the node can start.
 func NewBudget(fs vfs.FS, directory string, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, directory: directory, logger: logger, closed: make(chan struct{})}
-	_, err := fs.Stat(fs.PathJoin(directory, ballastFileName))
-	b.hasBallastFile.Store(err == nil)
+	b.measureBallast()
 	b.measureCapacity()
 	return b
 }
@@ -162,7 +161,7 @@ func (b *Budget) GetSpareBytes(purpose Purpose) int64 {
 	switch {
 	case purpose == Reclamation:
 		return max(spareBytes, b.GetEmergencyBytes())
-	case purpose == AcceptedWork && !b.hasBallastFile.Load():
+	case purpose == AcceptedWork && b.allocatedBallastBytes.Load() < ballastBytes:
 		// The space of a released ballast is not for a backlog.
 		return spareBytes - ballastBytes/2
 	default:
