@@ -18,3 +18,10 @@ func TestSystemdRestartsNodeAfterAnyExit(t *testing.T) {
 		require.NotContains(t, unit, "RestartPreventExitStatus", role)
 	}
 }
+
+func TestSystemdGatewayWritesTemporaryFilesToItsCacheDirectory(t *testing.T) {
+	t.Parallel()
+	unit := readDeployFile(t, "systemd/cutwater-gateway.service")
+	require.Contains(t, unit, "\nCacheDirectory=cutwater/gateway\n")
+	require.Contains(t, unit, "\nEnvironment=TMPDIR=/var/cache/cutwater/gateway\n")
+}
