@@ -64,6 +64,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if options.coordinators, err = resolveCoordinators(options.coordinators, areCoordinatorsOptional); err != nil {
 			return err
 		}
+		defer ignoreBrokenPipes()()
 		logQueue := monitor.NewLogQueue(command.ErrOrStderr())
 		defer logQueue.Flush(logFlushTimeout)
 		options.logger = newNodeLogger(logQueue, logLevel, logsJSON)

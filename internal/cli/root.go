@@ -60,6 +60,15 @@ func Main() int {
 	return Run(context.WithValue(ctx, wholeProcessKey{}, true), os.Args[1:], os.Stdin, os.Stdout, os.Stderr)
 }
 
+// ignoreBrokenPipes makes a write to a closed stdout or stderr fail with EPIPE instead of ending
+// the process, so that a server outlives the reader of its log. Unlike signal.Ignore, it does
+// not affect child processes.
+func ignoreBrokenPipes() (restore func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGPIPE)
+	return func() { signal.Stop(signals) }
+}
+
 // Run runs the command that arguments select until it finishes or ctx ends. It
 // returns the exit code: 0 for success, 1 for a failure, 2 for a usage error.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {

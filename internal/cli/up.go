@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -58,10 +56,7 @@ are in D/logs.`,
 
 func runLocalCluster(command *cobra.Command, config launcher.Config, isJSON bool) error {
 	ctx := command.Context()
-	// The cluster must not end because the reader of the log has.
-	brokenPipes := make(chan os.Signal, 1)
-	signal.Notify(brokenPipes, syscall.SIGPIPE)
-	defer signal.Stop(brokenPipes)
+	defer ignoreBrokenPipes()()
 	config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 	cluster, err := launcher.Start(ctx, config)
 	switch {
