@@ -141,6 +141,7 @@ linters:
             - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/nonce
             - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
@@ -168,6 +169,7 @@ linters:
             - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/nonce
             - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
@@ -195,6 +197,7 @@ linters:
             - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/nonce
             - github.com/cutwater/cutwater/internal/reduce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
@@ -218,6 +221,7 @@ linters:
             - github.com/cutwater/cutwater/internal/tunnel
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/nonce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
@@ -244,6 +248,7 @@ linters:
             - github.com/cutwater/cutwater/internal/multiraft
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/nonce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap
@@ -262,6 +267,7 @@ linters:
             - github.com/cutwater/cutwater/internal/rpc
             - github.com/cutwater/cutwater/internal/socket
             - github.com/cutwater/cutwater/internal/queue
+            - github.com/cutwater/cutwater/internal/nonce
             - github.com/cutwater/cutwater/internal/pacing
             - github.com/cutwater/cutwater/internal/invariants
             - github.com/cutwater/cutwater/internal/shardmap

@@ -2,12 +2,12 @@ package coordinator
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
+	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -71,7 +71,7 @@ func startLeader(r *replica, term uint64) *leader {
 	c := r.coordinator
 	l := &leader{coordinator: c, replica: r, term: term, startTime: time.Now(), heartbeats: map[uint64]heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
 	l.ctx, l.cancel = context.WithCancel(c.ctx)
-	l.termID = max(rand.Uint64(), 1)
+	l.termID = nonce.New()
 	l.oracle = newOracle(l, r.state.TimestampCeiling)
 	l.collector = &collector{leader: l, pins: newPinTable()}
 	l.isCurrent, l.limitSignal = make(chan struct{}), make(chan struct{}, 1)

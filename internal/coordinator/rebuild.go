@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -112,7 +112,7 @@ func (l *leader) adoptCluster(request *pb.HeartbeatRequest) error {
 			}
 		}
 		// The random term separates two groups whose first stores had the same generation.
-		generation := max(l.getClockMilliseconds(), max(request.Generation, rebuild.Generation)+rand.Uint64N(generationMargin)) + generationMargin
+		generation := max(l.getClockMilliseconds(), max(request.Generation, rebuild.Generation)+nonce.New()%generationMargin) + generationMargin
 		raised := &pb.Rebuild{ClusterId: request.ClusterId, Generation: generation, ReplacedGeneration: rebuild.Generation}
 		if err := l.propose(&pb.CoordinatorCommand{Rebuild: raised}, nil); err != nil {
 			return err
@@ -241,8 +241,8 @@ func (l *leader) finishRebuild() error {
 	}
 	// The floor becomes the index ID. Without the random terms, two rebuilds from one copy would share it.
 	const maxOffsetMilliseconds = 256
-	floorMilliseconds := l.getTimestampFloor()>>pb.TimestampCounterBits + 1 + rand.Uint64N(maxOffsetMilliseconds)
-	floor := floorMilliseconds<<pb.TimestampCounterBits + rand.Uint64N(pb.AllocatedCounterCount)
+	floorMilliseconds := l.getTimestampFloor()>>pb.TimestampCounterBits + 1 + nonce.New()%maxOffsetMilliseconds
+	floor := floorMilliseconds<<pb.TimestampCounterBits + nonce.New()%pb.AllocatedCounterCount
 	rebuild := l.replica.getRebuild().CloneVT()
 	rebuild.IsComplete = true
 	// The former group may have recovered shards, and its record of that is gone.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	storednode "github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/nonce"
 )
 
 // No node can tell a consistent copy from an earlier run from a directory that has since run on
@@ -36,7 +36,7 @@ func (d *dataDirectory) chooseID() uint64 {
 	if nodeID, err := storednode.ReadNodeID(filepath.Join(d.path, fmt.Sprintf("%s-1", RoleStore))); err == nil {
 		return nodeID
 	}
-	return rand.Uint64()
+	return nonce.New()
 }
 
 // readRunCount returns a count of zero and defaultID if path does not exist.

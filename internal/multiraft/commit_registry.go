@@ -2,13 +2,13 @@ package multiraft
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -85,7 +85,7 @@ func (h *Host) runCommitRequests(pending *queue.Queue[commitRequest]) {
 // callCommitRegistry registers a commit of index by holders or, if index is zero, a candidacy.
 func (g *Group) callCommitRegistry(term, index uint64, previous raftlog.Position, holders []*pb.Member, onDone func(stored *pb.ShardCommit, isAdmitted bool)) {
 	registration := &pb.CommitRegistration{
-		ShardId: g.id.Group, Nonce: rand.Uint64() | 1, Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders,
+		ShardId: g.id.Group, Nonce: nonce.New(), Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders,
 		Checksum: g.findChecksum(raftlog.Position{Term: term, Index: index}),
 	}
 	g.host.commitRequests.Push(commitRequest{g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.Nonce == registration.Nonce) }})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
+	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -150,14 +150,14 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	g.estimateCheckpoints()
 	bounds := h.config.RestartRecord.GetBounds(id)
 	g.recovery = recovery.NewTracker(recovery.Config{
-		ReplicaID: id.Replica, Bounds: bounds, Log: logStorage{g}, IsLost: h.config.Owner.IsLost, NewNonce: rand.Uint64,
+		ReplicaID: id.Replica, Bounds: bounds, Log: logStorage{g}, IsLost: h.config.Owner.IsLost, NewNonce: nonce.New,
 		HasRegistry: h.config.TermRegistry != nil, HasMembershipSource: h.config.MembershipSource != nil, RefreshTicks: recoveryRefreshTicks,
 		CheckLostWrites: h.config.CheckLostWrites,
 	})
 	g.probe = h.prober.NewReplica(id.Group, id.Replica, probedGroup{g})
 	skipsRecovery := isRestart && bounds != nil
 	if skipsRecovery {
-		g.positionQuery = &positionQuery{nonce: rand.Uint64()}
+		g.positionQuery = &positionQuery{nonce: nonce.New()}
 	}
 	if config.CampaignsAtOnce || (skipsRecovery && g.isFirstCandidate()) {
 		g.campaignTicks = electionTicks

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -16,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -51,9 +50,7 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
 	}
 	if err = n.readIdentity(role); err == nil && n.identity == nil {
-		var random [8]byte
-		_, _ = rand.Read(random[:])
-		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: binary.BigEndian.Uint64(random[:]) | 1}
+		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: nonce.New()}
 		err = errors.Join(n.writeIdentity(), raftlog.SyncAncestors(n.FS, n.DataDirectory))
 		n.isNew = true
 	} else if err == nil && n.identity.FormatVersion < FormatVersion {

@@ -2,8 +2,9 @@ package raftlog
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
+
+	"github.com/cutwater/cutwater/internal/nonce"
 )
 
 const (
@@ -176,7 +177,7 @@ func (l *Log) rotateSegment() error {
 // predecessor becomes the final one. The segment is part of the log only once the
 // control file names it.
 func (l *Log) startSegment(number uint32) error {
-	salt := rand.Uint64()
+	salt := nonce.New()
 	if err := l.recordTail(salt); err != nil {
 		return err
 	}

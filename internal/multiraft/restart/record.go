@@ -23,13 +23,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
+	"github.com/cutwater/cutwater/internal/nonce"
 )
 
 // LogKind tells the logs of a data directory apart. It is the index of the log's slot.
@@ -262,7 +262,7 @@ func (r *Record) replaceIncarnation(floor uint64) error {
 
 // chooseIncarnation returns one above floor. The random step keeps two copies of a
 // directory from choosing the same, and leaves room for 2^24 replacements.
-func chooseIncarnation(floor uint64) uint64 { return floor + 1 + rand.Uint64N(1<<40) }
+func chooseIncarnation(floor uint64) uint64 { return floor + 1 + nonce.New()%(1<<40) }
 
 // A Witness durably raises the incarnation that it holds for the node to at least the
 // given one, and returns what it then holds. So zero only reads.
