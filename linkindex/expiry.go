@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,9 +28,25 @@ type Expiry struct {
 	PageLimit int
 	// IsDryRun deletes nothing.
 	IsDryRun bool
-	// Since, unless zero, makes ExpiredURLs include the pages of the step that an expiry has
-	// deleted after that timestamp. A retry then lists those of an attempt whose result was lost.
-	Since client.Timestamp
+	// RunID, unless empty, is shared by all steps of one scan and by no other scan. A repeated step
+	// then returns the result of the attempt that committed it. Without it, each call lists only
+	// the pages that it has deleted itself. A dry run has no RunID.
+	RunID string
+}
+
+func (e Expiry) validate() error {
+	switch {
+	case e.PageLimit <= 0:
+		return fmt.Errorf("%w: PageLimit is %d, expected a positive number", ErrInvalidExpiry, e.PageLimit)
+	case e.RunID != "" && !runIDPattern.MatchString(e.RunID):
+		return fmt.Errorf("%w: run ID %.100q does not match %s", ErrInvalidExpiry, e.RunID, runIDPattern)
+	case e.RunID != "" && e.IsDryRun:
+		return fmt.Errorf("%w: a dry run records no progress, and so takes no run ID", ErrInvalidExpiry)
+	case e.AfterURL != "":
+		return validateURL(e.AfterURL)
+	default:
+		return nil
+	}
 }
 
 // ExpiryResult is the outcome of one step.
@@ -47,18 +64,14 @@ type ExpiryResult struct {
 
 	// deletions has the tombstones that an earlier attempt may have written.
 	deletions []storedDeletion
+	// commitTimestamp is that of the earlier attempt that committed the step, or zero.
+	commitTimestamp client.Timestamp
 }
 
 // storedDeletion is a source version of crawl.KindDeleted.
 type storedDeletion struct {
 	url       string
-	fetchedAt int64
 	timestamp client.Timestamp
-}
-
-func (d storedDeletion) isExpiryOf(version []byte) bool {
-	fetchedAt, err := decodeFetchTime(version)
-	return err == nil && fetchedAt < d.fetchedAt && d.fetchedAt <= getNextMicrosecond(time.Unix(0, fetchedAt)).UnixNano() && crawl.Kind(version[1]&kindMask) != crawl.KindDeleted
 }
 
 // getNextMicrosecond returns the least time after fetchedAt that is still after it in Parquet
@@ -72,22 +85,23 @@ func getNextMicrosecond(fetchedAt time.Time) time.Time {
 // first whole microsecond after its page, so a later fetch revives the page and a replay does not.
 // It fails with an *observer.BlockedError if a deleted page is quarantined.
 func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryResult, err error) {
-	if expiry.PageLimit <= 0 {
-		return result, fmt.Errorf("expiry.PageLimit is %d, expected a positive number", expiry.PageLimit)
+	if err := expiry.validate(); err != nil {
+		return result, err
 	}
 	rows := client.Range{Table: pageTable, Column: sourceColumn, Limit: expiry.PageLimit}
 	if expiry.AfterURL != "" {
-		if err := validateURL(expiry.AfterURL); err != nil {
-			return result, err
-		}
 		rows.Start = encodeURLKey(expiry.AfterURL) + "\x00"
+	}
+	expireRange := expiry.expireRange
+	if expiry.RunID != "" {
+		expireRange = expiry.expireRangeOnce
 	}
 	var commitTimestamp client.Timestamp
 	err = retryWhileTooOld(ctx, func() (err error) {
 		for {
 			isSinglePage := rows.Limit == 1
 			commitTimestamp, err = x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
-				result, err = expiry.expireRange(ctx, transaction, rows)
+				result, err = expireRange(ctx, transaction, rows)
 				// A crawler can write some page of a long step during every attempt.
 				rows.Limit = max(rows.Limit/2, 1)
 				return err
@@ -102,56 +116,17 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	}
 	var through client.Timestamp
 	if len(result.ExpiredURLs) > 0 {
-		through = commitTimestamp
+		through = cmp.Or(result.commitTimestamp, commitTimestamp)
 	}
 	deletedURLs := slices.Clone(result.ExpiredURLs)
 	for _, deletion := range result.deletions {
 		through, deletedURLs = max(through, deletion.timestamp), append(deletedURLs, deletion.url)
 	}
-	if expiry.Since != 0 {
-		err = x.addEarlierExpiries(ctx, &result, expiry.Since)
-	}
-	if err == nil && through != 0 {
+	if through != 0 {
 		result.VisibleTimestamp, err = x.waitUntilDeleted(ctx, deletedURLs, result.ExpiredURLs, through)
 	}
-	result.deletions = nil
+	result.deletions, result.commitTimestamp = nil, 0
 	return result, err
-}
-
-// addEarlierExpiries lists those of result.deletions that were committed after since, and are
-// dated just after the version that they replaced. If that version has been collected,
-// the deletion is listed, since an expiry may have written it.
-func (x *Index) addEarlierExpiries(ctx context.Context, result *ExpiryResult, since client.Timestamp) error {
-	deletionsByCommit := map[client.Timestamp][]storedDeletion{}
-	for _, deletion := range result.deletions {
-		if deletion.timestamp > since {
-			deletionsByCommit[deletion.timestamp] = append(deletionsByCommit[deletion.timestamp], deletion)
-		}
-	}
-	for timestamp, deletions := range deletionsByCommit {
-		keys := make([]client.Key, len(deletions))
-		for index, deletion := range deletions {
-			keys[index] = client.Key{Table: pageTable, Row: encodeURLKey(deletion.url), Column: sourceColumn}
-		}
-		var replaced []client.Cell
-		snapshot, err := x.cluster.NewSnapshotAt(ctx, timestamp-1)
-		if err == nil {
-			replaced, err = snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
-		}
-		isCollected := errors.Is(err, client.ErrSnapshotTooOld)
-		if err != nil && !isCollected {
-			return err
-		}
-		for index, deletion := range deletions {
-			if isCollected || deletion.isExpiryOf(replaced[index].Value) {
-				result.ExpiredURLs = append(result.ExpiredURLs, deletion.url)
-			}
-		}
-	}
-	if len(deletionsByCommit) > 0 {
-		slices.SortFunc(result.ExpiredURLs, func(a, b string) int { return strings.Compare(encodeURLKey(a), encodeURLKey(b)) })
-	}
-	return nil
 }
 
 // waitUntilDeleted returns a snapshot that reflects the deletions of deletedURLs, which were committed
@@ -216,17 +191,18 @@ func (x *Index) readVersionHeaders(ctx context.Context, urls []string) (cells []
 	return cells, err
 }
 
-func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, err error) {
+// scanRange returns the result of a step without its ExpiredURLs, and the live pages and redirects
+// that were fetched before the cutoff.
+func (e Expiry) scanRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, candidates []*crawl.Change, _ error) {
 	result.Timestamp = transaction.StartTimestamp()
-	var candidates []*crawl.Change
 	var decoder pageDecoder
 	for cell, err := range transaction.Scan(ctx, rows) {
 		if err != nil {
-			return result, err
+			return result, nil, err
 		}
 		url, isValid := decodeURLKey(cell.Row)
 		if err := decoder.readHeader(url, cell.Value); err != nil || !isValid {
-			return result, &MalformedRowError{Key: cell.Key, Cause: err}
+			return result, nil, &MalformedRowError{Key: cell.Key, Cause: err}
 		}
 		if result.ScannedCount++; result.ScannedCount == rows.Limit {
 			result.LastURL = url
@@ -234,8 +210,16 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 		if fetchedAt := time.Unix(0, decoder.fetchedAt); decoder.kind != crawl.KindDeleted && fetchedAt.Before(e.NotSeenSince) {
 			candidates = append(candidates, decoder.getChange(url))
 		} else if decoder.kind == crawl.KindDeleted && !fetchedAt.After(e.NotSeenSince) {
-			result.deletions = append(result.deletions, storedDeletion{url, decoder.fetchedAt, cell.Timestamp})
+			result.deletions = append(result.deletions, storedDeletion{url, cell.Timestamp})
 		}
+	}
+	return result, candidates, nil
+}
+
+func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (ExpiryResult, error) {
+	result, candidates, err := e.scanRange(ctx, transaction, rows)
+	if err != nil {
+		return result, err
 	}
 	if err := ReadLastSeenTimes(ctx, transaction, candidates...); err != nil {
 		return result, err

@@ -5,16 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
@@ -22,7 +23,7 @@ func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
 		stopWorker := f.startWorker()
 		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
 		stopWorker()
-		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, RunID: "run"}
 		f.writeChanges(parseChange(t, sourceB, 2, `"deleted":true`))
 		for range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -36,7 +37,7 @@ func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
 		require.Equal(t, []string{sourceA}, result.ExpiredURLs)
 		require.Empty(t, f.listVerifiedLinks())
 
-		expiry.Since = result.Timestamp
+		expiry.RunID = "next"
 		result, err = f.index.ExpirePages(t.Context(), expiry)
 		require.NoError(t, err)
 		require.Empty(t, result.ExpiredURLs)
@@ -48,7 +49,7 @@ func TestRetriedExpiryListsItsDeletionsAfterTheRetention(t *testing.T) {
 		f := newFixtureWithOptions(t, clustertest.Options{Network: new(memnet.Network), Retention: time.Second})
 		f.startWorker()
 		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam))
-		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, RunID: "run"}
 		_, err := f.index.ExpirePages(t.Context(), expiry)
 		require.NoError(t, err)
 		waitUntilSnapshotIsTooOld(t, f, f.takeSnapshot().Timestamp())
@@ -108,8 +109,9 @@ func TestExpiryDateIsAWholeMicrosecondUnlessThatFollowsTheCutoff(t *testing.T) {
 				f.startWorker()
 				page := parseChange(t, sourceA, 1, `"links":[]`)
 				page.FetchedAt = c.fetchedAt
-				expiry := Expiry{NotSeenSince: c.cutoff, PageLimit: 10, Since: f.indexChanges(page).Timestamp()}
-				// The second attempt must recognize the tombstone of the first.
+				f.indexChanges(page)
+				expiry := Expiry{NotSeenSince: c.cutoff, PageLimit: 10, RunID: "run"}
+				// The second attempt must return the result of the first.
 				for range 2 {
 					result, err := f.index.ExpirePages(t.Context(), expiry)
 					require.NoError(t, err)
@@ -129,11 +131,12 @@ func TestRetriedExpiryOmitsDeletionsOfAnotherExpiry(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 3, `"links":[]`))
-		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
-		other := Expiry{NotSeenSince: time.Unix(2, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, RunID: "run"}
+		other := Expiry{NotSeenSince: time.Unix(2, 0), PageLimit: 10, RunID: "other"}
 		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, other))
-		require.Contains(t, listExpiredURLs(t, f, expiry), sourceB)
-		requireRetryListsOnly(t, f, expiry, sourceB)
+		for range 2 {
+			require.Equal(t, []string{sourceB}, listExpiredURLs(t, f, expiry))
+		}
 	})
 }
 
@@ -142,29 +145,97 @@ func TestRetriedExpiryOmitsIngestedDeletionAfterTheRetention(t *testing.T) {
 		f := newFixtureWithOptions(t, clustertest.Options{Network: new(memnet.Network), Retention: time.Second})
 		f.startWorker()
 		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
-		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: f.takeSnapshot().Timestamp()}
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, RunID: "run"}
 		f.indexChanges(parseChange(t, sourceB, 2, `"deleted":true`))
 		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, expiry))
 		waitUntilSnapshotIsTooOld(t, f, f.takeSnapshot().Timestamp())
-		requireRetryListsOnly(t, f, expiry, sourceA)
+		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, expiry))
 	})
 }
 
-func TestRetriedExpiryListsDeletionsOfAttemptWithoutSince(t *testing.T) {
+func TestRetriedExpiryReturnsTheCommittedResultAfterItsPagesChange(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
-		since := f.indexChanges(parseChange(t, sourceA, 1, linksToSpam)).Timestamp()
-		for _, attemptSince := range []client.Timestamp{0, since} {
-			require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, Since: attemptSince}))
+		f.indexChanges(parseChange(t, sourceA+"1", 1, `"links":[]`), parseChange(t, sourceA+"2", 1, `"links":[]`))
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 2, RunID: "run"}
+		expected, err := f.index.ExpirePages(t.Context(), expiry)
+		require.NoError(t, err)
+		require.Len(t, expected.ExpiredURLs, 2)
+		f.indexChanges(parseChange(t, sourceA+"0", 1, `"links":[]`), parseChange(t, sourceA+"1", 9, `"links":[]`))
+
+		actual, err := f.index.ExpirePages(t.Context(), expiry)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, actual.VisibleTimestamp, expected.VisibleTimestamp)
+		actual.Timestamp, actual.VisibleTimestamp = expected.Timestamp, expected.VisibleTimestamp
+		require.Equal(t, expected, actual)
+		expiry.RunID = "next"
+		require.Equal(t, []string{sourceA + "0"}, listExpiredURLs(t, f, expiry))
+	})
+}
+
+func TestConcurrentAttemptsOfAnExpiryStepHaveOneResult(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
+		var attempts sync.WaitGroup
+		defer attempts.Wait()
+		for range 4 {
+			attempts.Go(func() {
+				result, err := f.index.ExpirePages(t.Context(), Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 1000, RunID: "run"})
+				assert.NoError(t, err)
+				assert.Equal(t, []string{sourceA, sourceB}, result.ExpiredURLs)
+			})
 		}
 	})
 }
 
-func requireRetryListsOnly(t *testing.T, f *fixture, expiry Expiry, expectedURL string) {
-	actualURLs := listExpiredURLs(t, f, expiry)
-	require.Contains(t, actualURLs, expectedURL)
-	knownbug.ExpectFailure(t, "expire-lists-concurrent-deletions", func(t require.TestingT) {
-		require.Equal(t, []string{expectedURL}, actualURLs)
+// A delayed attempt of an earlier step must delete nothing, since no caller reads its result.
+func TestExpiryRunRejectsOtherStepsAndCutoffs(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA+"1", 9, `"links":[]`))
+		first := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 1, RunID: "run"}
+		require.Empty(t, listExpiredURLs(t, f, first))
+		last := first
+		last.AfterURL = sourceA + "1"
+		require.Empty(t, listExpiredURLs(t, f, last))
+		f.indexChanges(parseChange(t, sourceA+"0", 1, `"links":[]`))
+
+		_, err := f.index.ExpirePages(t.Context(), first)
+		require.ErrorIs(t, err, ErrExpiryStepUnavailable)
+		require.ErrorContains(t, err, last.AfterURL)
+		for _, invalid := range []Expiry{
+			{NotSeenSince: time.Unix(6, 0), PageLimit: 1, RunID: "run", AfterURL: last.AfterURL},
+			{NotSeenSince: time.Unix(5, 0), PageLimit: 1, RunID: "a b"},
+			{NotSeenSince: time.Unix(5, 0), PageLimit: 1, RunID: "dry", IsDryRun: true},
+		} {
+			_, err := f.index.ExpirePages(t.Context(), invalid)
+			require.ErrorIs(t, err, ErrInvalidExpiry)
+		}
+		first.RunID = "next"
+		require.Equal(t, []string{sourceA + "0"}, listExpiredURLs(t, f, first))
+	})
+}
+
+func TestRetriedExpiryFailsOnceItsURLsAreDeleted(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var clockOffset atomic.Int64
+		f := newFixtureWithOptions(t, clustertest.Options{Network: new(memnet.Network), Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
+		f.startWorker()
+		f.indexChanges(parseChange(t, sourceA, 1, `"links":[]`))
+		expiry := Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, RunID: "run"}
+		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, expiry))
+		startOtherRunAfter := func(offset time.Duration) {
+			clockOffset.Store(int64(offset))
+			minTime := time.Now().Add(offset)
+			require.Eventually(t, func() bool { return f.takeSnapshot().Timestamp().Time().After(minTime) }, time.Minute, time.Second)
+			require.Empty(t, listExpiredURLs(t, f, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10, RunID: offset.String()}))
+		}
+		startOtherRunAfter(expiredURLsRetention - time.Hour)
+		require.Equal(t, []string{sourceA}, listExpiredURLs(t, f, expiry))
+		startOtherRunAfter(expiredURLsRetention + time.Hour)
+		_, err := f.index.ExpirePages(t.Context(), expiry)
+		require.ErrorIs(t, err, ErrExpiryStepUnavailable)
 	})
 }
 

@@ -2,21 +2,22 @@ package cli
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 // expiryRun is one run of the expire command.
 type expiryRun struct {
-	timeText, afterURL         string
+	timeText, afterURL, runID  string
 	isDryRun                   bool
 	scannedCount, expiredCount atomic.Int64
 }
@@ -43,6 +44,8 @@ interrupt and repeat.`,
 	command.Flags().StringVar(&run.timeText, "not-seen-since", "", "a date in UTC, or a `time` in RFC 3339 (required)")
 	command.Flags().BoolVar(&run.isDryRun, "dry-run", false, "print the pages and delete nothing")
 	command.Flags().StringVar(&run.afterURL, "after", "", "resume after the `URL` that an interrupted run named")
+	command.Flags().StringVar(&run.runID, "run-id", "", "the `ID` of the run to resume, or of a new one (default: random)")
+	command.MarkFlagsMutuallyExclusive("dry-run", "run-id")
 	return command
 }
 
@@ -54,15 +57,18 @@ func (r *expiryRun) expirePages(ctx context.Context, connection *connection) err
 	if err != nil {
 		return newUsageError("--not-seen-since is %q, expected a date such as 2026-01-01 or a time such as 2026-01-01T12:00:00Z", r.timeText)
 	}
+	if r.runID == "" && !r.isDryRun {
+		r.runID = rand.Text()
+	}
 	stopProgress := connection.stderr.showProgress(r.formatCounts)
 	err = r.runSteps(ctx, connection, notSeenSince)
 	stopProgress()
 	switch {
-	case err != nil && r.scannedCount.Load() > 0:
-		connection.stderr.printLine("%s; resume with --after %s", r.formatCounts(), r.afterURL)
-		return err
-	case err != nil:
+	case err != nil && r.scannedCount.Load() == 0 && (r.isDryRun || isPermanentRefusal(err)):
 		return convertInvalidRequest(err)
+	case err != nil:
+		connection.stderr.printLine("%s; resume with %s", r.formatCounts(), r.formatResumeFlags())
+		return err
 	case connection.isJSON:
 		return writeJSONLine(connection.stdout, expirySummary{r.scannedCount.Load(), r.expiredCount.Load(), r.isDryRun})
 	}
@@ -71,22 +77,10 @@ func (r *expiryRun) expirePages(ctx context.Context, connection *connection) err
 }
 
 func (r *expiryRun) runSteps(ctx context.Context, connection *connection, notSeenSince time.Time) error {
-	var since client.Timestamp
-	runStep := func(isDryRun bool) (*api.ExpireResponse, error) {
-		return callGateway(ctx, connection, func(ctx context.Context) (*api.ExpireResponse, error) {
-			return connection.gateway.ExpirePages(ctx, notSeenSince, r.afterURL, isDryRun, since)
-		})
-	}
-	if !r.isDryRun {
-		// With a timestamp from before all deletions, a retry lists those of a lost response.
-		step, err := runStep(true)
-		if err != nil {
-			return err
-		}
-		since = step.Timestamp
-	}
 	for {
-		step, err := runStep(r.isDryRun)
+		step, err := callGateway(ctx, connection, func(ctx context.Context) (*api.ExpireResponse, error) {
+			return connection.gateway.ExpirePages(ctx, notSeenSince, r.afterURL, r.isDryRun, r.runID)
+		})
 		if err != nil {
 			return err
 		}
@@ -97,12 +91,32 @@ func (r *expiryRun) runSteps(ctx context.Context, connection *connection, notSee
 			for _, url := range step.Expired {
 				lines.WriteString(formatRow(url))
 			}
-			_, err = io.WriteString(connection.stdout, lines.String())
+			if _, err := io.WriteString(connection.stdout, lines.String()); err != nil {
+				return err
+			}
 		}
-		if r.afterURL = step.NextAfter; r.afterURL == "" || err != nil {
-			return err
+		if r.afterURL = step.NextAfter; r.afterURL == "" {
+			return nil
 		}
 	}
+}
+
+// isPermanentRefusal reports whether the gateway would reject every attempt of a step with err.
+func isPermanentRefusal(err error) bool {
+	codes := []string{api.CodeInvalidRequest, api.CodeUnauthorized, api.CodeForbidden, api.CodeStepUnavailable}
+	return slices.ContainsFunc(codes, func(code string) bool { return hasErrorCode(err, code) })
+}
+
+// formatResumeFlags returns the flags that repeat the current step, whose deletions may be committed.
+func (r *expiryRun) formatResumeFlags() string {
+	var flags []string
+	if r.afterURL != "" {
+		flags = append(flags, "--after", quoteShellWord(r.afterURL))
+	}
+	if r.runID != "" {
+		flags = append(flags, "--run-id", r.runID)
+	}
+	return strings.Join(flags, " ")
 }
 
 func (r *expiryRun) formatCounts() string {

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -55,4 +58,28 @@ func TestNotModifiedResponseAndUnresolvedRevisitAreSightings(t *testing.T) {
 	gateway.requireSuccess(t, "ingest", writeInputFile(t, "a.warc", revisit+
 		formatWARCRecord("response", "https://a.com/", "HTTP/1.1 304 Not Modified\r\n\r\n")+formatWARCRecord("response", "https://b.com/", "HTTP/1.1 503\r\n\r\n")))
 	require.Equal(t, "https://b.com/\n", gateway.requireSuccess(t, "expire", "--not-seen-since", "2011-01-01").stdout)
+}
+
+func TestResumedExpireListsTheStepWhoseResponseWasLost(t *testing.T) {
+	t.Parallel()
+	const oldURL = "https://a.com/old"
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatChangeLine(oldURL, 2010, `"links":[]`))
+	failed := gateway.interceptRequests(t, "/v1/expire", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		forward.ServeHTTP(httptest.NewRecorder(), request)
+		response.WriteHeader(http.StatusBadGateway)
+	}).runCommand(t, "expire", "--not-seen-since", "2011-01-01", "--retry-timeout", "0")
+	failed.requireExitCode(t, exitFailure)
+	require.Empty(t, failed.stdout)
+	match := regexp.MustCompile(`resume with --run-id (\w+)\n`).FindStringSubmatch(failed.stderr)
+	require.NotNil(t, match, failed.stderr)
+
+	require.Empty(t, gateway.requireSuccess(t, "expire", "--not-seen-since", "2011-01-01").stdout)
+	require.Equal(t, oldURL+"\n", gateway.requireSuccess(t, "expire", "--not-seen-since", "2011-01-01", "--run-id", match[1]).stdout)
+	gateway.runCommand(t, "expire", "--not-seen-since", "2012-01-01", "--run-id", match[1]).requireExitCode(t, exitUsage)
+}
+
+func TestExpireQuotesTheURLOfItsResumeFlags(t *testing.T) {
+	require.Equal(t, "--after https://a.com/a --run-id R", (&expiryRun{afterURL: "https://a.com/a", runID: "R"}).formatResumeFlags())
+	require.Equal(t, "--after 'https://a.com/?a=1&b=2'", (&expiryRun{afterURL: "https://a.com/?a=1&b=2"}).formatResumeFlags())
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 
@@ -102,6 +103,11 @@ func printLocalCluster(output io.Writer, cluster *launcher.Cluster) error {
 	return rows.flush()
 }
 
+var shellLiteralPattern = regexp.MustCompile(`^[\w%+,./:=@-]+$`)
+
 func quoteShellWord(text string) string {
+	if shellLiteralPattern.MatchString(text) {
+		return text
+	}
 	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }

@@ -64,10 +64,12 @@ func classifyError(ctx context.Context, err error) *api.Error {
 		code = api.CodeSnapshotTooOld
 	case errors.Is(err, linkindex.ErrBlockSuperseded):
 		code = api.CodeSuperseded
+	case errors.Is(err, linkindex.ErrExpiryStepUnavailable):
+		code = api.CodeStepUnavailable
 	case errors.Is(err, client.ErrRestoreRefused):
 		code = api.CodeRestoreRefused
 	case errors.Is(err, client.ErrFutureTimestamp), errors.Is(err, client.ErrMalformedBackup), errors.Is(err, client.ErrTooLarge), errors.Is(err, linkindex.ErrInvalidURL), errors.Is(err, linkindex.ErrInvalidBlock),
-		errors.Is(err, linkindex.ErrInvalidCheckpoint), errors.Is(err, linkindex.ErrInvalidFilter):
+		errors.Is(err, linkindex.ErrInvalidCheckpoint), errors.Is(err, linkindex.ErrInvalidFilter), errors.Is(err, linkindex.ErrInvalidExpiry):
 		code = api.CodeInvalidRequest
 	case isTransientError(err):
 		code = api.CodeUnavailable

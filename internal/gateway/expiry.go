@@ -19,8 +19,8 @@ func (r *request) getExpiry() (expiry linkindex.Expiry, err error) {
 	if expiry.IsDryRun, err = r.getBool("dry_run"); err == nil && r.parameters.Has("after") {
 		expiry.AfterURL, err = r.getRequired("after")
 	}
-	if err == nil {
-		expiry.Since, err = r.getTimestamp("since")
+	if err == nil && r.parameters.Has("run_id") {
+		expiry.RunID, err = r.getRequired("run_id")
 	}
 	expiry.PageLimit = expiryStepPages
 	return expiry, err

@@ -863,10 +863,10 @@ paths:
         - {name: not_seen_since, in: query, required: true, schema: {type: string, format: date-time}}
         - {name: after, in: query, description: The `next_after` of the previous response., schema: {type: string}}
         - {name: dry_run, in: query, description: Delete nothing., schema: {type: boolean}}
-        - name: since
+        - name: run_id
           in: query
-          description: The `timestamp` of a dry run. `expired` then includes the pages that an expiry has deleted after it, such as a lost response's.
-          schema: {$ref: "#/components/schemas/Timestamp"}
+          description: A new ID, such as a UUID, for all steps of one run. A repeated step then returns the result of the attempt that committed it. Not for a dry run.
+          schema: {type: string, pattern: "^[A-Za-z0-9_.:-]{1,64}$"}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -1065,7 +1065,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, superseded, restore_refused, snapshot_too_old, overloaded, internal, unavailable, timeout]
+              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, superseded, restore_refused, snapshot_too_old, step_unavailable, overloaded, internal, unavailable, timeout]
               description: |
                 - `invalid_request` (400): a bad parameter or body, or an operator command that the cluster refuses
                 - `unauthorized` (401): the token is missing or unknown
@@ -1075,6 +1075,7 @@ components:
                 - `superseded` (409): a concurrent request has reversed this change of a block
                 - `restore_refused` (409): the cluster has data, or is not restoring that backup
                 - `snapshot_too_old` (410): garbage collection has passed the snapshot, cursor or checkpoint, or it is of another index or of lost commits
+                - `step_unavailable` (410): the step is neither the last nor the next one of its expiry run, or its URLs are no longer stored
                 - `overloaded` (429): a queue, a concurrency limit or the disks are full
                 - `internal` (500): stored data is malformed, or a bug
                 - `unavailable` (503): the gateway is starting or stopping, or a shard has no leader or is being restored

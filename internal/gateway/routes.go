@@ -81,7 +81,7 @@ func listRoutes() []route {
 		{post, "/v1/block", admin, (*service).handleBlock, blockParameters, 0, blockChanges},
 		{post, "/v1/unblock", admin, (*service).handleUnblock, blockParameters, 0, blockChanges},
 		{get, "/v1/blocks", admin, (*service).handleBlocks, nil, queryTimeout, newConcurrencyLimit("block lists", 16)},
-		{post, "/v1/expire", admin, (*service).handleExpire, []string{"not_seen_since", "after", "dry_run", "since"}, 0, newBufferingLimit("expiry steps", 2, expiryStepPages*listItemBytes)},
+		{post, "/v1/expire", admin, (*service).handleExpire, []string{"not_seen_since", "after", "dry_run", "run_id"}, 0, newBufferingLimit("expiry steps", 2, expiryStepPages*listItemBytes)},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, operatorCommands},
 		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store", "dry_run"}, 0, operatorCommands},

@@ -22,6 +22,7 @@ const (
 	CodeSuperseded       = "superseded"
 	CodeRestoreRefused   = "restore_refused"
 	CodeSnapshotTooOld   = "snapshot_too_old"
+	CodeStepUnavailable  = "step_unavailable"
 	CodeOverloaded       = "overloaded"
 	CodeInternal         = "internal"
 	CodeUnavailable      = "unavailable"
@@ -38,6 +39,7 @@ var statusByCode = map[string]int{
 	CodeSuperseded:       http.StatusConflict,
 	CodeRestoreRefused:   http.StatusConflict,
 	CodeSnapshotTooOld:   http.StatusGone,
+	CodeStepUnavailable:  http.StatusGone,
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeInternal:         http.StatusInternalServerError,
 	CodeUnavailable:      http.StatusServiceUnavailable,

@@ -23,14 +23,14 @@ type ExpireResponse struct {
 }
 
 // ExpirePages runs the step that starts after afterURL or, if that is empty, the first. Unless
-// since is zero, the response also lists the pages that an expiry has deleted after it.
-func (c *Client) ExpirePages(ctx context.Context, notSeenSince time.Time, afterURL string, isDryRun bool, since client.Timestamp) (*ExpireResponse, error) {
+// runID is empty, a repeated step returns the result of the attempt that committed it.
+func (c *Client) ExpirePages(ctx context.Context, notSeenSince time.Time, afterURL string, isDryRun bool, runID string) (*ExpireResponse, error) {
 	query := url.Values{"not_seen_since": {notSeenSince.Format(time.RFC3339Nano)}, "dry_run": {strconv.FormatBool(isDryRun)}}
 	if afterURL != "" {
 		query.Set("after", afterURL)
 	}
-	if since != 0 {
-		query.Set("since", since.String())
+	if runID != "" {
+		query.Set("run_id", runID)
 	}
 	return call[ExpireResponse](ctx, c, http.MethodPost, "/v1/expire", query, nil)
 }
