@@ -114,7 +114,8 @@ check-simulation: ## Simulate a cluster under faults, for SEEDS seeds from SEED 
 format-fixtures: ## Write the missing fixtures of the current stored formats into test/format/testdata.
 	$(GO) test -count=1 -run TestWriteFixtures ./test/format -write-fixtures
 
-lint: $(LINTER) ## Run golangci-lint on all code, tests included.
+lint: $(LINTER) ## Check the package layers, and run golangci-lint on all code, tests included.
+	$(GO) run ./tools/checklayers
 	$(LINTER) run $(PACKAGES)
 	$(if $(EXAMPLE),cd $(EXAMPLE) && "$(CURDIR)/$(LINTER)" run)
 
