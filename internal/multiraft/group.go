@@ -80,10 +80,8 @@ type Group struct {
 	pendingQueries map[uint64]pendingQuery
 	// checksums describes the last entries of the log, without a gap. It may be empty.
 	checksums []positionChecksum
-	// checkpoints has the applied index at the recent log checkpoints.
+	// checkpoints has the applied index at the last maxCheckpointCount log checkpoints.
 	checkpoints []uint64
-	// releasedIndex is the last entry that is exempt from the retention.
-	releasedIndex uint64
 	// snapshotIndexes has, by replica, the last snapshot begun for it.
 	snapshotIndexes   map[uint64]uint64
 	snapshotSendCount int
@@ -102,8 +100,6 @@ type Group struct {
 	heldBatchCount int
 	// wonTerm is the last term that the replica has led since it started.
 	wonTerm uint64
-	// withdrawnTerm is the last term for which withdrawOwnEntries has succeeded.
-	withdrawnTerm uint64
 	// heldVoteRequests wait until registeredTerm has reached their term, registeredVersion that of
 	// the membership, and candidacy is admitted.
 	registeredTerm, registeredVersion          uint64
@@ -307,7 +303,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 		}
 		g.postponeCampaign(message)
 		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)
-		g.stepMessage(g.ignoreWithdrawnEntries(decodeMessage(message)))
+		g.stepMessage(decodeMessage(message))
 	}
 }
 
@@ -323,7 +319,6 @@ func (g *Group) send(message *pb.RaftMessage) {
 	if g.lacksPredecessorChecksum(message) {
 		return
 	}
-	message.HasUncommittedEntries = len(message.Entries) > 0 && g.GetLastPosition().Index > message.Commit
 	message.GroupId, message.From = g.id.Group, g.id.Replica
 	g.host.transport.enqueue(g.probe.FindNodeID(message.To), message)
 }

@@ -23,7 +23,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -72,6 +71,15 @@ type Owner interface {
 	Fail(err error)
 }
 
+// LogSpace limits the disk space of the log. Its methods must not block.
+type LogSpace interface {
+	// HasLogSpace reports whether the log can store byteCount more. Otherwise an append is dropped
+	// like a lost message, since a write that waits for space would also block votes and removals.
+	HasLogSpace(byteCount int64) bool
+	// GetMaxRetentionBytes returns an upper bound on Config.LogRetentionBytes.
+	GetMaxRetentionBytes() int64
+}
+
 // Config configures a Host.
 type Config struct {
 	ClusterID, NodeID uint64
@@ -83,10 +91,8 @@ type Config struct {
 	LogRetentionBytes int64
 	MemoryBudget      memory.Budget
 	Owner             Owner
-	// Disk, if not nil, decides whether followers append.
-	Disk *diskspace.Budget
-	// HasOnlyControlEntries lets followers append until the disk has no space for control writes.
-	HasOnlyControlEntries bool
+	// LogSpace may be nil if the space of the log is unlimited.
+	LogSpace LogSpace
 	// HasProtobufCommands lets a leader add a checksum to each command, as an unknown field. Without
 	// it, replicas may differ after a leader has resumed from a snapshot of its memory.
 	HasProtobufCommands bool
@@ -130,6 +136,8 @@ type Host struct {
 	longestDelay  atomic.Int64
 	longestStall  atomic.Int64
 	syncDurations prometheus.Histogram
+	// retentionBytes is Config.LogRetentionBytes, within the bound of Config.LogSpace.
+	retentionBytes atomic.Int64
 	// snapshotSlots is a semaphore of the snapshots being sent.
 	snapshotSlots chan struct{}
 
@@ -139,12 +147,10 @@ type Host struct {
 	pendingWrites      []logWrite
 	prober             *probe.Prober
 	isProbeRoundQueued bool
-	// refusals has, by group, the last commit index at which an append found no space.
-	refusals map[uint64]spaceRefusal
 	// isTruncationDue is set while a log may be longer than the retention.
 	isTruncationDue, isTruncating bool
-	// releaseTime is that of the last pass of releaseAppliedEntries.
-	releaseTime time.Time
+	// checkpointedRetentionBytes is the greatest retention by which the groups' checkpoints are spaced.
+	checkpointedRetentionBytes int64
 }
 
 // NewHost starts a host with no groups.
@@ -161,11 +167,11 @@ func NewHost(config Config) *Host {
 		closing:            make(chan struct{}),
 		syncDurations:      newSyncDurationHistogram(),
 		groups:             map[uint64]*Group{},
-		refusals:           map[uint64]spaceRefusal{},
 		snapshotSlots:      make(chan struct{}, maxConcurrentSnapshots),
 		prober:             probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: config.CommitRegistry != nil}),
 	}
 	h.transport = newTransport(h)
+	h.updateRetention()
 	h.loops.Go(h.runEventLoop)
 	h.loops.Go(h.runLogWriter)
 	h.loops.Go(h.runRegistrar)
@@ -248,15 +254,13 @@ func (h *Host) call(action func()) {
 }
 
 func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
-	if !h.hasSpaceFor(message) {
+	if space := h.config.LogSpace; space != nil && len(message.Entries) > 0 && !space.HasLogSpace(int64(estimateMessageBytes(message))) {
 		return
 	}
 	if message.Probe.GetIsReply() {
 		h.receiveProbeReply(fromNodeID, message.Probe)
 	} else if message.Probe != nil {
 		h.answerProbe(fromNodeID, message.Probe)
-	} else if message.IsReplicatedIndexQuery || message.ReplicatedIndex != 0 {
-		h.receiveReleaseMessage(message)
 	} else if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
 		group.receiveMessage(fromNodeID, message)
 	} else if reply := h.answerForAbsentReplica(message); reply != nil {

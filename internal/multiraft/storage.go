@@ -101,7 +101,7 @@ func (h *Host) runLogWriter() {
 		clear(updates)
 		updates = updates[:0]
 		h.completeWrites(writes, err)
-		if bytesSinceCheckpoint >= h.getRetentionBytes()/retainedCheckpointCount {
+		if bytesSinceCheckpoint >= h.retentionBytes.Load()/retainedCheckpointCount {
 			bytesSinceCheckpoint = 0
 			h.events.Push(h.takeCheckpoint)
 		}

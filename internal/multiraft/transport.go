@@ -66,11 +66,7 @@ func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.Raf
 				return
 			}
 			for _, message := range batch.Messages {
-				if message.IsSpaceRefusal {
-					host.receiveSpaceRefusal(message)
-				} else {
-					host.receiveMessage(batch.FromNodeId, message)
-				}
+				host.receiveMessage(batch.FromNodeId, message)
 			}
 		})
 	}

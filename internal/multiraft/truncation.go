@@ -2,13 +2,11 @@ package multiraft
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Every group notes its applied index at each checkpoint, which comes after a
@@ -18,33 +16,44 @@ const (
 	retainedCheckpointCount = 4
 	// maxCheckpointCount bounds how long a live follower can delay truncation.
 	maxCheckpointCount = 4 * retainedCheckpointCount
-	// A release of entries costs a flush in each group. So it happens at most once in
-	// releaseInterval, and only if the entries of all groups have minReleaseBytes.
-	releaseInterval = 5 * time.Second
-	minReleaseBytes = 128 << 10
 )
 
 func (h *Host) takeCheckpoint() {
 	for _, group := range h.groups {
-		group.checkpoints = append(group.checkpoints, group.appliedIndex)
-		group.checkpoints = group.checkpoints[max(0, len(group.checkpoints)-maxCheckpointCount):]
+		group.checkpoints = append(group.checkpoints[1:], group.appliedIndex)
 	}
 	h.isTruncationDue = true
 	h.truncateLogs()
 }
 
-// estimateCheckpoints derives the checkpoints of earlier processes from the stored log.
+// estimateCheckpoints derives all checkpoints from the stored log.
 func (g *Group) estimateCheckpoints() {
-	config := g.host.config
-	for age := int64(retainedCheckpointCount - 1); age >= 0; age-- {
-		g.checkpoints = append(g.checkpoints, config.Log.FindIndexBefore(g.id, age*config.LogRetentionBytes/retainedCheckpointCount))
+	g.checkpoints = nil
+	for age := int64(maxCheckpointCount - 1); age >= 0; age-- {
+		g.checkpoints = append(g.checkpoints, g.host.config.Log.FindIndexBefore(g.id, age*g.host.retentionBytes.Load()/retainedCheckpointCount))
+	}
+}
+
+// updateRetention applies the bound of Config.LogSpace. Once that has halved the retention, the
+// checkpoints are estimated again, since no further write may cause one.
+func (h *Host) updateRetention() {
+	retentionBytes := h.config.LogRetentionBytes
+	if h.config.LogSpace != nil {
+		retentionBytes = min(retentionBytes, h.config.LogSpace.GetMaxRetentionBytes())
+	}
+	h.retentionBytes.Store(retentionBytes)
+	if h.checkpointedRetentionBytes = max(h.checkpointedRetentionBytes, retentionBytes); 2*retentionBytes < h.checkpointedRetentionBytes {
+		h.checkpointedRetentionBytes, h.isTruncationDue = retentionBytes, true
+		for _, group := range h.groups {
+			group.estimateCheckpoints()
+		}
 	}
 }
 
 // truncateLogs is called at each tick too. A flush or a follower that delays a truncation then
 // costs only the log that is written meanwhile, and the log shrinks without further writes.
 func (h *Host) truncateLogs() {
-	h.releaseAppliedEntries()
+	h.updateRetention()
 	if !h.isTruncationDue || h.isTruncating {
 		return
 	}
@@ -94,57 +103,9 @@ func (g *Group) truncateLog(maxIndex uint64) error {
 	return nil
 }
 
-// releaseAppliedEntries suspends the retention on a critical disk, which may take no further
-// write that would cause a checkpoint. Control entries are not refused there.
-func (h *Host) releaseAppliedEntries() {
-	if h.config.HasOnlyControlEntries || !h.config.Disk.IsCritical() {
-		return
-	}
-	if time.Since(h.releaseTime) < releaseInterval || h.config.Log.GetLiveBytes() < minReleaseBytes {
-		return
-	}
-	h.releaseTime = time.Now()
-	for _, g := range h.groups {
-		if g.leadership != nil {
-			g.releaseEntries(g.getReplicatedIndex())
-		} else if leaderID := g.node.BasicStatus().Lead; leaderID != raft.None && leaderID != g.id.Replica {
-			g.send(&pb.RaftMessage{To: leaderID, IsReplicatedIndexQuery: true})
-		}
-	}
-}
-
-// getReplicatedIndex returns, in a leader, the last applied entry that all replicas have. No replica
-// releases a later one: any of them may lead next, and no snapshot may fit on the disk of one that lags.
-func (g *Group) getReplicatedIndex() uint64 {
-	index := g.appliedIndex
-	g.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) { index = min(index, progress.Match) })
-	return index
-}
-
-// releaseEntries exempts the applied entries up to index from the retention.
-func (g *Group) releaseEntries(index uint64) {
-	g.releasedIndex, g.host.isTruncationDue = max(g.releasedIndex, min(index, g.appliedIndex)), true
-}
-
-// receiveReleaseMessage handles a query for the replicated index, or its reply. Neither is an input to Raft.
-func (h *Host) receiveReleaseMessage(message *pb.RaftMessage) {
-	g := h.groups[message.GroupId]
-	if g == nil || g.id.Replica != message.To {
-		return
-	}
-	if !message.IsReplicatedIndexQuery {
-		g.releaseEntries(message.ReplicatedIndex)
-	} else if index := g.getReplicatedIndex(); g.leadership != nil && index > 0 {
-		g.send(&pb.RaftMessage{To: message.From, ReplicatedIndex: index})
-	}
-}
-
-// getRetainedIndex returns the last index that is older than the retention, or released.
+// getRetainedIndex returns the last index that is older than the retention.
 func (g *Group) getRetainedIndex() uint64 {
-	if len(g.checkpoints) < retainedCheckpointCount {
-		return g.releasedIndex
-	}
-	return max(g.releasedIndex, g.checkpoints[len(g.checkpoints)-retainedCheckpointCount])
+	return g.checkpoints[maxCheckpointCount-retainedCheckpointCount]
 }
 
 func (g *Group) getTruncationIndex() uint64 {
@@ -157,8 +118,5 @@ func (g *Group) getTruncationIndex() uint64 {
 			index = min(index, max(progress.Match, snapshotIndex))
 		}
 	})
-	if len(g.checkpoints) == maxCheckpointCount {
-		return max(index, g.checkpoints[0])
-	}
-	return index
+	return max(index, g.checkpoints[0])
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -68,4 +69,24 @@ func (f countingFile) Sync() error {
 func (f countingFile) SyncData() error {
 	rpc.RecordDiskWrite(syncOverheadBytes)
 	return f.File.SyncData()
+}
+
+const (
+	// retentionSpaceDivisor divides the space that the Raft log can use into its retention. For a
+	// lagging follower the log grows to four times that, and its files take 1.4 times their entries.
+	retentionSpaceDivisor = 8
+	// minRetentionBytes limits the rate of the flushes that truncations cause.
+	minRetentionBytes = 2 << 20
+)
+
+// logSpace implements multiraft.LogSpace.
+type logSpace struct{ disk *diskspace.Budget }
+
+func (s logSpace) HasLogSpace(byteCount int64) bool {
+	return s.disk.GetSpareBytes(diskspace.Control) >= byteCount
+}
+
+func (s logSpace) GetMaxRetentionBytes() int64 {
+	usableBytes := s.disk.GetFileTotals(logDirectoryName).ByteCount + s.disk.GetSpareBytes(diskspace.Deletion)
+	return max(usableBytes/retentionSpaceDivisor, minRetentionBytes)
 }

@@ -213,11 +213,10 @@ func (n *Node) Serve() {
 func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, memberships multiraft.MembershipSource) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
-		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, Disk: n.Disk,
+		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, LogSpace: logSpace{n.Disk},
 		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: n.CommitRegistry, FailWithLostWrites: n.FailWithLostWrites,
-		// The coordinators' log is short, and commits of the stores wait for it.
-		HasOnlyControlEntries: n.identity.Role == "coordinator", HasProtobufCommands: true,
+		HasProtobufCommands: true,
 	})
 }
 

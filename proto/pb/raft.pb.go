@@ -449,14 +449,6 @@ type RaftMessage struct {
 	Probe *Probe `protobuf:"bytes,15,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Increasing. Set on the last of the appends that were queued together.
 	FlushId uint64 `protobuf:"varint,20,opt,name=flush_id,json=flushId,proto3" json:"flush_id,omitempty"`
-	// The sender has dropped an append of the receiver's term for lack of disk space.
-	IsSpaceRefusal bool `protobuf:"varint,160,opt,name=is_space_refusal,json=isSpaceRefusal,proto3" json:"is_space_refusal,omitempty"`
-	// In an append: the leader's log extends beyond commit, even if the entries of this message do not.
-	HasUncommittedEntries bool `protobuf:"varint,161,opt,name=has_uncommitted_entries,json=hasUncommittedEntries,proto3" json:"has_uncommitted_entries,omitempty"`
-	// A follower on a critical disk asks its leader for replicated_index.
-	IsReplicatedIndexQuery bool `protobuf:"varint,162,opt,name=is_replicated_index_query,json=isReplicatedIndexQuery,proto3" json:"is_replicated_index_query,omitempty"`
-	// The reply to that query: the last applied entry that all replicas have.
-	ReplicatedIndex uint64 `protobuf:"varint,163,opt,name=replicated_index,json=replicatedIndex,proto3" json:"replicated_index,omitempty"`
 	// In an append or a vote request, those of the sender's entries of log_term that end at index.
 	// In an acknowledgement, that of the entry of term at index. Zero is unknown.
 	// See internal/multiraft/entry_checksum.go.
@@ -603,34 +595,6 @@ func (x *RaftMessage) GetProbe() *Probe {
 func (x *RaftMessage) GetFlushId() uint64 {
 	if x != nil {
 		return x.FlushId
-	}
-	return 0
-}
-
-func (x *RaftMessage) GetIsSpaceRefusal() bool {
-	if x != nil {
-		return x.IsSpaceRefusal
-	}
-	return false
-}
-
-func (x *RaftMessage) GetHasUncommittedEntries() bool {
-	if x != nil {
-		return x.HasUncommittedEntries
-	}
-	return false
-}
-
-func (x *RaftMessage) GetIsReplicatedIndexQuery() bool {
-	if x != nil {
-		return x.IsReplicatedIndexQuery
-	}
-	return false
-}
-
-func (x *RaftMessage) GetReplicatedIndex() uint64 {
-	if x != nil {
-		return x.ReplicatedIndex
 	}
 	return 0
 }
@@ -1281,7 +1245,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x05offer\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x05offer\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"A\n" +
 	"\x18DelegateSnapshotResponse\x12%\n" +
-	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xec\x05\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xa8\x04\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1300,12 +1264,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x0erecovery_query\x18\r \x01(\v2\x17.cutwater.RecoveryQueryR\rrecoveryQuery\x12>\n" +
 	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\x12%\n" +
 	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\x12\x19\n" +
-	"\bflush_id\x18\x14 \x01(\x04R\aflushId\x12)\n" +
-	"\x10is_space_refusal\x18\xa0\x01 \x01(\bR\x0eisSpaceRefusal\x127\n" +
-	"\x17has_uncommitted_entries\x18\xa1\x01 \x01(\bR\x15hasUncommittedEntries\x12:\n" +
-	"\x19is_replicated_index_query\x18\xa2\x01 \x01(\bR\x16isReplicatedIndexQuery\x12*\n" +
-	"\x10replicated_index\x18\xa3\x01 \x01(\x04R\x0freplicatedIndex\x12\x1d\n" +
-	"\tchecksums\x18\xdc\x01 \x03(\x06R\tchecksums\"W\n" +
+	"\bflush_id\x18\x14 \x01(\x04R\aflushId\x12\x1d\n" +
+	"\tchecksums\x18\xdc\x01 \x03(\x06R\tchecksumsJ\x06\b\xa0\x01\x10\xa4\x01\"W\n" +
 	"\x05Probe\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x18\n" +

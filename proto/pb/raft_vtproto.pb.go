@@ -178,10 +178,6 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RecoveryReply = m.RecoveryReply.CloneVT()
 	r.Probe = m.Probe.CloneVT()
 	r.FlushId = m.FlushId
-	r.IsSpaceRefusal = m.IsSpaceRefusal
-	r.HasUncommittedEntries = m.HasUncommittedEntries
-	r.IsReplicatedIndexQuery = m.IsReplicatedIndexQuery
-	r.ReplicatedIndex = m.ReplicatedIndex
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -638,18 +634,6 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.FlushId != that.FlushId {
-		return false
-	}
-	if this.IsSpaceRefusal != that.IsSpaceRefusal {
-		return false
-	}
-	if this.HasUncommittedEntries != that.HasUncommittedEntries {
-		return false
-	}
-	if this.IsReplicatedIndexQuery != that.IsReplicatedIndexQuery {
-		return false
-	}
-	if this.ReplicatedIndex != that.ReplicatedIndex {
 		return false
 	}
 	if len(this.Checksums) != len(that.Checksums) {
@@ -1318,49 +1302,6 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xe2
-	}
-	if m.ReplicatedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicatedIndex))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x98
-	}
-	if m.IsReplicatedIndexQuery {
-		i--
-		if m.IsReplicatedIndexQuery {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x90
-	}
-	if m.HasUncommittedEntries {
-		i--
-		if m.HasUncommittedEntries {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x88
-	}
-	if m.IsSpaceRefusal {
-		i--
-		if m.IsSpaceRefusal {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x80
 	}
 	if m.FlushId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlushId))
@@ -2190,18 +2131,6 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.FlushId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FlushId))
-	}
-	if m.IsSpaceRefusal {
-		n += 3
-	}
-	if m.HasUncommittedEntries {
-		n += 3
-	}
-	if m.IsReplicatedIndexQuery {
-		n += 3
-	}
-	if m.ReplicatedIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicatedIndex))
 	}
 	if len(m.Checksums) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Checksums)*8)) + len(m.Checksums)*8
@@ -3576,85 +3505,6 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FlushId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceRefusal", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsSpaceRefusal = bool(v != 0)
-		case 161:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasUncommittedEntries", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasUncommittedEntries = bool(v != 0)
-		case 162:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicatedIndexQuery", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsReplicatedIndexQuery = bool(v != 0)
-		case 163:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicatedIndex", wireType)
-			}
-			m.ReplicatedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicatedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6107,85 +5957,6 @@ func (m *RaftMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FlushId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 160:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsSpaceRefusal", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsSpaceRefusal = bool(v != 0)
-		case 161:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasUncommittedEntries", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasUncommittedEntries = bool(v != 0)
-		case 162:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicatedIndexQuery", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsReplicatedIndexQuery = bool(v != 0)
-		case 163:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReplicatedIndex", wireType)
-			}
-			m.ReplicatedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReplicatedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -27,7 +27,7 @@ var errClosed = errors.New("raft log is closed")
 
 // limits holds the sizes that shape a Log. They are not part of the file format.
 type limits struct {
-	// segmentBytes is the length from which the next record starts a new segment.
+	// segmentBytes is the upper bound of getSegmentBytes.
 	segmentBytes uint32
 	// chunkBytes bounds what is read from disk to serve one small entry.
 	chunkBytes int
@@ -54,12 +54,11 @@ type Log struct {
 	segments     []*segment // consecutive numbers
 
 	// Only the writer uses the remaining fields.
-	tail           tailState
-	tailRecorder   TailRecorder // may be nil
-	isShortOfSpace func() bool  // may be nil
-	spareSegments  []uint32     // files below the first segment, kept for reuse
-	buffer         []byte
-	pendingRanges  map[ID]indexRange
+	tail          tailState
+	tailRecorder  TailRecorder // may be nil
+	spareSegments []uint32     // files below the first segment, kept for reuse
+	buffer        []byte
+	pendingRanges map[ID]indexRange
 }
 
 // Open recovers the log in directory, or creates an empty one, and locks the

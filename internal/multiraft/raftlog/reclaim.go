@@ -6,8 +6,21 @@ import (
 	"slices"
 )
 
-// slackSegments is the number of segments that never justify a relocation.
-const slackSegments = 4
+const (
+	// slackSegments is the number of segments that never justify a relocation.
+	slackSegments = 4
+	// minSegmentDivisor divides limits.segmentBytes into the segment size of an empty log.
+	minSegmentDivisor = 16
+	// checkpointBytesPerID is more than an ID takes in the checkpoint at the start of a segment.
+	checkpointBytesPerID = 128
+)
+
+// getSegmentBytes returns the length from which the next record starts a new segment. It is
+// proportional to the stored entries, so that a truncation also frees the slack and the spare files.
+func (l *Log) getSegmentBytes() int64 {
+	maxBytes := int64(l.limits.segmentBytes)
+	return min(maxBytes/minSegmentDivisor+int64(checkpointBytesPerID*len(l.index.groups))+l.index.usage.totalLiveBytes/slackSegments, maxBytes)
+}
 
 // reclaimSegments releases the oldest segments while they hold no stored entry
 // or are worth relocating. It stops relocating after half a segment's worth of
@@ -37,13 +50,10 @@ func (l *Log) reclaimSegments() error {
 // isWorthRelocating reports whether to copy the stored entries out of
 // segments[0]: either they are few, or most of segments is garbage.
 func (l *Log) isWorthRelocating(segments []*segment) bool {
-	if l.hasShortage() {
-		return l.isWorthRelocatingInShortage(segments)
-	}
 	if len(segments) <= slackSegments {
 		return false
 	}
-	usage, segmentBytes := &l.index.usage, int64(l.limits.segmentBytes)
+	usage, segmentBytes := &l.index.usage, l.getSegmentBytes()
 	if usage.liveBytes[segments[0].number] <= segmentBytes/8 {
 		return true
 	}
@@ -100,7 +110,7 @@ func (l *Log) releaseSegments(count int) (err error) {
 	for _, s := range released {
 		delete(l.index.usage.liveBytes, s.number)
 		err = errors.Join(err, s.file.Close())
-		if s.fileBytes <= 2*int64(l.limits.segmentBytes) {
+		if s.fileBytes <= 2*l.getSegmentBytes() {
 			l.spareSegments = append(l.spareSegments, s.number)
 		} else {
 			err = errors.Join(err, l.directory.fs.Remove(l.directory.getSegmentPath(s.number)))
@@ -109,9 +119,9 @@ func (l *Log) releaseSegments(count int) (err error) {
 	return errors.Join(err, l.trimSpareSegments())
 }
 
-// trimSpareSegments deletes the spare files beyond a share of the log's size, and all in a shortage.
+// trimSpareSegments deletes the spare files beyond a share of the log's size.
 func (l *Log) trimSpareSegments() error {
-	for len(l.spareSegments) > 1+len(l.segments)/3 || (len(l.spareSegments) > 0 && l.hasShortage()) {
+	for len(l.spareSegments) > 1+len(l.segments)/3 {
 		if err := l.directory.fs.Remove(l.directory.getSegmentPath(l.spareSegments[0])); err != nil {
 			return err
 		}

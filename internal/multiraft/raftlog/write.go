@@ -95,7 +95,7 @@ func (l *Log) commitRecord(record []byte, updates []Update, sync bool) error {
 	if cap(record) <= maxRetainedBufferBytes {
 		l.buffer = record
 	}
-	if l.tail.length >= l.getRotationBytes() {
+	if int64(l.tail.length) >= l.getSegmentBytes() {
 		if err := l.rotateSegment(); err != nil {
 			return err
 		}

@@ -75,45 +75,6 @@ func TestPrimaryRefusedAfterUnansweredPrewriteIsRolledBack(t *testing.T) {
 	})
 }
 
-// Failure: the entry is neither committed nor withdrawn, so no later one commits, however small.
-func TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		f.EnableBalancer()
-		f.SetCell(fixture.LeftRow, "before")
-		stopped := f.StoreNodes[2]
-		hasLargeEntry := func(m fixture.Message) bool {
-			return m.HasCommand(func(command *pb.Command) bool { return command.SizeVT() > 4<<10 })
-		}
-		// The follower stops before it has the entry.
-		f.AddFilter(func(m fixture.Message) bool { return m.To == stopped.Name && hasLargeEntry(m) })
-		entryCount := f.CountMessages(hasLargeEntry)
-		waitForStop := fixture.StartCall(func() error {
-			for entryCount.Load() == 0 && f.Ctx.Err() == nil {
-				time.Sleep(fixture.PollInterval)
-			}
-			stopped.Stop()
-			return nil
-		})
-		require.Error(t, f.CommitWhileFollowersFill(string(make([]byte, 512<<10)), 7<<20))
-		require.NoError(t, <-waitForStop)
-
-		commitSafePoint := func() error {
-			ctx, cancel := context.WithTimeout(f.Ctx, 30*time.Second)
-			defer cancel()
-			_, err := f.Router.CallRow(ctx, fixture.EncodeRow(fixture.LeftRow), &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.AllocateTimestamp()}}})
-			return err
-		}
-		require.NoError(t, commitSafePoint())
-		f.StoreNodes[1].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
-		f.RetryUntilSuccess("commit a safe point once the follower has space", commitSafePoint)
-		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
-		stopped.Start()
-		f.SetCell(fixture.LeftRow, "after")
-		f.Workload.VerifyReplicas()
-	})
-}
-
 // Failure: the files of a transfer that never resumes stay on the target for good.
 func TestRestartedStoreDeletesFilesOfAbandonedTransfer(t *testing.T) {
 	for name, test := range map[string]struct {

@@ -59,31 +59,3 @@ func TestPinBelowSafePointOfShardIsRefused(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrSnapshotTooOld)
 	})
 }
-
-func TestFullFollowersCommitEntryThatQuorumNeeds(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f, value := fixture.Start(t, clustertest.Options{}), string(make([]byte, 8<<10))
-		require.NoError(t, f.CommitWhileFollowersFill(value, 12<<20))
-		require.Equal(t, value, f.GetCell(fixture.LeftRow))
-	})
-}
-
-// The simulated disk gains no space from the deletion of its ballast. That stands for earlier
-// admitted entries that have taken this space.
-func TestFullFollowersCommitAdmittedEntriesBeyondHalfTheBallast(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		require.NoError(t, fixture.Start(t, clustertest.Options{}).CommitWhileFollowersFill(string(make([]byte, 8<<10)), 7<<20))
-	})
-}
-
-// Failure: the entry stays uncommitted, and so does every later one, such as the safe point of a backup.
-func TestEntryThatNoQuorumCanStoreIsWithdrawn(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		f.EnableBalancer()
-		f.SetCell(fixture.LeftRow, "before")
-		require.ErrorIs(t, f.CommitWhileFollowersFill(string(make([]byte, 512<<10)), 7<<20), client.ErrDiskFull)
-		require.NoError(t, f.CallRow(fixture.LeftRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.AllocateTimestamp()}}}))
-		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
-	})
-}

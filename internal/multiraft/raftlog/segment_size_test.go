@@ -1,0 +1,33 @@
+package raftlog
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// Failure: the slack and the spare files keep the size that they had in the long log.
+func TestFilesOfTruncatedLogShrinkWithItsEntries(t *testing.T) {
+	fs, idleID := vfs.NewCrashableMem(), ID{Group: 2}
+	l := openTestLog(t, fs)
+	require.NoError(t, l.Write(newAppend(idleID, 1, "idle"), true))
+	segmentBytes, data := int(testLimits.segmentBytes), strings.Repeat("b", 100)
+	entryCount := 10 * segmentBytes / len(data)
+	for index := range entryCount {
+		require.NoError(t, l.Write(newAppend(testID, uint64(index+1), data), true))
+	}
+	require.Greater(t, measureDiskBytes(t, fs), 10*segmentBytes)
+
+	// As in a catalog, each write replaces one record.
+	for range segmentBytes / len(data) {
+		updates := newAppend(testID, 1, data)
+		updates[0].Remove = true
+		require.NoError(t, l.Write(updates, true))
+	}
+	require.Less(t, measureDiskBytes(t, fs), segmentBytes)
+	recovered := openTestLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	require.Equal(t, []string{"idle"}, readData(t, recovered, idleID))
+	require.Equal(t, []string{data}, readData(t, recovered, testID))
+}
