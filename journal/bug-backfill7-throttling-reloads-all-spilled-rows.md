@@ -6,8 +6,8 @@
 
 **Cause:** reloads ignore blocked rows, since those spill again. The queue of a throttling observer never spills.
 
-**Fix:** none was attempted; the bug is **open**, as `throttling-observer-reloads-all-spilled-rows`. A bound on reloads would leave valid rows waiting behind failed ones. The other option is to keep spilling the blocked rows while a spill exists.
+**Fix:** while such an observer has a spill, its blocked rows spill again. A bound on reloads was rejected, since it would leave valid rows waiting behind failed ones.
 
-**Test:** `TestThrottlingObserverReloadsBoundedNumberOfFailedRows` in `internal/store/notification`, which is expected to fail.
+**Test:** `TestThrottlingObserverReloadsBoundedNumberOfFailedRows`.
 
-**Cost:** none.
+**Cost:** until the spill has ended, failed rows do not stop the observed writes for long, as before the registration changed.

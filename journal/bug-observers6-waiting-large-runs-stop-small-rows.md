@@ -10,11 +10,10 @@
 
 The small row is now observed after 0.1 s. The script of the memory bug peaked at 718 MiB of 768, and at 783 MiB of 1,024, in one run each.
 
-**Still open:** `large-run-backlog-delays-small-rows`. Once more than 16 runs wait, they fill the batch slots again, and the worker asks for help as with any slow observer. The stores offer rows in order and do not know their sizes, so to reach a small row a worker has to set aside every large one before it. Two ways were weighed, and not built:
+**The remainder,** `large-run-backlog-delays-small-rows`: once more than 16 runs waited, they filled the batch slots again. The stores offer rows in order and do not know their sizes, so to reach a small row a worker has to set aside every large one before it.
 
-- Without a limit, one worker would claim the whole backlog and never look saturated, so standby workers would stay idle.
-- Rows that are reported as waiting are offered again in one claim at a time for each shard. That limits their parallelism, delays other retries, and lets new large rows overtake them without a bound.
+**Second fix.** Every waiting run releases its batch slot, and the exchange of slots is gone. The limit had two other purposes, and each now has a rule of its own: above 16 waiting runs a worker reports itself as saturated, and after a minute a run returns its rows to the stores, where any worker can claim them. Returning them immediately was rejected, since a worker would then repeat the first 24 MiB of each large run without a pause.
 
-**Tests.** `TestSmallRowCommitsWhileLargeRunsWait` fails without the fix. So does `TestConcurrentLargeRunsHoldMemoryOfOne` at 768 MiB and 1 GiB, which it did not cover before; it also fails if those budgets have no limit on large runs. `TestLargeRunsAboveWaitingLimitCommit` deadlocks without the direct exchange, and marks the open part as expected to fail. Its first version relied on new claims to fill the slots, and passed without the exchange; it now forces that with a conflict.
+**Tests.** `TestSmallRowCommitsWhileLargeRunsWait`, with 24 large rows, `TestLargeRunsAreClaimedAgainAfterSlotWaitTimeout` and `TestConcurrentLargeRunsHoldMemoryOfOne`.
 
-**Cost.** Up to 16 more batches stay claimed by a worker, where no other can process them, before it asks for help.
+**Cost.** Large rows can stay claimed by one worker for a minute while another is idle. A backlog of more than a minute repeats the start of its runs once a minute, and loses their order.

@@ -142,10 +142,15 @@ func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows 
 	if results, err := r.attemptTransaction(ctx, admission, begin, rows); !errors.Is(err, errNoLargeRunSlot) {
 		return results, err
 	}
-	if err := admission.waitForSlot(ctx); err != nil {
-		return nil, err
+	if admission.waitForSlot(ctx) {
+		return r.attemptTransaction(ctx, admission, r.client.Begin, rows)
 	}
-	return r.attemptTransaction(ctx, admission, r.client.Begin, rows)
+	// A result without a timestamp or an error returns its row to the end of the store's queue.
+	results := make([]client.RowResult, len(rows))
+	for index, row := range rows {
+		results[index].Row = row.Row
+	}
+	return results, ctx.Err()
 }
 
 func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmission, begin beginFunc, rows []claimedRow) (_ []client.RowResult, err error) {

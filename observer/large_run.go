@@ -3,14 +3,15 @@ package observer
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 )
 
 // The size of a run is unknown until it has read its cells. So each run starts without a
 // reservation, and needs one of the worker's largeRunSlots to pass maxSmallRunBytes. If none is
-// free, it is discarded and repeated once it has one. It holds no data and no lock meanwhile, and
-// the wait does not count toward runTimeout. Up to maxWaitingRunCount runs wait without a batch slot.
+// free, it is discarded and repeated once it has one. During that wait it holds no data, no lock and
+// no batch slot, so the worker continues to claim rows, and reaches the small ones behind it.
 
 const (
 	// maxSmallRunBytes bounds the values that a run gets and the keys and values that it writes. With
@@ -19,9 +20,11 @@ const (
 	// memoryBytesPerLargeRun is the share of Options.MemoryBytes for one larger run, which can hold
 	// nearly half of it, and the small runs beside it.
 	memoryBytesPerLargeRun = 1 << 30
-	// maxWaitingRunCount bounds the claimed rows that wait in one worker, where no other worker can
-	// process them. Further runs keep their batch slots, so the worker stops claiming rows.
+	// Above maxWaitingRunCount a worker reports itself as saturated, which activates another one.
 	maxWaitingRunCount = 16
+	// slotWaitTimeout is how long rows wait in one worker before they return to their stores, where
+	// any worker can claim them. It also bounds the rows that wait.
+	slotWaitTimeout = runTimeout
 )
 
 var errNoLargeRunSlot = errors.New("the run exceeds the memory that is free in its worker, and will be repeated")
@@ -52,44 +55,20 @@ func (a *runAdmission) tryAcquireSlot() bool {
 	return a.hasSlot
 }
 
-// waitForSlot gives up the caller's batch slot during the wait, and always returns with one.
-func (a *runAdmission) waitForSlot(ctx context.Context) error {
-	if err := a.suspendBatch(ctx); err != nil {
-		return err
-	}
-	defer a.resumeBatch()
+// waitForSlot reports whether it has acquired a slot of largeRunSlots within slotWaitTimeout. It
+// releases the caller's batch slot during the wait, and always returns with one.
+func (a *runAdmission) waitForSlot(ctx context.Context) bool {
+	<-a.slots
+	a.waitingRunCount.Add(1)
 	select {
 	case a.largeRunSlots <- struct{}{}:
 		a.hasSlot = true
-		return nil
+	case <-time.After(slotWaitTimeout):
 	case <-ctx.Done():
-		return ctx.Err()
 	}
-}
-
-// suspendBatch exchanges the caller's element of slots for one of waitingRunSlots, unless ctx ends first.
-func (w *worker) suspendBatch(ctx context.Context) error {
-	// A worker whose runs all wait for a call of Observe is stalled by its observer.
-	w.observingCount.Add(1)
-	defer w.observingCount.Add(-1)
-	select {
-	case w.waitingRunSlots <- struct{}{}:
-		<-w.slots
-	case <-w.slotExchanges:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	return nil
-}
-
-// resumeBatch reverses suspendBatch. If every element of slots belongs to a run that is blocked
-// in suspendBatch, only a direct exchange with one of them avoids a deadlock.
-func (w *worker) resumeBatch() {
-	select {
-	case w.slots <- struct{}{}:
-		<-w.waitingRunSlots
-	case w.slotExchanges <- struct{}{}:
-	}
+	a.waitingRunCount.Add(-1)
+	a.slots <- struct{}{}
+	return a.hasSlot
 }
 
 func (a *runAdmission) releaseSlot() {

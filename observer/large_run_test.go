@@ -14,18 +14,17 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// maxWaitingRunCount is the documented number of large runs that wait without a batch slot.
+// maxWaitingRunCount is the number of waiting runs above which a worker is saturated.
 const maxWaitingRunCount = 16
 
 // runBehindLargeRows writes a small row after largeRowCount large ones, the first of whose runs
-// blocks, on a worker with two batch slots. It returns the number of runs that committed
-// meanwhile. It then unblocks that run, and requires that each row commits once.
-func runBehindLargeRows(t *testing.T, largeRowCount int) (earlyCommitCount int64) {
+// blocks, on a worker with two batch slots. It returns the number of runs that have committed 5 s
+// later. After extraDelay it unblocks that run, and requires that each row commits once.
+func runBehindLargeRows(t *testing.T, largeRowCount int, extraDelay time.Duration) (earlyCommitCount int64) {
 	const memoryBytes, concurrency, valueBytes, valueCount = 768 << 20, 2, 1 << 20, 25
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout+extraDelay)
 	defer cancel()
 	f := &fixture{t, ctx, clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)}).NewClient()}
 
@@ -50,10 +49,7 @@ func runBehindLargeRows(t *testing.T, largeRowCount int) (earlyCommitCount int64
 		if admittedCount.Add(1) > 1 {
 			return nil
 		}
-		select {
-		case <-mayReturn:
-		case <-ctx.Done():
-		}
+		<-mayReturn
 		// The batch keeps its slot for the retry, while its large-run slot passes to a waiting run.
 		return client.ErrConflict
 	}
@@ -61,32 +57,28 @@ func runBehindLargeRows(t *testing.T, largeRowCount int) (earlyCommitCount int64
 
 	f.setRows(largeRowCount, "value")
 	time.Sleep(15 * time.Second)
-	require.EqualValues(t, min(largeRowCount-1, maxWaitingRunCount+concurrency-1), refusedCount.Load(), "waiting runs")
+	assert.EqualValues(t, largeRowCount-1, refusedCount.Load(), "waiting runs")
 	committed := f.commitWrites(func(transaction client.ReadWriter) { transaction.Set(newKey("source", "small"), nil) })
 	time.Sleep(5 * time.Second)
 	earlyCommitCount = f.getTotal(target)
 
+	time.Sleep(extraDelay)
 	close(mayReturn)
 	f.waitForObserver(target, committed)
 	require.EqualValues(t, largeRowCount+1, f.getTotal(target))
-	require.LessOrEqual(t, refusedCount.Load(), int64(largeRowCount), "a run was refused twice")
+	require.Equal(t, extraDelay > 0, refusedCount.Load() > int64(largeRowCount), "%d runs were refused", refusedCount.Load())
 	return earlyCommitCount
 }
 
 // Failure: runs that wait for a large-run slot keep their batch slots.
 func TestSmallRowCommitsWhileLargeRunsWait(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		require.EqualValues(t, 1, runBehindLargeRows(t, 1+maxWaitingRunCount))
+		require.EqualValues(t, 1, runBehindLargeRows(t, maxWaitingRunCount+8, 0))
 	})
 }
 
-// Failure: the run that has the large-run slot needs a batch slot, and all of those belong to
-// runs that wait for it. That deadlock fails runBehindLargeRows, outside the expected failure.
-func TestLargeRunsAboveWaitingLimitCommit(t *testing.T) {
+func TestLargeRunsAreClaimedAgainAfterSlotWaitTimeout(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		earlyCommitCount := runBehindLargeRows(t, maxWaitingRunCount+8)
-		knownbug.ExpectFailure(t, "large-run-backlog-delays-small-rows", func(t require.TestingT) {
-			require.EqualValues(t, 1, earlyCommitCount)
-		})
+		require.EqualValues(t, 1, runBehindLargeRows(t, 4, time.Minute))
 	})
 }

@@ -97,7 +97,7 @@ func (g *gatherer) measureLoads(now time.Time) (loads []client.StoreLoad) {
 	_, remainingCount := g.sumSources(now)
 	waitStart := g.slotWaitStart
 	isStalled := now.Sub(waitStart) > stallTimeout && int(g.observingCount.Load()) == cap(g.slots)
-	isSaturated := !waitStart.IsZero() && (remainingCount > 0 && g.isObserverBound.Load() || isStalled)
+	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || (!waitStart.IsZero() && (remainingCount > 0 && g.isObserverBound.Load() || isStalled))
 	for _, s := range g.sources {
 		load := s.getRate(now) / fullRate
 		if isSaturated {

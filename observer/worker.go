@@ -62,10 +62,8 @@ type worker struct {
 	slots chan struct{}
 	// largeRunSlots, unless nil, has an element for each run above maxSmallRunBytes.
 	largeRunSlots chan struct{}
-	// waitingRunSlots has an element for each run that waits for largeRunSlots without one of slots.
-	waitingRunSlots chan struct{}
-	// slotExchanges swaps the sender's element of waitingRunSlots with the receiver's element of slots.
-	slotExchanges chan struct{}
+	// waitingRunCount counts the runs that wait for largeRunSlots.
+	waitingRunCount atomic.Int64
 	// observingCount counts the calls of Observe in progress.
 	observingCount atomic.Int64
 }
@@ -82,7 +80,6 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 		slots:  make(chan struct{}, options.getConcurrency()),
 	}
 	w.largeRunSlots = options.newLargeRunSlots()
-	w.waitingRunSlots, w.slotExchanges = make(chan struct{}, maxWaitingRunCount), make(chan struct{})
 	w.name = cmp.Or(options.Name, fmt.Sprintf("%016x", w.id))
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)

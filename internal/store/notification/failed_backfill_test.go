@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // newFailedBackfill returns a shard with listedCount backfilled rows on which the observer has failed.
@@ -47,7 +45,7 @@ func TestBackfilledRowsAreNoBacklogForBulkWrites(t *testing.T) {
 	require.Equal(t, Backlog{RowCount: 1, MaxAge: time.Second}, s.MeasureBacklog(testObserver, s.now))
 }
 
-// The queue of a throttling observer never spills, but it reloads what it had spilled before.
+// Failure: the queue of a throttling observer never spills, but reloads all that it had spilled before.
 func TestThrottlingObserverReloadsBoundedNumberOfFailedRows(t *testing.T) {
 	t.Parallel()
 	const maxRowCount = 2 * blockedBacklogFactor * testBacklog
@@ -64,8 +62,20 @@ func TestThrottlingObserverReloadsBoundedNumberOfFailedRows(t *testing.T) {
 			break
 		}
 	}
-	rowCount := len(s.byObserver[testObserver].rows)
-	knownbug.ExpectFailure(t, "throttling-observer-reloads-all-spilled-rows", func(t require.TestingT) { require.LessOrEqual(t, rowCount, maxRowCount) })
+	require.LessOrEqual(t, len(s.byObserver[testObserver].rows), maxRowCount)
+
+	processedRows := map[string]bool{}
+	for range 2 * maxRowCount {
+		s.advanceTime(time.Hour)
+		if claim := s.claimRows(100 * testBacklog); claim != nil {
+			for _, row := range claim.rows {
+				processedRows[string(row.Row)] = true
+			}
+			s.finishClaim(claim, "")
+		}
+		s.runSpills()
+	}
+	require.Len(t, processedRows, 2*maxRowCount, "rows of the corrected observer")
 }
 
 // Failure: a new leader knows neither the step nor the failures, and counts each backfilled row as backlog.

@@ -43,10 +43,15 @@ type SpillStep struct {
 func (s *Queues) PlanSpills() (steps []SpillStep) {
 	limit := max(s.maxBacklog, reloadDivisor)
 	for observer, q := range s.byObserver {
+		readyLimit := queueSize{limit, s.getReadyWeightLimit()}
 		if FindColumn(s.Columns, observer).GetThrottlesWrites() {
-			continue
+			if s.Spills.GetByObserver()[observer] == nil {
+				continue
+			}
+			// Refused writes do not bound the reloads of an earlier spill, so the rows that fail spill again.
+			readyLimit = queueSize{math.MaxInt, math.MaxInt}
 		}
-		if rows := s.selectExcess(observer, q, queueSize{limit, s.getReadyWeightLimit()}, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
+		if rows := s.selectExcess(observer, q, readyLimit, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
 			steps = append(steps, SpillStep{Observer: observer, Rows: rows})
 		}
 	}
