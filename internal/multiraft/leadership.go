@@ -100,6 +100,8 @@ type Proposal struct {
 	Term       uint64
 	Command    []byte
 	Attachment any
+	// IsUrgent selects the behavior of Group.Propose instead.
+	IsUrgent bool
 	// Done gets the result. With nil it runs on the group's apply goroutine. With an
 	// error it may run on the event loop, and must not block.
 	Done func(error)
@@ -110,7 +112,7 @@ type Proposal struct {
 func (h *Host) ProposeAll(proposals []Proposal) {
 	h.events.Push(func() {
 		for _, p := range proposals {
-			p.Group.enqueueProposal(p.Term, &proposal{entry: &raftpb.Entry{Data: p.Command}, attachment: p.Attachment, done: p.Done, isLazy: true})
+			p.Group.enqueueProposal(p.Term, &proposal{entry: &raftpb.Entry{Data: p.Command}, attachment: p.Attachment, done: p.Done, isLazy: !p.IsUrgent})
 		}
 	})
 }

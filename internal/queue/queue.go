@@ -49,6 +49,16 @@ func Signal(channel chan<- struct{}) {
 	}
 }
 
+// AcquireSlot takes a slot of a semaphore, unless cancelled is closed first.
+func AcquireSlot(slots chan<- struct{}, cancelled <-chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-cancelled:
+		return false
+	}
+}
+
 // CountPrefix returns how many of the first items have sizes that sum to at
 // most maxBytes, but at least one.
 func CountPrefix[T any](items []T, maxBytes int, getSize func(T) int) int {

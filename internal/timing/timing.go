@@ -69,6 +69,9 @@ const (
 const (
 	// StreamKeepAliveInterval separates a store's messages on a stream with pending requests.
 	StreamKeepAliveInterval = 400 * time.Millisecond
+	// StoreWaitTimeout is how long a request waits in a store for a lock, or for rows to claim,
+	// before the client has to repeat it. It makes cancellation unnecessary.
+	StoreWaitTimeout = time.Second
 	// LinkProbeDelay is the least time without a response after which a network link is probed.
 	LinkProbeDelay = 600 * time.Millisecond
 	// StreamIdleTimeout is how long a store with pending requests may send nothing.
