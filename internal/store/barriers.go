@@ -30,13 +30,13 @@ type barrierState struct {
 // readBarriers returns the durable barriers, which are empty if there is no file.
 func (s *store) readBarriers() (*pb.Barriers, error) {
 	stored := &pb.Barriers{}
-	if err := s.ReadChecksummedFile(barriersFileName, stored.UnmarshalVT); errors.Is(err, fs.ErrNotExist) {
+	if err := s.node.ReadChecksummedFile(barriersFileName, stored.UnmarshalVT); errors.Is(err, fs.ErrNotExist) {
 		return stored, nil
 	} else if err != nil {
 		return nil, err
 	}
 	// The writer may have renamed the file without syncing its name yet.
-	return stored, s.SyncDirectory(s.DataDirectory)
+	return stored, s.node.SyncDirectory(s.node.DataDirectory)
 }
 
 // requestBarriers has the barriers of response and the cached directory stored.
@@ -56,7 +56,7 @@ func (h *heartbeater) runBarrierWrites() {
 		}
 		if err := h.writeBarriers(); err != nil {
 			if h.ctx.Err() == nil {
-				h.Fail(err)
+				h.node.Fail(err)
 			}
 			return
 		}
@@ -77,7 +77,7 @@ func (h *heartbeater) writeBarriers() error {
 // storeBarriers adds the present position of the coordinators to next.
 func (h *heartbeater) storeBarriers(next *pb.Barriers) error {
 	next.CoordinatorPosition = h.coordinatorPosition.Load()
-	if err := h.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
+	if err := h.node.WriteChecksummedFile(barriersFileName, pb.MustMarshal(next)); err != nil {
 		return err
 	}
 	h.barriers.stored.Store(next)
@@ -92,7 +92,7 @@ func (h *heartbeater) writeLastPosition() {
 		return
 	}
 	if err := h.storeBarriers(stored.CloneVT()); err != nil {
-		h.Logger.Warn("the position of the coordinators was not stored at shutdown", "error", err)
+		h.node.Logger.Warn("the position of the coordinators was not stored at shutdown", "error", err)
 	}
 }
 
@@ -148,5 +148,5 @@ func (s *store) describeBarriers(description *pb.StoreDescription) error {
 	stored, err := s.readBarriers()
 	description.FencedNodeIds, description.StoreNodeIds = stored.GetFencedNodeIds(), listStoreNodeIDs(stored)
 	description.CoordinatorGroup = stored.GetCoordinatorGroup()
-	return s.checkEngineError(err)
+	return s.engine.CheckError(err)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"testing"
@@ -9,10 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -22,43 +24,42 @@ func startCall(call func() error) <-chan error {
 	return result
 }
 
+func freezeCheckpoint(r *replica.Replica) storage.Checkpoint {
+	return storage.Checkpoint{Checkpoint: r.GetWriter().GetCheckpoint(r.GetState()), Mark: r.Storage.Tree.Freeze()}
+}
+
 func TestLogIsReleasedOnlyUpToStoredCheckpoint(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	f.setCells("stored", "a")
-	storedIndex := r.state.Load().AppliedIndex
+	storedIndex := r.GetState().AppliedIndex
 	// The checkpoint does not include what is applied while its run is written.
 	f.interruptNextRun(func() { f.setCells("applied", "b") })
-	require.NoError(t, r.writeCheckpoint())
+	require.NoError(t, r.WriteCheckpoint())
 	index, err := r.MakeDurable(storedIndex + 1)
 	require.NoError(t, err)
 	require.Equal(t, storedIndex, index)
-	require.True(t, r.needsCheckpoint.Load())
+	require.True(t, r.Storage.IsCheckpointRequested())
 	require.Equal(t, []string{"a=stored", "b=applied"}, f.listVersions("a"))
 
 	f.cyclePower()
-	require.Equal(t, storedIndex, f.getReplica("a").state.Load().AppliedIndex)
+	require.Equal(t, storedIndex, f.getReplica("a").GetState().AppliedIndex)
 	require.Equal(t, []string{"a=stored"}, f.listVersions("a"))
 }
 
-// Two checkpoints can take catalogMutex in the opposite order of their creation.
+// Two checkpoints can be stored in the opposite order of their creation.
 func TestDelayedCheckpointDoesNotReplaceLaterOne(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	f.setCells("x", "a")
-	r.catalogMutex.Lock()
-	delayed := startCall(r.writeCheckpoint)
-	f.waitUntil("the memtable is frozen", func() bool { return r.tree.GetStatus().ActiveBytes == 0 })
+	delayed := freezeCheckpoint(r)
 	f.setCells("x", "b")
-	later := checkpoint{r.writer.GetCheckpoint(r.state.Load()), r.tree.Freeze()}
-	require.NoError(t, r.flushTree(later, func(runs lsm.Partitions) error {
-		return f.catalog.commit(new(catalogEdit).putReplica(later.Checkpoint, runs))
-	}))
-	r.catalogMutex.Unlock()
-	require.NoError(t, <-delayed)
+	later := freezeCheckpoint(r)
+	require.NoError(t, r.Storage.StoreCheckpoint(later))
+	require.NoError(t, r.Storage.StoreCheckpoint(delayed))
 
 	f.cyclePower()
-	require.Equal(t, later.State.AppliedIndex, f.getReplica("a").state.Load().AppliedIndex)
+	require.Equal(t, later.State.AppliedIndex, f.getReplica("a").GetState().AppliedIndex)
 }
 
 // A checkpoint that was taken before its replica stopped would store the state with
@@ -67,11 +68,10 @@ func TestCheckpointIsNotStoredAfterReplicaStops(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	f.setCells("x", "a")
-	require.NoError(t, r.writeCheckpoint())
-	r.closeTree()
-	// The checkpoint has passed this check.
-	r.isAbandoned = false
-	require.ErrorIs(t, r.writeCheckpoint(), multiraft.ErrStopped)
+	require.NoError(t, r.WriteCheckpoint())
+	checkpoint := freezeCheckpoint(r)
+	r.Storage.Close()
+	require.ErrorIs(t, r.Storage.StoreCheckpoint(checkpoint), multiraft.ErrStopped)
 	f.cyclePower()
 	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
 }
@@ -81,7 +81,7 @@ func TestPartlyAppliedBatchIsNeitherStoredNorSent(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	require.Error(t, r.Apply([]multiraft.Entry{newEntry(r, f.newCommit("a", mvcc.OperationSet, "x")), {Command: []byte{0xff}}}))
-	require.ErrorIs(t, r.writeCheckpoint(), multiraft.ErrStopped)
+	require.ErrorIs(t, r.WriteCheckpoint(), multiraft.ErrStopped)
 	_, err := r.OpenSnapshot()
 	require.ErrorIs(t, err, multiraft.ErrStopped)
 }
@@ -99,7 +99,7 @@ func TestSplitAndMergeAreDurableWhenApplied(t *testing.T) {
 	f.mergeShards("a", "n")
 	for range 2 {
 		require.Equal(t, []string{"a=x", "b=y", "n=x", "o=y"}, f.listVersions("n"))
-		require.Equal(t, []uint64{1}, f.catalog.listShards(recordRuns))
+		require.Equal(t, []uint64{1}, f.engine.Catalog.ListShards(storage.RecordRuns))
 		f.cyclePower()
 	}
 }
@@ -109,13 +109,13 @@ func TestSharedFileIsDeletedWithItsLastReplica(t *testing.T) {
 	f.setCells("x", "a", "n")
 	f.splitShard("m", 2)
 	f.setCells("y", "a")
-	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	f.waitForFileCount(2)
-	f.destroyReplica(f.getReplica("a"), 1, nil, nil)
+	f.replicas.DestroyReplica(f.getReplica("a"), 1, nil, nil)
 	f.waitForFileCount(1)
 	f.cyclePower()
 	require.Equal(t, []string{"n=x"}, f.listVersions("n"))
-	f.destroyReplica(f.getReplica("n"), 1, nil, nil)
+	f.replicas.DestroyReplica(f.getReplica("n"), 1, nil, nil)
 	f.waitForFileCount(0)
 }
 
@@ -130,7 +130,7 @@ func TestRunOfInterruptedCheckpointIsDeletedAtStart(t *testing.T) {
 func TestStoppedReplicaOpensNoSnapshot(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
-	r.closeTree()
+	f.replicas.DestroyReplica(r, 0, nil, nil)
 	_, err := r.OpenSnapshot()
 	require.ErrorIs(t, err, multiraft.ErrStopped)
 }
@@ -140,7 +140,7 @@ func TestFailedCatalogWriteKeepsTheNewRun(t *testing.T) {
 	f := startFixture(t)
 	runs := f.writeUnnamedRun()
 	f.injector.Store(new(func(errorfs.Op) error { return syscall.EIO }))
-	require.ErrorIs(t, f.catalog.commit(new(catalogEdit).putRuns(1, runs)), syscall.EIO)
+	require.ErrorIs(t, f.engine.Catalog.Commit(new(storage.CatalogEdit).PutRuns(1, runs)), syscall.EIO)
 	f.injector.Store(nil)
 	runs.Release()
 	f.stopStore()
@@ -166,14 +166,14 @@ func TestLogIsRemovedAfterTheCatalogDropsItsReplica(t *testing.T) {
 	r := f.getReplica("a")
 	var logsAtSync []raftlog.ID
 	f.injector.Store(new(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, catalogDirectoryName) {
-			logsAtSync = f.ListLogs()
+		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, catalogDirectory) {
+			logsAtSync = f.node.ListLogs()
 		}
 		return nil
 	}))
-	f.destroyReplica(r, 1, nil, nil)
-	require.Equal(t, []raftlog.ID{r.id}, logsAtSync)
-	require.Empty(t, f.ListLogs())
+	f.replicas.DestroyReplica(r, 1, nil, nil)
+	require.Equal(t, []raftlog.ID{r.ID}, logsAtSync)
+	require.Empty(t, f.node.ListLogs())
 }
 
 // Failure: a split or a merge waits for disk space with the lifecycle lock, which the
@@ -184,7 +184,7 @@ func TestRangeChangeWithoutDiskSpaceLetsReplicasBeDestroyed(t *testing.T) {
 			return &pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{Row: []byte("b"), RightShardId: 3}}}
 		},
 		"merge": func(f *fixture) *pb.Command {
-			intent := &pb.MergeIntent{Left: f.getReplica("a").getShard(), Right: f.getReplica("m").getShard()}
+			intent := &pb.MergeIntent{Left: f.getReplica("a").GetShard(), Right: f.getReplica("m").GetShard()}
 			newStep := func(step pb.MergeCommand_Step) *pb.Command {
 				return &pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent}}}
 			}
@@ -202,16 +202,12 @@ func TestRangeChangeWithoutDiskSpaceLetsReplicasBeDestroyed(t *testing.T) {
 			// After a failure, this lets the store stop.
 			defer f.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 40, TotalBytes: 1 << 40})
 			applied := startCall(func() error { return r.Apply([]multiraft.Entry{newEntry(r, command)}) })
-			f.waitUntil("the flush has begun", func() bool {
-				isIdle := r.catalogMutex.TryLock()
-				if isIdle {
-					r.catalogMutex.Unlock()
-				}
-				return !isIdle
-			})
-			require.Empty(t, f.lifecycle, "the flush holds the lifecycle lock")
+			f.waitUntil("the flush has begun", func() bool { return r.Storage.Tree.GetStatus().ActiveBytes == 0 })
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			require.NoError(t, f.replicas.WithLifecycle(ctx.Done(), func() error { return nil }), "the flush holds the lifecycle lock")
 
-			f.destroyReplica(r, r.id.Replica, nil, nil)
+			f.replicas.DestroyReplica(r, r.ID.Replica, nil, nil)
 			require.ErrorIs(t, <-applied, multiraft.ErrStopped)
 			require.Nil(t, f.getReplica("a"))
 			require.NoError(t, f.ctx.Err())
@@ -224,13 +220,16 @@ func TestFlushBeforeSplitPrecedesItsEntry(t *testing.T) {
 	f := startFixture(t)
 	f.setCells("flushed", "a")
 	r := f.getReplica("a")
-	previousIndex := r.state.Load().AppliedIndex
+	previousIndex := r.GetState().AppliedIndex
 	split := newEntry(r, &pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{Row: []byte("m"), RightShardId: 2}}})
-	f.lifecycle <- struct{}{}
-	applied := startCall(func() error { return r.Apply([]multiraft.Entry{split}) })
-	f.waitUntil("the flush is stored", func() bool { return r.storedState.Load().AppliedIndex >= previousIndex })
-	storedIndex := r.storedState.Load().AppliedIndex
-	<-f.lifecycle
+	var applied <-chan error
+	var storedIndex uint64
+	require.NoError(t, f.replicas.WithLifecycle(nil, func() error {
+		applied = startCall(func() error { return r.Apply([]multiraft.Entry{split}) })
+		f.waitUntil("the flush is stored", func() bool { return r.Storage.GetStoredState().AppliedIndex >= previousIndex })
+		storedIndex = r.Storage.GetStoredState().AppliedIndex
+		return nil
+	}))
 	require.NoError(t, <-applied)
 	require.Equal(t, previousIndex, storedIndex)
 }

@@ -16,7 +16,7 @@ import (
 
 // learnCoordinatorGroup has group stored, if it is newer than the known one. group may be nil.
 func (s *store) learnCoordinatorGroup(group *pb.CoordinatorGroup) {
-	for group != nil && group.ClusterId == s.GetClusterID() {
+	for group != nil && group.ClusterId == s.node.GetClusterID() {
 		known := s.barriers.coordinatorGroup.Load()
 		order := cmp.Or(cmp.Compare(group.Generation, known.GetGeneration()), cmp.Compare(group.MembershipVersion, known.GetMembershipVersion()))
 		if order < 0 || (order == 0 && (!group.IsChanging || known.GetIsChanging())) {

@@ -36,13 +36,13 @@ func TestPowerLossThatKeepsEachDeletionOfARunLosesNoRow(t *testing.T) {
 		return nil
 	}))
 	f.splitShard("m", 2)
-	require.NoError(t, f.getReplica("a").collectGarbage())
-	require.NoError(t, f.getReplica("n").collectGarbage())
+	require.NoError(t, collectGarbage(f.getReplica("a")))
+	require.NoError(t, collectGarbage(f.getReplica("n")))
 	f.waitForFileCount(2)
 	f.mergeShards("a", "n")
 	f.setCells("new", "a", "n")
 	f.advanceSafePoint("a")
-	require.NoError(t, f.getReplica("a").collectGarbage())
+	require.NoError(t, collectGarbage(f.getReplica("a")))
 	f.stopStore()
 	f.injector.Store(nil)
 

@@ -14,7 +14,7 @@ import (
 // setAvailableBytes takes values under 384 MiB, for which the reserve is 128 MiB.
 func (f *fixture) setAvailableBytes(byteCount int64) {
 	f.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(byteCount), TotalBytes: 1 << 40})
-	f.waitUntil("the budget has the free space", func() bool { return f.Disk.GetSpareBytes(diskspace.NewWork) == byteCount-128<<20 })
+	f.waitUntil("the budget has the free space", func() bool { return f.node.Disk.GetSpareBytes(diskspace.NewWork) == byteCount-128<<20 })
 }
 
 func TestCompactionWithoutSpaceIsDiscardedAndDoesNotStopTheStore(t *testing.T) {
@@ -23,12 +23,12 @@ func TestCompactionWithoutSpaceIsDiscardedAndDoesNotStopTheStore(t *testing.T) {
 	f.setCells("new", "a")
 	f.advanceSafePoint("a")
 	f.setAvailableBytes(20 << 20)
-	require.ErrorIs(t, f.checkEngineError(f.getReplica("a").collectGarbage()), diskspace.ErrNoSpace)
+	require.ErrorIs(t, f.engine.CheckError(collectGarbage(f.getReplica("a"))), diskspace.ErrNoSpace)
 	require.NoError(t, f.ctx.Err())
 	f.waitForFileCount(1)
 
 	f.setAvailableBytes(30 << 20)
-	require.NoError(t, f.getReplica("a").collectGarbage())
+	require.NoError(t, collectGarbage(f.getReplica("a")))
 	require.Equal(t, []string{"a=new"}, f.listVersions("a"))
 }
 
@@ -38,9 +38,9 @@ func TestCompactionOfSharedFilesLeavesSpaceForAcceptedWork(t *testing.T) {
 	f.splitShard("m", 2)
 	f.advanceSafePoint("a")
 	f.setAvailableBytes(60 << 20)
-	require.ErrorIs(t, f.getReplica("a").collectGarbage(), diskspace.ErrNoSpace)
+	require.ErrorIs(t, collectGarbage(f.getReplica("a")), diskspace.ErrNoSpace)
 	f.setAvailableBytes(70 << 20)
-	require.NoError(t, f.getReplica("a").collectGarbage())
+	require.NoError(t, collectGarbage(f.getReplica("a")))
 }
 
 // Deleting replicas is how a full store gains space.
@@ -49,10 +49,10 @@ func TestFlushThatWaitsForSpaceDoesNotBlockDestruction(t *testing.T) {
 	f.setCells("x", "a")
 	f.setAvailableBytes(10 << 20)
 	r, result := f.getReplica("a"), make(chan error, 1)
-	go func() { result <- r.writeCheckpoint() }()
-	f.waitUntil("the flush has begun", func() bool { return r.tree.GetStatus().ActiveBytes == 0 })
-	f.destroyReplica(r, r.id.Replica, nil, nil)
-	require.Error(t, f.checkEngineError(<-result))
+	go func() { result <- r.WriteCheckpoint() }()
+	f.waitUntil("the flush has begun", func() bool { return r.Storage.Tree.GetStatus().ActiveBytes == 0 })
+	f.replicas.DestroyReplica(r, r.ID.Replica, nil, nil)
+	require.Error(t, f.engine.CheckError(<-result))
 	require.NoError(t, f.ctx.Err())
 	require.Nil(t, f.getReplica("a"))
 }
@@ -61,7 +61,7 @@ func TestExhaustedStoreLeadsOnlyIfAQuorumIsExhausted(t *testing.T) {
 	f := startFixture(t)
 	f.setAvailableBytes(40 << 20)
 	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a")), "exhausted")
-	f.setLimitingDisk(&pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED})
+	f.admission.SetLimitingDisk(&pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED})
 	require.NotContains(t, fmt.Sprint(f.checkLeadershipOffer([]byte("a"))), "exhausted")
 	f.setAvailableBytes(20 << 20)
 	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a")), "exhausted")

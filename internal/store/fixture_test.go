@@ -20,15 +20,19 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
 	// testTimeout only ends a test that has failed.
-	testTimeout     = time.Minute
-	testColumn      = "c"
-	testMemoryBytes = 3 << 20
-	runDirectory    = "/data/data/runs"
+	testTimeout      = time.Minute
+	testColumn       = "c"
+	testMemoryBytes  = 3 << 20
+	runDirectory     = "/data/data/runs"
+	catalogDirectory = "/data/data/catalog"
 )
 
 // fixture is a store with no coordinator, no peer and no background job. Its shards
@@ -49,7 +53,7 @@ type fixture struct {
 // listener, which serves nothing.
 type isolatedOwner struct{ *store }
 
-func (o isolatedOwner) ResolveAddress(uint64) string { return o.AdvertiseAddress }
+func (o isolatedOwner) ResolveAddress(uint64) string { return o.node.AdvertiseAddress }
 func (isolatedOwner) IsLost(uint64) bool             { return false }
 
 // startFixture marks the test as parallel. The store has one shard with all rows.
@@ -58,8 +62,8 @@ func startFixture(t *testing.T) *fixture {
 	f := &fixture{t: t, disk: vfs.NewCrashableMem()}
 	f.startStore()
 	t.Cleanup(func() { f.stopStore() })
-	members := []*pb.Member{{NodeId: f.GetID(), ReplicaId: 1}, {NodeId: f.GetID() + 1, ReplicaId: 2}}
-	f.createFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: &pb.Membership{Version: 1, Members: members}})
+	members := []*pb.Member{{NodeId: f.node.GetID(), ReplicaId: 1}, {NodeId: f.node.GetID() + 1, ReplicaId: 2}}
+	f.replicas.CreateFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: &pb.Membership{Version: 1, Members: members}})
 	return f
 }
 
@@ -75,25 +79,22 @@ func (f *fixture) startStore() {
 	started, result := make(chan *store), make(chan error, 1)
 	go func() {
 		result <- node.Run(ctx, config, "store", func(ctx context.Context, n *node.Node) error {
-			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes, SplitBytes: f.splitBytes})
-			s.router = new(routing.Router)
+			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes, SplitBytes: f.splitBytes}, new(routing.Router))
 			if err := s.openEngine(); err != nil {
 				return err
 			}
-			s.host = s.NewHost(isolatedOwner{s}, nil, nil)
+			s.host = s.node.NewHost(isolatedOwner{s}, nil, nil)
 			defer s.host.Close()
-			if err := s.openReplicas(); err != nil {
+			if err := s.replicas.Open(s.host); err != nil {
 				return err
 			}
-			<-s.replayed
+			s.replicas.WaitForReplay()
 			started <- s
 			<-ctx.Done()
-			s.lifecycle <- struct{}{}
-			for _, r := range s.listReplicas() {
-				s.stopReplica(r)
-			}
+			s.replicas.StopGroups()
+			s.replicas.CloseStorage(false)
 			s.tasks.Wait()
-			return s.closeEngine()
+			return s.engine.Close()
 		})
 	}()
 	f.stopStore = sync.OnceFunc(func() {
@@ -131,10 +132,19 @@ func (f *fixture) waitUntil(description string, isSatisfied func() bool) {
 	require.Eventually(f.t, isSatisfied, testTimeout, time.Millisecond, "waiting until %s", description)
 }
 
-func (f *fixture) getReplica(row string) *replica { return f.findReplica([]byte(row)) }
+func (f *fixture) getReplica(row string) *replica.Replica { return f.replicas.FindReplica([]byte(row)) }
 
-func newEntry(r *replica, command *pb.Command) multiraft.Entry {
-	state := r.state.Load()
+// newLeader returns a leader that r does not know, and so does not update.
+func (f *fixture) newLeader(r *replica.Replica) *leader.Leader {
+	return f.leaders.NewLeader(r, 1, f.dispatcher.LoadQueues(r))
+}
+
+func (f *fixture) newScheduler() *storage.Scheduler {
+	return storage.NewScheduler(f.engine, f.replicas.ListStoredShards)
+}
+
+func newEntry(r *replica.Replica, command *pb.Command) multiraft.Entry {
+	state := r.GetState()
 	command.Epoch = state.Shard.Epoch
 	return multiraft.Entry{Position: raftlog.Position{Term: state.AppliedTerm, Index: state.AppliedIndex + 1}, Command: pb.MustMarshal(command)}
 }
@@ -177,11 +187,11 @@ func (f *fixture) advanceSafePoint(row string) {
 }
 
 // collectGarbage stores the applied state, and collects the replica's first partition.
-func (r *replica) collectGarbage() error {
-	if err := r.writeCheckpoint(); err != nil {
+func collectGarbage(r *replica.Replica) error {
+	if err := r.WriteCheckpoint(); err != nil {
 		return err
 	}
-	return r.collectPartitions(nil)
+	return r.Storage.CollectPartitions(nil)
 }
 
 func (f *fixture) splitShard(row string, rightShardID uint64) {
@@ -189,7 +199,7 @@ func (f *fixture) splitShard(row string, rightShardID uint64) {
 }
 
 func (f *fixture) mergeShards(leftRow, rightRow string) {
-	intent := &pb.MergeIntent{Left: f.getReplica(leftRow).getShard(), Right: f.getReplica(rightRow).getShard()}
+	intent := &pb.MergeIntent{Left: f.getReplica(leftRow).GetShard(), Right: f.getReplica(rightRow).GetShard()}
 	applyStep := func(row string, step pb.MergeCommand_Step) {
 		f.applyCommand(row, &pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent}}})
 	}
@@ -200,7 +210,7 @@ func (f *fixture) mergeShards(leftRow, rightRow string) {
 
 // listVersions returns "row=value" for every key in the tree of the shard of row.
 func (f *fixture) listVersions(row string) (versions []string) {
-	view := f.getReplica(row).tree.OpenView()
+	view := f.getReplica(row).Storage.Tree.OpenView()
 	defer view.Close()
 	require.NoError(f.t, view.Visit(lsm.IteratorOptions{}, func(key, value []byte) error {
 		versions = append(versions, string(mvcc.DecodeRow(key))+"="+string(value))
@@ -220,7 +230,7 @@ func (f *fixture) waitForFileCount(expected int) {
 
 // writeUnnamedRun returns a durable run that the catalog does not have.
 func (f *fixture) writeUnnamedRun() lsm.Partitions {
-	writer := f.directory.CreateFile(f.ctx, 0)
+	writer := f.engine.Directory.CreateFile(f.ctx, 0)
 	require.NoError(f.t, writer.Add([]byte("key of an unnamed run"), nil))
 	runs, err := writer.Finish(nil, mvcc.MaxRow)
 	require.NoError(f.t, err)
@@ -241,7 +251,7 @@ func (f *fixture) createPendingState(rows ...string) {
 // requirePendingState expects one shard to have the notifications and locks of exactly the rows.
 func (f *fixture) requirePendingState(rows ...string) {
 	f.t.Helper()
-	writer := f.getReplica(rows[0]).writer
+	writer := f.getReplica(rows[0]).GetWriter()
 	var notifiedRows, lockedRows []string
 	for _, notification := range writer.ListNotifications() {
 		notifiedRows = append(notifiedRows, string(notification.Row))

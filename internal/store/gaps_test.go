@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -21,14 +22,14 @@ func (f *fixture) commitGroupRows(first, end int, operation mvcc.Operation) {
 	command := f.newCommit(formatGroupRow(first), operation, "")
 	command.GetLocking().Locks[0].Rows = rows
 	f.applyCommand(formatGroupRow(first), command)
-	require.NoError(f.t, f.getReplica(formatGroupRow(first)).writeCheckpoint())
+	require.NoError(f.t, f.getReplica(formatGroupRow(first)).WriteCheckpoint())
 }
 
 // startStableLeader returns a leader for which all commits so far are old enough to be probed.
-func (f *fixture) startStableLeader(row string) *leader {
-	f.lastTimestamp += gapProbeLag + 2
-	l := newLeader(f.getReplica(row), 1)
-	l.advanceStable(f.lastTimestamp, true)
+func (f *fixture) startStableLeader(row string) *leader.Leader {
+	f.lastTimestamp += leader.GapProbeLag + 2
+	l := f.newLeader(f.getReplica(row))
+	l.AdvanceStableTimestamp(f.lastTimestamp, true)
 	return l
 }
 
@@ -36,7 +37,7 @@ func (f *fixture) startStableLeader(row string) *leader {
 // the leader steps over 100,000 deleted cells.
 func (f *fixture) scanFirstPage(row string) (rows []string) {
 	l := f.startStableLeader(row)
-	response, err := l.read(call{Request: &pb.Request{Start: l.shard.Start, End: l.shard.End}}, &pb.ReadRequest{Column: []byte(testColumn), Limit: 10})
+	response, err := l.ServeRead(leader.Call{Request: &pb.Request{Start: l.Shard.Start, End: l.Shard.End}}, &pb.ReadRequest{Column: []byte(testColumn), Limit: 10})
 	require.NoError(f.t, err)
 	for _, cell := range response.Cells {
 		rows = append(rows, string(cell.Row))
@@ -56,9 +57,9 @@ func TestFirstScanOfEachLeaderSkipsMassDeletion(t *testing.T) {
 			f.commitGroupRows(lateIndex, lateIndex+1, mvcc.OperationDelete)
 		}
 		l := f.startStableLeader(lastRow)
-		f.applyCommand(lastRow, &pb.Command{Effect: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Gaps: l.findUnsavedGaps()}}})
+		f.applyCommand(lastRow, &pb.Command{Effect: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Gaps: l.FindUnsavedGaps()}}})
 	}
-	require.Len(t, f.getReplica(lastRow).state.Load().Gaps, 1)
+	require.Len(t, f.getReplica(lastRow).GetState().Gaps, 1)
 	require.Equal(t, []string{lastRow}, f.scanFirstPage(lastRow))
 
 	f.splitShard(formatGroupRow(10), 2)

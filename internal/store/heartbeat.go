@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -44,7 +45,7 @@ type heartbeater struct {
 	coordinatorTerm uint64
 	reported        map[uint64]*pb.ShardReport
 	// leaderlessSince is replaced, not modified, because scrapes read it.
-	leaderlessSince atomic.Pointer[map[*replica]time.Time]
+	leaderlessSince atomic.Pointer[map[*replica.Replica]time.Time]
 	// peakDelay is the longest delay of the Raft host, or heartbeat round trip, since peakDelayTime.
 	peakDelay     time.Duration
 	peakDelayTime time.Time
@@ -54,19 +55,19 @@ type heartbeater struct {
 }
 
 func newHeartbeater(s *store) *heartbeater {
-	s.router.BindCluster(s.GetClusterID())
+	s.router.BindCluster(s.node.GetClusterID())
 	return &heartbeater{store: s, startTime: time.Now()}
 }
 
 func (h *heartbeater) run() {
-	h.slow.publishTo(h.Monitor)
+	h.slow.publishTo(h.node.Monitor)
 	h.tasks.Go(h.runBarrierWrites)
 	for {
 		startTime := time.Now()
 		response, err := h.exchange()
 		if err != nil {
 			if h.ctx.Err() == nil {
-				h.Fail(err)
+				h.node.Fail(err)
 			}
 			return
 		}
@@ -76,13 +77,13 @@ func (h *heartbeater) run() {
 		h.applySlowStores(response)
 		h.reconcileCommitRegistry(response)
 		if response.FirstShard != nil {
-			h.createFirstReplica(response.FirstShard)
+			h.replicas.CreateFirstReplica(response.FirstShard)
 		}
 		for r := range h.getLeaderlessSince() {
 			for _, current := range response.CurrentShards {
-				h.destroyIfStale(r, current)
-				if current.Id == r.id.Group && current.Membership.Version > r.getShard().Membership.Version {
-					r.group.CommitMembership(current.Membership)
+				h.replicas.DestroyIfStale(r, current, func() bool { return !h.isAcceptingLoss() && h.mayDropRows(r) })
+				if current.Id == r.ID.Group && current.Membership.Version > r.GetShard().Membership.Version {
+					r.Group.CommitMembership(current.Membership)
 				}
 			}
 		}
@@ -113,40 +114,41 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		return nil, err
 	}
 	request := &pb.HeartbeatRequest{
-		ClusterId:        h.GetClusterID(),
-		Store:            &pb.StoreRecord{NodeId: h.GetID(), Name: h.Name, Address: h.AdvertiseAddress, FailureDomain: h.config.FailureDomain},
+		ClusterId:        h.node.GetClusterID(),
+		Store:            &pb.StoreRecord{NodeId: h.node.GetID(), Name: h.node.Name, Address: h.node.AdvertiseAddress, FailureDomain: h.config.FailureDomain},
 		DirectoryVersion: h.router.GetDirectory().Version,
 		LeaderlessRows:   h.listLeaderlessRows(),
-		Events:           h.events.getTotals(),
+		Events:           h.events.GetTotals(),
 		UptimeMs:         time.Since(h.startTime).Milliseconds(),
 		DelayUs:          h.peakDelay.Microseconds(),
-		Generation:       h.GetGeneration(),
+		Generation:       h.node.GetGeneration(),
 		LastTimestamp:    h.router.GetLastTimestamp(),
-		RecoveryWaits:    h.ListRecoveryWaits(),
+		RecoveryWaits:    h.node.ListRecoveryWaits(),
 		Usage:            rpc.ReadUsage(),
-		Disk:             h.getDiskStatus(),
+		Disk:             h.admission.GetDiskStatus(),
 		Barriers:         barriers,
 	}
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
-	if request.IsCatchingUp = h.CheckReadiness() != nil; !request.IsCatchingUp {
+	request.Disk.LogBytes = h.node.GetLogBytes()
+	if request.IsCatchingUp = h.node.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
 	}
 	reported := map[uint64]*pb.ShardReport{}
-	for _, l := range h.listLeaders() {
-		report, previous := l.newReport(), h.reported[l.shard.Id]
-		state := l.replica.state.Load()
+	for _, l := range h.leaders.ListLeaders() {
+		report, previous := l.NewReport(), h.reported[l.Shard.Id]
+		state := l.Replica.GetState()
 		request.LastTimestamp = max(request.LastTimestamp, state.MaxTimestamp, state.Fence)
 		request.SafePoint = max(request.SafePoint, state.SafePoint)
-		reported[l.shard.Id] = previous
+		reported[l.Shard.Id] = previous
 		if previous == nil || isWorthReporting(previous, report) {
-			reported[l.shard.Id], request.Reports = report, append(request.Reports, report)
+			reported[l.Shard.Id], request.Reports = report, append(request.Reports, report)
 		}
 	}
 	response, err := routing.CallCoordinator(h.ctx, h.router, h.sendHeartbeat, request)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, errors.New(status.Convert(err).Message())
 	} else if errors.Is(err, routing.ErrClusterReplaced) {
-		return nil, fmt.Errorf("the data directory of store %q does not match its coordinators: %w", h.Name, err)
+		return nil, fmt.Errorf("the data directory of store %q does not match its coordinators: %w", h.node.Name, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -154,7 +156,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	if response.Term != h.coordinatorTerm || response.Generation != request.Generation {
 		h.coordinatorTerm, h.reported = response.Term, nil
 	}
-	if err := cmp.Or(h.JoinCluster(response.ClusterId), h.RaiseGeneration(response.Generation)); err != nil {
+	if err := cmp.Or(h.node.JoinCluster(response.ClusterId), h.node.RaiseGeneration(response.Generation)); err != nil {
 		return nil, err
 	}
 	h.router.BindCluster(response.ClusterId)
@@ -164,18 +166,16 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	if response.TimestampLimit != 0 {
 		h.answeredHeartbeatCount.Add(1)
 	}
-	h.setLimitingDisk(response.LimitingDisk)
-	if response.QuorumSpareBytes != nil {
-		h.diskReservations.quorumSpareBytes.Store(response.QuorumSpareBytes)
-	}
+	h.admission.SetLimitingDisk(response.LimitingDisk)
+	h.admission.SetQuorumSpareBytes(response.QuorumSpareBytes)
 	return response, nil
 }
 
 func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
 	now := time.Now()
-	leaderlessSince := map[*replica]time.Time{}
-	for _, r := range h.listReplicas() {
-		if r.group.GetLeaderNodeID() != 0 {
+	leaderlessSince := map[*replica.Replica]time.Time{}
+	for _, r := range h.replicas.ListReplicas() {
+		if r.Group.GetLeaderNodeID() != 0 {
 			continue
 		}
 		since, isKnown := h.getLeaderlessSince()[r]
@@ -184,7 +184,7 @@ func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
 		}
 		leaderlessSince[r] = since
 		if now.Sub(since) >= leaderlessTimeout {
-			rows = append(rows, r.getShard().Start)
+			rows = append(rows, r.GetShard().Start)
 		}
 	}
 	h.leaderlessSince.Store(&leaderlessSince)
@@ -192,21 +192,11 @@ func (h *heartbeater) listLeaderlessRows() (rows [][]byte) {
 }
 
 // getLeaderlessSince returns the replicas that had no leader at the last heartbeat.
-func (h *heartbeater) getLeaderlessSince() map[*replica]time.Time {
+func (h *heartbeater) getLeaderlessSince() map[*replica.Replica]time.Time {
 	if since := h.leaderlessSince.Load(); since != nil {
 		return *since
 	}
 	return nil
-}
-
-func (l *leader) newReport() *pb.ShardReport {
-	state, tree := l.replica.state.Load(), l.replica.tree.GetStatus()
-	l.readMutex.Lock()
-	defer l.readMutex.Unlock()
-	return &pb.ShardReport{
-		Shard: state.Shard, Term: l.term, ByteCount: tree.Total.ByteCount, DiskBytes: tree.DiskBytes + tree.ActiveBytes,
-		Load: l.load.rowsPerSecond, IsLoadUnknown: !l.load.isMeasured, IsRestoring: isRestoring(state),
-	}
 }
 
 func isWorthReporting(previous, report *pb.ShardReport) bool {

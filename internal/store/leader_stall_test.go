@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/knownbug"
 )
@@ -17,14 +19,14 @@ import (
 const stallCheckDuration = 3500 * time.Millisecond
 
 // startSingleVoterFixture returns a fixture whose only shard this store leads.
-func startSingleVoterFixture(t *testing.T) (*fixture, *replica) {
+func startSingleVoterFixture(t *testing.T) (*fixture, *replica.Replica) {
 	t.Parallel()
 	f := &fixture{t: t, disk: vfs.NewCrashableMem()}
 	f.startStore()
 	t.Cleanup(f.stopStore)
-	f.createFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: pb.NewMembership([]uint64{f.GetID()})})
+	f.replicas.CreateFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: pb.NewMembership([]uint64{f.node.GetID()})})
 	r := f.getReplica("a")
-	f.waitUntil("the replica leads", func() bool { return r.leader.Load() != nil })
+	f.waitUntil("the replica leads", func() bool { return leader.FindByReplica(r) != nil })
 	return f, r
 }
 
@@ -35,67 +37,65 @@ func newObserveCommand(observer string) *pb.Command {
 // Failure: each successor also takes longer than the stall timeout to index the locks and
 // notifications of a large transaction, and hands over before it has served a request.
 func TestLeaderIsNotStalledDuringBecomeLeader(t *testing.T) {
-	_, r := startSingleVoterFixture(t)
-	l, hasBegun, unblock := r.leader.Load(), make(chan struct{}), make(chan struct{})
+	f, r := startSingleVoterFixture(t)
+	l, hasBegun, unblock := leader.FindByReplica(r), make(chan struct{}), make(chan struct{})
 	defer close(unblock)
-	// The epoch change cancels l. BecomeLeader then cancels its replacement, and blocks in that call.
-	cancel := l.cancel
-	l.cancel = func() {
-		cancel()
-		r.leader.Store(&leader{cancel: func() {
-			close(hasBegun)
-			<-unblock
-		}})
+	// The epoch change calls BecomeLeader, which blocks in this function.
+	newLeader := f.replicas.NewLeader
+	f.replicas.NewLeader = func(r *replica.Replica, term uint64) replica.Leader {
+		close(hasBegun)
+		<-unblock
+		return newLeader(r, term)
 	}
-	go func() { _ = l.propose(&pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{}}}, nil) }()
+	go func() { _ = l.Propose(&pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{}}}) }()
 	<-hasBegun
-	require.Never(t, r.group.IsStalledLeader, stallCheckDuration, 10*time.Millisecond)
+	require.Never(t, r.Group.IsStalledLeader, stallCheckDuration, 10*time.Millisecond)
 }
 
 // Failure: each successor holds the mutex as long, to select the notifications that it spills.
 func TestLeaderIsNotStalledWhileItsMutexDelaysAnApply(t *testing.T) {
 	f, r := startSingleVoterFixture(t)
-	l, result := r.leader.Load(), make(chan error, 1)
+	l, result := leader.FindByReplica(r), make(chan error, 1)
 	func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		go func() { result <- l.propose(newObserveCommand("first"), nil) }()
-		f.waitUntil("the apply has published its state", func() bool { return len(r.state.Load().ObservedColumns) > 0 })
-		require.Never(t, r.group.IsStalledLeader, stallCheckDuration, 10*time.Millisecond)
+		l.LockIndexes()
+		defer l.UnlockIndexes()
+		go func() { result <- l.Propose(newObserveCommand("first")) }()
+		f.waitUntil("the apply has published its state", func() bool { return len(r.GetState().ObservedColumns) > 0 })
+		require.Never(t, r.Group.IsStalledLeader, stallCheckDuration, 10*time.Millisecond)
 	}()
 	require.NoError(t, <-result)
 
 	// The timer has resumed: any other delay of an apply is a stall.
-	r.applyMutex.Lock()
-	defer r.applyMutex.Unlock()
-	go func() { result <- l.propose(newObserveCommand("second"), nil) }()
-	f.waitUntil("the leader is stalled", r.group.IsStalledLeader)
+	require.NoError(t, r.RunBetweenApplies(func() {
+		go func() { result <- l.Propose(newObserveCommand("second")) }()
+		f.waitUntil("the leader is stalled", r.Group.IsStalledLeader)
+	}))
 }
 
 // Failure: the terms that were won during one long apply each index all notifications afterwards.
 func TestLeaderOfEndedTermIsNotBuilt(t *testing.T) {
 	_, r := startSingleVoterFixture(t)
-	term := r.leader.Load().term
-	r.group.Stop()
-	require.True(t, r.group.HasEndedLeadership(term))
+	term := leader.FindByReplica(r).Term
+	r.Group.Stop()
+	require.True(t, r.Group.HasEndedLeadership(term))
 	require.NoError(t, r.BecomeLeader(term))
-	require.Nil(t, r.leader.Load())
+	require.Nil(t, leader.FindByReplica(r))
 }
 
 // Failure: every replica keeps all notifications of a commit in memory until the leader spills them.
 func TestNotificationsOfOneCommitStayWithinTheBacklogLimit(t *testing.T) {
 	f := startFixture(t)
-	f.config.MaxBacklog = 100
+	f.dispatcher.MaxBacklog = 100
 	f.applyCommand("a", newObserveCommand("observer"))
 	command := f.newCommit("a", mvcc.OperationSet, "x")
 	lock, previousRow := command.GetLocking().Locks[0], []byte("a")
-	for index := range 10 * f.config.MaxBacklog {
+	for index := range 10 * f.dispatcher.MaxBacklog {
 		row := fmt.Appendf(nil, "b%04d", index)
 		lock.Rows = mvcc.Batch(lock.Rows).Append(previousRow, row, mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn)}))
 		previousRow = row
 	}
 	f.applyCommand("a", command)
 	knownbug.ExpectFailure(t, "large-commit-exceeds-notification-memory", func(t require.TestingT) {
-		require.LessOrEqual(t, len(f.getReplica("a").writer.ListNotifications()), 2*f.config.MaxBacklog)
+		require.LessOrEqual(t, len(f.getReplica("a").GetWriter().ListNotifications()), 2*f.dispatcher.MaxBacklog)
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -15,9 +16,9 @@ func TestLeaderOfEarlierRangeReadsNothingAfterSplit(t *testing.T) {
 	f.setCells("x", "n")
 	r := f.getReplica("n")
 	require.NoError(t, r.BecomeLeader(1))
-	earlier := r.leader.Load()
+	earlier := leader.FindByReplica(r)
 	f.splitShard("m", 2)
-	require.Equal(t, errWrongStore, earlier.readEngine([]byte("n"), mvcc.MaxRow, f.lastTimestamp, func(*mvcc.Reader) {}))
+	require.Equal(t, pb.ErrWrongStore, earlier.ReadEngine([]byte("n"), mvcc.MaxRow, f.lastTimestamp, func(*mvcc.Reader) {}))
 }
 
 // A request checks the safe point before it waits for locks, so a collection can follow that check.
@@ -30,11 +31,11 @@ func TestViewThatOpensAfterCollectionRefusesCollectedTimestamp(t *testing.T) {
 	require.NoError(t, r.BecomeLeader(1))
 	readCount := 0
 	readOldVersion := func() error {
-		return r.leader.Load().readEngine([]byte("a"), mvcc.MaxRow, oldTimestamp, func(*mvcc.Reader) { readCount++ })
+		return leader.FindByReplica(r).ReadEngine([]byte("a"), mvcc.MaxRow, oldTimestamp, func(*mvcc.Reader) { readCount++ })
 	}
 	require.NoError(t, readOldVersion())
 	f.advanceSafePoint("a")
-	require.NoError(t, r.collectGarbage())
+	require.NoError(t, collectGarbage(r))
 	var failure *pb.Failure
 	require.ErrorAs(t, readOldVersion(), &failure)
 	require.Equal(t, pb.Failure_TOO_OLD, failure.Code)

@@ -25,38 +25,40 @@ const (
 func (s *store) listVotedShards() ([]*pb.ShardDescriptor, error) {
 	shards, err := s.router.ListShards(s.ctx, nil, mvcc.MaxRow)
 	return slices.DeleteFunc(shards, func(shard *pb.ShardDescriptor) bool {
-		member := shard.Membership.FindNode(s.GetID())
+		member := shard.Membership.FindNode(s.node.GetID())
 		return member == nil || member.IsLearner
 	}), err
 }
 
-func (s *store) isSurvivingPeer(nodeID uint64) bool { return nodeID != s.GetID() && !s.IsLost(nodeID) }
+func (s *store) isSurvivingPeer(nodeID uint64) bool {
+	return nodeID != s.node.GetID() && !s.IsLost(nodeID)
+}
 
 // refuseUnrecoverableLoss fails if the store has lost writes and is the last voter of a shard.
 // That replica's recovery would fail too, but only after the registration of an incarnation,
 // which makes the current directory look like an old copy.
 func (s *store) refuseUnrecoverableLoss() error {
-	loss := s.CheckLostWrites()
+	loss := s.node.CheckLostWrites()
 	if loss == nil || s.isAcceptingLoss() {
 		return nil
 	}
 	shards, err := s.listVotedShards()
 	for _, shard := range shards {
 		if !slices.ContainsFunc(shard.Membership.Members, func(member *pb.Member) bool { return !member.IsLearner && s.isSurvivingPeer(member.NodeId) }) {
-			return cmp.Or(s.RestartRecord.RevertRun(), fmt.Errorf("shard %d may have committed entries that no other replica holds: %w", shard.Id, loss))
+			return cmp.Or(s.node.RestartRecord.RevertRun(), fmt.Errorf("shard %d may have committed entries that no other replica holds: %w", shard.Id, loss))
 		}
 	}
 	return err
 }
 
 func (s *store) readAcceptedLoss() error {
-	isAccepted, err := s.HasAcceptedLoss()
+	isAccepted, err := s.node.HasAcceptedLoss()
 	if !isAccepted {
 		return err
 	}
 	s.lossResolved = make(chan struct{})
 	// With the proof of an earlier run on this copy, its replicas would lead at once, and could not be salvaged.
-	return s.RestartRecord.DiscardProof(errors.New("a loss of writes was accepted"))
+	return s.node.RestartRecord.DiscardProof(errors.New("a loss of writes was accepted"))
 }
 
 // isAcceptingLoss is true until the history after an accepted loss has started. Until then no
@@ -90,7 +92,7 @@ func (s *store) resolveAcceptedLoss() {
 	if !s.isAcceptingLoss() {
 		return
 	}
-	<-s.replayed
+	s.replicas.WaitForReplay()
 	err := salvage.WaitForStoreSurvey(s.ctx, s.router)
 	if err == nil {
 		err = s.waitForSalvage()
@@ -102,12 +104,12 @@ func (s *store) resolveAcceptedLoss() {
 		err = s.abandonHeldCommits()
 	}
 	if err == nil {
-		err = s.FinishAcceptedLoss()
+		err = s.node.FinishAcceptedLoss()
 	}
 	if err == nil {
 		close(s.lossResolved)
 	} else if s.ctx.Err() == nil {
-		s.Fail(err)
+		s.node.Fail(err)
 	}
 }
 
@@ -128,7 +130,7 @@ func (s *store) waitForSalvage() error {
 		}
 		if reason := err.Error(); reason != lastReason {
 			lastReason = reason
-			s.Logger.Warn("the store does not serve yet after its accepted loss", "reason", reason)
+			s.node.Logger.Warn("the store does not serve yet after its accepted loss", "reason", reason)
 		}
 	}
 }

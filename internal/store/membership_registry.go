@@ -7,6 +7,7 @@ import (
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -18,9 +19,9 @@ func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, er
 	}
 	slices.Sort(shardIDs)
 	var local, registered []*pb.ShardDescriptor
-	for _, r := range s.listReplicas() {
-		if _, isRequested := slices.BinarySearch(shardIDs, r.id.Group); isRequested {
-			local = append(local, r.getShard())
+	for _, r := range s.replicas.ListReplicas() {
+		if _, isRequested := slices.BinarySearch(shardIDs, r.ID.Group); isRequested {
+			local = append(local, r.GetShard())
 		}
 	}
 	for len(registered) < len(local) {
@@ -50,7 +51,7 @@ func getCurrentMemberships(local, registered []*pb.ShardDescriptor) map[uint64]*
 	for index, current := range registered {
 		if shard := local[index]; current.Id == shard.Id {
 			memberships[shard.Id] = current.Membership
-		} else if isMergedAway(shard, current) {
+		} else if replica.IsMergedAway(shard, current) {
 			memberships[shard.Id] = multiraft.NewFinalMembership()
 		}
 	}

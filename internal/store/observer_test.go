@@ -24,6 +24,6 @@ func TestBackfillCommandOfEarlierRegistrationHasNoEffect(t *testing.T) {
 		f.applyCommand("a", command)
 	}
 	r := f.getReplica("a")
-	require.Equal(t, "a", string(r.state.Load().ObservedColumns[0].BackfillRow))
-	require.Empty(t, r.writer.ListNotifications())
+	require.Equal(t, "a", string(r.GetState().ObservedColumns[0].BackfillRow))
+	require.Empty(t, r.GetWriter().ListNotifications())
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -36,10 +37,10 @@ func (f *fixture) writeGarbageToSharedFiles(t *testing.T) (expectedVersions []st
 		for rowIndex := range rowsPerFile {
 			f.setCells(value, formatRow(rowIndex, fileIndex))
 		}
-		require.NoError(t, f.getReplica("a").writeCheckpoint())
+		require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	}
 	f.finishStorageJobs()
-	require.Greater(t, f.getReplica("a").tree.GetStatus().PartitionCount, 4)
+	require.Greater(t, f.getReplica("a").Storage.Tree.GetStatus().PartitionCount, 4)
 
 	for rowIndex := range rowsPerFile {
 		for fileIndex := range fileCount {
@@ -51,7 +52,7 @@ func (f *fixture) writeGarbageToSharedFiles(t *testing.T) (expectedVersions []st
 		}
 	}
 	f.advanceSafePoint("a")
-	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	return expectedVersions, int64(len(expectedVersions)) * valueBytes * 11 / 10
 }
 
@@ -59,7 +60,7 @@ func TestGarbageOfSharedFilesIsFreedOnFullDisk(t *testing.T) {
 	f := startFixture(t)
 	expectedVersions, maxFileBytes := f.writeGarbageToSharedFiles(t)
 	f.setAvailableBytes(30 << 20)
-	f.tasks.Go(f.runStorageJobs)
+	f.tasks.Go(f.newScheduler().Run)
 	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
 
 	f.cyclePower()
@@ -72,7 +73,7 @@ func TestGarbageIsFreedBelowSixthOfReserve(t *testing.T) {
 	f := startFixture(t)
 	_, maxFileBytes := f.writeGarbageToSharedFiles(t)
 	f.setAvailableBytes(17 << 20)
-	f.tasks.Go(f.runStorageJobs)
+	f.tasks.Go(f.newScheduler().Run)
 	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
 }
 
@@ -81,7 +82,7 @@ func TestGarbageOfFilesThatTwoShardsShareIsFreedOnExhaustedDisk(t *testing.T) {
 	_, maxFileBytes := f.writeGarbageToSharedFiles(t)
 	f.splitShard("row20", 2)
 	f.setAvailableBytes(30 << 20)
-	f.tasks.Go(f.runStorageJobs)
+	f.tasks.Go(f.newScheduler().Run)
 	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
 }
 
@@ -93,7 +94,7 @@ func TestTombstonesAreCollectedBelowSixthOfReserve(t *testing.T) {
 		f.applyCommand("a", f.newCommit(fmt.Sprint("deleted", index), mvcc.OperationDelete, ""))
 	}
 	f.advanceSafePoint("a")
-	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	f.setAvailableBytes(17 << 20)
 	f.finishStorageJobs()
 	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
@@ -103,22 +104,22 @@ func TestDeletionsBelowQuarterOfReserveWaitForTheSafePointAcrossRestarts(t *test
 	f := startFixture(t)
 	f.setAvailableBytes(30 << 20)
 	f.finishStorageJobs()
-	require.True(t, f.hasSpaceForDeletions())
+	require.True(t, f.admission.HasSpaceForDeletions())
 	// The limit is a quarter of the 6 MiB above the floor.
 	f.setCells(newIncompressibleValue(2<<20), "a")
-	require.False(t, f.hasSpaceForDeletions())
+	require.False(t, f.admission.HasSpaceForDeletions())
 	f.finishStorageJobs()
-	require.Zero(t, f.directory.GetMemtableBytes(), "the disk might not hold a larger memtable")
+	require.Zero(t, f.engine.Directory.GetMemtableBytes(), "the disk might not hold a larger memtable")
 
 	f.cyclePower()
 	f.setAvailableBytes(30 << 20)
 	f.finishStorageJobs()
-	require.True(t, f.getDiskStatus().RefusesDeletions)
+	require.True(t, f.admission.GetDiskStatus().RefusesDeletions)
 	f.advanceSafePoint("a")
 	f.finishStorageJobs()
-	require.True(t, f.hasSpaceForDeletions())
+	require.True(t, f.admission.HasSpaceForDeletions())
 	f.setAvailableBytes(23 << 20)
-	require.False(t, f.hasSpaceForDeletions())
+	require.False(t, f.admission.HasSpaceForDeletions())
 }
 
 func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {
@@ -128,20 +129,20 @@ func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {
 	f.splitShard("m", 2)
 	f.advanceSafePoint("a")
 	r := f.getReplica("a")
-	require.NoError(t, r.writeCheckpoint())
+	require.NoError(t, r.WriteCheckpoint())
 	f.setAvailableBytes(60 << 20)
-	require.Less(t, f.directory.GetOverheadBytes(), int64(100))
+	require.Less(t, f.engine.Directory.GetOverheadBytes(), int64(100))
 
 	var overheadBytes int64
 	f.injector.Store(new(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData && f.disk.PathDir(operation.Path) == runDirectory {
-			overheadBytes = f.directory.GetOverheadBytes()
+			overheadBytes = f.engine.Directory.GetOverheadBytes()
 		}
 		return nil
 	}))
-	require.ErrorIs(t, r.collectPartitions(nil), diskspace.ErrNoSpace)
+	require.ErrorIs(t, r.Storage.CollectPartitions(nil), diskspace.ErrNoSpace)
 	require.InEpsilon(t, valueBytes, overheadBytes, 0.05)
-	f.waitUntil("the discarded output is no longer counted", func() bool { return f.directory.GetOverheadBytes() < 100 })
+	f.waitUntil("the discarded output is no longer counted", func() bool { return f.engine.Directory.GetOverheadBytes() < 100 })
 }
 
 // The shard is never idle, and the deletion is a small share of its keys and bytes.
@@ -158,14 +159,14 @@ func TestDeletedLargeValueIsCollectedWhileClockIsBehindTimestamps(t *testing.T) 
 func requireCollectionBesideSmallWrites(t *testing.T, secondTimestamps uint64) {
 	const retentionSeconds = 20
 	f := startFixture(t)
-	f.lastTimestamp = 2 * coldDelay
+	f.lastTimestamp = uint64(2*time.Hour/time.Millisecond) << pb.TimestampCounterBits
 	for index := range 1000 {
 		f.setCells("x", fmt.Sprint("small", index))
 	}
 	f.setCells(newIncompressibleValue(5<<18), "large")
 	f.advanceSafePoint("a")
 	r := f.getReplica("a")
-	require.NoError(t, r.collectGarbage())
+	require.NoError(t, collectGarbage(r))
 	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
 	for index := range 4 * retentionSeconds {
 		f.lastTimestamp += secondTimestamps
@@ -174,5 +175,5 @@ func requireCollectionBesideSmallWrites(t *testing.T, secondTimestamps uint64) {
 		f.applyCommand("a", &pb.Command{Effect: &pb.Command_SafePoint{SafePoint: &pb.SafePointCommand{Fence: safePoint, SafePoint: safePoint}}})
 		f.finishStorageJobs()
 	}
-	require.Less(t, r.tree.GetStatus().Total.ByteCount, int64(1<<20))
+	require.Less(t, r.Storage.Tree.GetStatus().Total.ByteCount, int64(1<<20))
 }

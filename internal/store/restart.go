@@ -13,8 +13,8 @@ import (
 // registerIncarnation resolves the claim of the restart record, with the coordinators'
 // group as the witness. It runs between the opening of the catalog and that of the replicas.
 func (s *store) registerIncarnation() error {
-	witness := s.TrackIncarnations(func(incarnation uint64) (uint64, error) {
-		request := &pb.IncarnationRequest{NodeId: s.GetID(), Incarnation: incarnation}
+	witness := s.node.TrackIncarnations(func(incarnation uint64) (uint64, error) {
+		request := &pb.IncarnationRequest{NodeId: s.node.GetID(), Incarnation: incarnation}
 		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterStoreIncarnation, request)
 		return response.GetIncarnation(), err
 	})
@@ -23,51 +23,43 @@ func (s *store) registerIncarnation() error {
 		err = s.detectForgottenCommits()
 	}
 	if err == nil {
-		err = s.ResolveRestartClaim(witnessed)
+		err = s.node.ResolveRestartClaim(witnessed)
 	}
 	if err == nil {
 		err = s.refuseUnrecoverableLoss()
 	}
 	if err != nil {
 		return err
-	} else if s.RestartRecord.CheckProof() == nil {
-		return s.RestartRecord.Renew(witness)
+	} else if s.node.RestartRecord.CheckProof() == nil {
+		return s.node.RestartRecord.Renew(witness)
 	}
-	return s.RestartRecord.Register(witness)
+	return s.node.RestartRecord.Register(witness)
 }
 
 // recordFirstNewShard follows registerIncarnation. Shard IDs only grow, so a shard with an ID
 // that is allocated from now on has had no replica in a run that this directory has forgotten.
 func (s *store) recordFirstNewShard() error {
-	if s.IsNew() {
-		return s.RestartRecord.PutFirstNewGroup(1)
-	} else if s.RestartRecord.GetFirstNewGroup() != 0 {
+	if s.node.IsNew() {
+		return s.node.RestartRecord.PutFirstNewGroup(1)
+	} else if s.node.RestartRecord.GetFirstNewGroup() != 0 {
 		return nil
 	}
 	allocated, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
 	if err != nil {
 		return err
 	}
-	return s.RestartRecord.PutFirstNewGroup(allocated.ShardId + 1)
-}
-
-// hasHeldShard reports whether the catalog has a replica of the shard, or the tombstone of one.
-func (s *store) hasHeldShard(shardID uint64) bool {
-	s.mutex.RLock()
-	tombstone := s.tombstones[shardID]
-	s.mutex.RUnlock()
-	return tombstone != nil || s.catalog.hasReplica(shardID)
+	return s.node.RestartRecord.PutFirstNewGroup(allocated.ShardId + 1)
 }
 
 // declareReplicaIfNew spares the recovery of a replica that has never run, and that a snapshot
 // is about to create. The caller holds the lifecycle lock.
 func (s *store) declareReplicaIfNew(shard *pb.ShardDescriptor) error {
-	firstID := s.RestartRecord.GetFirstNewGroup()
+	firstID := s.node.RestartRecord.GetFirstNewGroup()
 	if firstID > 1 {
 		// An unfinished rebuild may have allocated firstID before it knew the former group's generation.
-		firstID = max(firstID, s.GetGeneration())
+		firstID = max(firstID, s.node.GetGeneration())
 	}
-	if firstID == 0 || shard.Id < firstID || s.hasHeldShard(shard.Id) {
+	if firstID == 0 || shard.Id < firstID || s.replicas.HasHeldShard(shard.Id) {
 		return nil
 	}
 	return s.host.DeclareNewGroup(shard.Id, shard.Membership)

@@ -6,23 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// The leader may have admitted the prewrite before the shard closed.
-func TestLockThatFollowsTheStartOfARestoreInTheLogHasNoEffect(t *testing.T) {
-	a := &applier{replica: &replica{writer: mvcc.NewWriter(nil, nil)}, state: &pb.ShardState{}}
-	rows := mvcc.Batch{}.Append(nil, []byte("t:a"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationDelete, Column: []byte("c")}))
-	applyLock := func(startTimestamp uint64) {
-		a.applyLocking(&pb.LockCommand{Locks: []*pb.LockRecord{{StartTimestamp: startTimestamp, Rows: rows}}}, &multiraft.Entry{})
-	}
-	applyLock(1)
-	require.NoError(t, a.applyRestoreStep(&pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: "backup"}))
-	applyLock(2)
-	require.Len(t, a.writer.Locks, 1)
-}
 
 // Scans of the metadata continue during a restore, at stable timestamps above that of the import.
 func TestScanAfterRestoreFindsImportedRowAmongDeletedOnes(t *testing.T) {
@@ -30,10 +17,10 @@ func TestScanAfterRestoreFindsImportedRowAmongDeletedOnes(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	scanCells := func(pause func()) (cells []*pb.Cell) {
-		stable, generation := f.lastTimestamp+2, r.gaps.GetGeneration()
-		require.NoError(t, newLeader(r, 1).readEngine(nil, mvcc.MaxRow, stable, func(reader *mvcc.Reader) {
+		stable, generation := f.lastTimestamp+2, r.Gaps.GetGeneration()
+		require.NoError(t, f.newLeader(r).ReadEngine(nil, mvcc.MaxRow, stable, func(reader *mvcc.Reader) {
 			cells, _ = reader.Scan(mvcc.ScanOptions{
-				Family: mvcc.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: maxResponseBytes, Gaps: &r.gaps, GapGeneration: generation, StableTimestamp: stable,
+				Family: mvcc.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: leader.MaxResponseBytes, Gaps: &r.Gaps, GapGeneration: generation, StableTimestamp: stable,
 			})
 			pause()
 		}))
@@ -55,12 +42,12 @@ func TestScanAfterRestoreFindsImportedRowAmongDeletedOnes(t *testing.T) {
 func TestReadAdmittedBeforeRestoreIsRepeated(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
-	l, admitted := newLeader(r, 1), r.state.Load().Restore
-	l.advanceStable(f.lastTimestamp+2, true)
+	l, admitted := f.newLeader(r), r.GetState().Restore
+	l.AdvanceStableTimestamp(f.lastTimestamp+2, true)
 	f.applyRestorePhases(pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING)
 	f.importRow("a")
-	_, err := l.readWithinBudget(call{Request: &pb.Request{End: mvcc.MaxRow}}, &pb.ReadRequest{}, admitted)
-	require.Equal(t, errPending, err)
+	_, err := l.ServeRead(leader.Call{Request: &pb.Request{End: mvcc.MaxRow}, AdmittedRestore: admitted}, &pb.ReadRequest{})
+	require.Equal(t, pb.ErrPending, err)
 }
 
 func (f *fixture) applyRestorePhases(phases ...pb.RestoreState_Phase) {

@@ -29,10 +29,10 @@ func (s *slowState) publishTo(m *monitor.Monitor) {
 // applySlowStores takes over the shards of the slow stores, unless this is one. The
 // coordinator would transfer a few at a time, with messages that cross the slow link.
 func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
-	h.staged.setSlowNodes(response.SlowNodeIds)
+	h.snapshots.SetSlowNodes(response.SlowNodeIds)
 	if cause := response.SlowCause; cause != "" {
 		if h.slow.cause.Swap(&cause) == nil {
-			h.Logger.Warn("store is slow; other stores take over its shards", "cause", cause)
+			h.node.Logger.Warn("store is slow; other stores take over its shards", "cause", cause)
 		}
 		return
 	}

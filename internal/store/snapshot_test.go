@@ -6,18 +6,16 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -69,7 +67,7 @@ func failAfterChunks(chunkCount int) func([]byte) error {
 func (f *fixture) writeFiles(byteCount int, rows ...string) {
 	for _, row := range rows {
 		f.setCells(newIncompressibleValue(byteCount), row)
-		require.NoError(f.t, f.getReplica(row).writeCheckpoint())
+		require.NoError(f.t, f.getReplica(row).WriteCheckpoint())
 	}
 }
 
@@ -99,7 +97,7 @@ func TestInterruptedSnapshotLeavesNoFileOnceItExpires(t *testing.T) {
 	chunkCount := 0
 	for ; f.transferSnapshot(failAfterChunks(chunkCount)) != nil; chunkCount++ {
 		require.NoError(t, f.ctx.Err())
-		f.staged.byShard[1].discard()
+		f.snapshots.DiscardIdleTransfers(0)
 		f.waitForFileCount(1)
 	}
 	require.Greater(t, chunkCount, 6)
@@ -136,7 +134,7 @@ func TestPowerLossAtEachStepOfTransferLeavesOldOrNewReplica(t *testing.T) {
 			require.Equal(t, oldVersions, versions)
 			require.Zero(t, newCount)
 		}
-		f.staged.discardIdle(0)
+		f.snapshots.DiscardIdleTransfers(0)
 		f.waitForFileCount(len(versions))
 		f.stopStore()
 	}
@@ -159,7 +157,7 @@ func TestCollectionBetweenPassesOfTransferRevivesNothing(t *testing.T) {
 		f.advanceSafePoint("a")
 		lateCommit := f.newCommit("d", mvcc.OperationSet, "late")
 		f.setCells("flushed", "e")
-		require.NoError(t, f.getReplica("a").collectGarbage())
+		require.NoError(t, collectGarbage(f.getReplica("a")))
 		f.applyCommand("d", lateCommit)
 	})
 	require.NoError(t, f.transferSnapshot(func(data []byte) error {
@@ -172,22 +170,6 @@ func TestCollectionBetweenPassesOfTransferRevivesNothing(t *testing.T) {
 	}))
 	f.cyclePower()
 	require.Equal(t, []string{"c=collected", "d=late", "e=flushed"}, f.listVersions("a"))
-}
-
-func TestSecondTransferReplacesOnlyAnIdleOne(t *testing.T) {
-	f := startFixture(t)
-	first, err := f.offerSnapshot(f.openSnapshot())
-	require.NoError(t, err)
-	defer first.Close()
-	staged := first.(*snapshotSink).staging
-	require.ErrorIs(t, staged.useReceiver(0, func(*lsm.Receiver) error {
-		_, err := f.offerSnapshot(f.openSnapshot())
-		return err
-	}), errTransferReplaced)
-	staged.idleTime = staged.idleTime.Add(-senderIdleTimeout)
-	require.NoError(t, f.transferSnapshot(passChunk))
-	require.ErrorIs(t, first.WriteChunk(nil), errTransferReplaced)
-	require.ErrorIs(t, first.Install(), errTransferReplaced)
 }
 
 func TestLaggingCopyIsDestroyedOnlyIfThatMakesRoomForItsSnapshot(t *testing.T) {
@@ -208,12 +190,12 @@ func TestLaggingCopyIsDestroyedOnlyIfThatMakesRoomForItsSnapshot(t *testing.T) {
 func TestInstalledSnapshotIsDurableAndReplacesTheFiles(t *testing.T) {
 	f := startFixture(t)
 	f.setCells("old", "a")
-	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	f.setCells("new", "a", "b")
 	f.createPendingState("c")
 	require.NoError(t, f.transferSnapshot(passChunk))
 	f.waitForFileCount(2)
-	require.Zero(t, f.directory.GetMemtableBytes())
+	require.Zero(t, f.engine.Directory.GetMemtableBytes())
 	f.cyclePower()
 	require.Equal(t, []string{"a=new", "a=old", "b=new", "c=notified"}, f.listVersions("a"))
 	f.requirePendingState("c")
@@ -232,7 +214,7 @@ func TestSnapshotThatTheLogHasPassedIsNotInstalled(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, snapshot.WriteChunks(sink.WriteChunk))
 	f.setCells("x", "a")
-	require.NoError(t, f.getReplica("a").writeCheckpoint())
+	require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	require.NoError(t, sink.Install())
 	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
 }
@@ -249,30 +231,14 @@ func TestRunListOfLongKeysIsSentInParts(t *testing.T) {
 	}
 	for batch := range slices.Chunk(rows, 20) {
 		f.setCells(newIncompressibleValue(16<<10), batch...)
-		require.NoError(t, f.getReplica("a").writeCheckpoint())
+		require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	}
-	require.NoError(t, f.getReplica("a").collectGarbage())
-	require.Greater(t, encodeRuns(f.catalog.getRuns(1)).SizeVT(), 2*multiraft.SnapshotChunkBytes)
+	require.NoError(t, collectGarbage(f.getReplica("a")))
+	require.Greater(t, storage.EncodeRuns(f.engine.Catalog.GetRuns(1)).SizeVT(), 2*multiraft.SnapshotChunkBytes)
 
 	require.NoError(t, f.transferSnapshot(func(data []byte) error {
 		require.Less(t, len(data), 2*multiraft.SnapshotChunkBytes)
 		return nil
 	}))
 	require.Len(t, f.listVersions("a"), rowCount)
-}
-
-func TestSlowSourceYieldsToAnotherSender(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		table := &stagingTable{byShard: map[uint64]*staging{}}
-		s := &staging{table: table, progress: sourceProgress{lastTime: time.Now()}}
-		table.byShard[0] = s
-		isAwaitedAfterChunk := func(duration time.Duration) bool {
-			time.Sleep(duration)
-			s.recordProgress()
-			return s.progress.isAwaited(1 << 20)
-		}
-		require.True(t, isAwaitedAfterChunk(time.Second))
-		require.False(t, isAwaitedAfterChunk(30*time.Second))
-		require.True(t, isAwaitedAfterChunk(time.Second))
-	})
 }

@@ -18,13 +18,13 @@ func (f *fixture) writeSparseGarbage() (collectedBytes int64) {
 	for index := range rowCount {
 		f.setCells(values[index*valueBytes:][:valueBytes], fmt.Sprintf("row%04d", index))
 	}
-	require.NoError(f.t, f.getReplica("a").writeCheckpoint())
+	require.NoError(f.t, f.getReplica("a").WriteCheckpoint())
 	for index := 0; index < rowCount; index += deletionInterval {
 		f.applyCommand("a", f.newCommit(fmt.Sprintf("row%04d", index), mvcc.OperationDelete, ""))
 	}
 	f.advanceSafePoint("a")
-	require.NoError(f.t, f.getReplica("a").writeCheckpoint())
-	return f.getReplica("a").tree.GetStatus().DiskBytes - rowCount/deletionInterval*valueBytes/2
+	require.NoError(f.t, f.getReplica("a").WriteCheckpoint())
+	return f.getReplica("a").Storage.Tree.GetStatus().DiskBytes - rowCount/deletionInterval*valueBytes/2
 }
 
 // Failure: the disk refuses deletions, and keeps the garbage whose removal would give it space for them.
@@ -33,8 +33,8 @@ func TestSparseGarbageIsFreedOnDiskThatRefusesDeletions(t *testing.T) {
 	collectedBytes := f.writeSparseGarbage()
 	f.setAvailableBytes(23 << 20)
 	f.finishStorageJobs()
-	require.False(t, f.hasSpaceForDeletions())
-	require.Less(t, f.getReplica("a").tree.GetStatus().DiskBytes, collectedBytes)
+	require.False(t, f.admission.HasSpaceForDeletions())
+	require.Less(t, f.getReplica("a").Storage.Tree.GetStatus().DiskBytes, collectedBytes)
 }
 
 func TestGarbageOfFilesThatTwoShardsShareIsFreedOnDiskThatRefusesDeletions(t *testing.T) {
@@ -42,7 +42,7 @@ func TestGarbageOfFilesThatTwoShardsShareIsFreedOnDiskThatRefusesDeletions(t *te
 	_, maxFileBytes := f.writeGarbageToSharedFiles(t)
 	f.splitShard("row20", 2)
 	f.setAvailableBytes(20 << 20)
-	f.tasks.Go(f.runStorageJobs)
+	f.tasks.Go(f.newScheduler().Run)
 	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
 }
 
@@ -52,8 +52,8 @@ func TestGarbageIsFreedFromFileThatExceedsFreeSpace(t *testing.T) {
 	collectedBytes := f.writeSparseGarbage()
 	f.setAvailableBytes(5 << 20)
 	f.finishStorageJobs()
-	require.False(t, f.hasSpaceForDeletions())
+	require.False(t, f.admission.HasSpaceForDeletions())
 	knownbug.ExpectFailure(t, "sparse-garbage-stays-on-exhausted-disk", func(t require.TestingT) {
-		require.Less(t, f.getReplica("a").tree.GetStatus().DiskBytes, collectedBytes)
+		require.Less(t, f.getReplica("a").Storage.Tree.GetStatus().DiskBytes, collectedBytes)
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/store/reshard"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -17,17 +19,13 @@ const successorCheckTimeout = 3 * time.Second
 // mayDropRows reports whether the rows of r, which is stale, may be deleted. That holds once the
 // store has caught up since its start, or checkSuccessors has passed. Otherwise it starts that
 // check, and the caller asks again later.
-func (s *store) mayDropRows(r *replica) bool {
-	if s.CheckReadiness() == nil || r.hasSuccessors.Load() {
-		return true
-	}
-	if r.isCheckingSuccessors.CompareAndSwap(false, true) {
-		go func() {
-			defer r.isCheckingSuccessors.Store(false)
-			r.hasSuccessors.Store(s.checkSuccessors(r.getShard()) == nil)
-		}()
-	}
-	return false
+func (s *store) mayDropRows(r *replica.Replica) bool {
+	return s.node.CheckReadiness() == nil || r.HasSuccessors(s.checkSuccessors)
+}
+
+// mayBeLastCopy is replica.Config.MayBeLastCopy.
+func (s *store) mayBeLastCopy(r *replica.Replica) bool {
+	return s.node.CheckLostWrites() != nil && !s.mayDropRows(r)
 }
 
 // checkSuccessors has each shard with rows of stale commit an entry. The quorum of a shard of this
@@ -42,14 +40,14 @@ func (s *store) checkSuccessors(stale *pb.ShardDescriptor) error {
 	// The spans between the omitted shards include the gaps of the shard map.
 	start := stale.Start
 	for _, shard := range shards {
-		if shard.Membership.FindNode(s.GetID()) != nil && s.hasPeerReplica(ctx, shard) {
-			if err := s.router.CallSpan(ctx, start, shard.Start, newEmptyCommandRequest(), nil); err != nil {
+		if shard.Membership.FindNode(s.node.GetID()) != nil && s.hasPeerReplica(ctx, shard) {
+			if err := s.router.CallSpan(ctx, start, shard.Start, reshard.NewEmptyCommandRequest(), nil); err != nil {
 				return err
 			}
 			start = shard.End
 		}
 	}
-	return s.router.CallSpan(ctx, start, stale.End, newEmptyCommandRequest(), nil)
+	return s.router.CallSpan(ctx, start, stale.End, reshard.NewEmptyCommandRequest(), nil)
 }
 
 // hasPeerReplica reports whether another member has a replica of shard, at its epoch or a later one.
@@ -59,7 +57,7 @@ func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) b
 		go func() {
 			response, _ := s.router.CallStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
 			results <- slices.ContainsFunc(response.GetDescription().GetReplicas(), func(described *pb.ReplicaDescription) bool {
-				return member.NodeId != s.GetID() && described.State.Shard.Id == shard.Id && described.State.Shard.Epoch >= shard.Epoch
+				return member.NodeId != s.node.GetID() && described.State.Shard.Id == shard.Id && described.State.Shard.Epoch >= shard.Epoch
 			})
 		}()
 	}
@@ -69,9 +67,4 @@ func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) b
 		}
 	}
 	return false
-}
-
-// newEmptyCommandRequest returns a request that changes nothing, and succeeds once its shard has committed it.
-func newEmptyCommandRequest() *pb.Request {
-	return &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{}}}
 }

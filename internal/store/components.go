@@ -1,0 +1,74 @@
+package store
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/store/admission"
+	"github.com/cutwater/cutwater/internal/store/commit"
+	"github.com/cutwater/cutwater/internal/store/dispatch"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/store/reshard"
+	"github.com/cutwater/cutwater/internal/store/server"
+	"github.com/cutwater/cutwater/internal/store/snapshot"
+	"github.com/cutwater/cutwater/internal/store/storage"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// newStore connects the components, from the lowest layer up. It does no I/O.
+func newStore(ctx context.Context, n *node.Node, config Config, router *routing.Router) *store {
+	splitBytes, logRetentionBytes := admission.GetDefaultSizes(n.Disk, config.MemoryBytes)
+	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, logRetentionBytes)
+	s := &store{node: n, config: config, ctx: ctx, router: router, barriers: barrierState{signal: make(chan struct{}, 1)}, heartbeatSignal: make(chan struct{}, 1)}
+	s.engine = storage.NewEngine(ctx, storage.Config{
+		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
+		Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, OpenLog: n.OpenLog, SyncDirectory: n.SyncDirectory, Fail: n.Fail,
+	})
+	s.admission = admission.NewController(admission.Config{StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine})
+	s.pipeline = commit.NewPipeline(ctx, commit.Config{
+		ProposeAll: func(proposals []multiraft.Proposal) { s.host.ProposeAll(proposals) }, GetSchedule: router.GetSchedule, Tasks: &s.tasks,
+	})
+	s.replicas = replica.NewSet(ctx, replica.Config{
+		NodeID: n.GetID(), StoreName: n.Name, Engine: s.engine, Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, ListLogs: n.ListLogs,
+		NewLeader: func(r *replica.Replica, term uint64) replica.Leader {
+			return s.leaders.NewLeader(r, term, s.dispatcher.LoadQueues(r))
+		},
+		OnLeaderStart:       func() { s.leaders.RequestStableUpdate() },
+		RequestHeartbeat:    func() { queue.Signal(s.heartbeatSignal) },
+		DeclareReplicaIfNew: s.declareReplicaIfNew,
+		MayBeLastCopy:       s.mayBeLastCopy,
+	})
+	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, IsLost: s.IsLost})
+	s.leaders = leader.NewSet(ctx, leader.Config{
+		Replicas: s.replicas, Engine: s.engine, Pipeline: s.pipeline, Admission: s.admission, Router: router, Events: &s.events, Tasks: &s.tasks,
+		ConfirmAll: func(confirmations []multiraft.Confirmation) { s.host.ConfirmAll(confirmations) },
+	})
+	s.dispatcher = dispatch.NewDispatcher(dispatch.Config{
+		MaxBacklog: config.MaxBacklog, MemoryBudget: n.MemoryBudget, Replicas: s.replicas, Leaders: s.leaders, Admission: s.admission, Router: router, Events: &s.events,
+	})
+	s.resharder = &reshard.Resharder{NodeID: n.GetID(), Replicas: s.replicas, Engine: s.engine, Router: router, Logger: n.Logger, CheckTransferTarget: s.offerLeadership}
+	return s
+}
+
+func (s *store) openEngine() error {
+	transfers, err := s.engine.Open()
+	s.snapshots.LoadTransfers(transfers)
+	return err
+}
+
+// startServer follows the first heartbeat, which tells a new store its cluster ID.
+func (s *store) startServer() {
+	service := server.New(server.Config{
+		StoreName: s.node.Name, ClusterID: s.node.GetClusterID(), Router: s.router, Relay: s.router.StartRelayServer(s.node.GetID()),
+		Admission: s.admission, Replicas: s.replicas, Leaders: s.leaders, Pipeline: s.pipeline, Dispatcher: s.dispatcher, Resharder: s.resharder,
+		DescribeStore: s.describeStore, CheckLeadershipOffer: s.checkLeadershipOffer,
+	})
+	service.PublishMetrics(s.node.Monitor)
+	pb.RegisterStoreServer(s.node.Server, service)
+	s.node.Serve()
+}

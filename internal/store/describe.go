@@ -1,0 +1,23 @@
+package store
+
+import (
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func (s *store) describeStore(request *pb.DescribeRequest) (*pb.StoreDescription, error) {
+	description := &pb.StoreDescription{ClusterId: s.node.GetClusterID(), Generation: s.node.GetGeneration(), NodeId: s.node.GetID(), IsAcceptingLoss: s.isAcceptingLoss()}
+	description.CoordinatorPosition, description.AnsweredHeartbeatCount = s.coordinatorPosition.Load(), s.answeredHeartbeatCount.Load()
+	s.learnCoordinatorGroup(request.CoordinatorGroup)
+	if description.CoordinatorGroup = s.barriers.coordinatorGroup.Load(); !request.ListsReplicas {
+		return description, nil
+	}
+	if !s.replicas.HasReplayed() {
+		return nil, pb.ErrPending
+	}
+	if err := s.describeBarriers(description); err != nil {
+		return nil, err
+	}
+	var err error
+	description.Replicas, err = s.replicas.DescribeReplicas()
+	return description, err
+}

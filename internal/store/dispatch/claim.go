@@ -1,0 +1,128 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// claimTransferTimeout bounds the delay that handing over claims adds to a transfer.
+const claimTransferTimeout = 200 * time.Millisecond
+
+// ClaimRows waits for a batch until the call's deadline.
+func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
+	if request.Timestamp != 0 {
+		return d.claimRowsWithCells(c, request)
+	}
+	ctx, cancel := context.WithDeadline(c.Context, c.Deadline)
+	defer cancel()
+	waiters := d.getWaiters(request.Observer)
+	if !queue.AcquireSlot(waiters.turn, ctx.Done()) {
+		return nil
+	}
+	defer func() { <-waiters.turn }()
+	for ctx.Err() == nil {
+		if response := d.takeBatch(request); response != nil {
+			return response
+		}
+		select {
+		case <-waiters.signal:
+		case <-time.After(timing.RenewalInterval):
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+// takeBatch leases the rows that have waited longest, or returns nil if there are none.
+func (d *Dispatcher) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
+	type source struct {
+		*leader.Leader
+		oldest time.Time
+	}
+	var sources []source
+	claim := notification.NewClaim(rand.Uint64(), request.Observer, max(int(request.MaxRowCount), 1), time.Now())
+	for _, l := range d.Leaders.ListLeaders() {
+		if replica.IsRestoring(l.Replica.GetState()) {
+			continue
+		}
+		queues := l.LockIndexes().Notifications
+		queues.TakeRetries(claim)
+		if queuedAt, exists := queues.GetOldestReady(request.Observer); exists {
+			sources = append(sources, source{l, queuedAt})
+		}
+		l.UnlockIndexes()
+	}
+	slices.SortFunc(sources, func(first, second source) int { return first.oldest.Compare(second.oldest) })
+	for _, l := range sources {
+		queues := l.LockIndexes().Notifications
+		queues.TakeReady(claim, cmp.Or(request.Timestamp, math.MaxUint64))
+		l.UnlockIndexes()
+	}
+	response := claim.GetResponse()
+	if response != nil {
+		d.claims.Add(claim)
+		d.Events.Record(events.ClaimedRow, len(response.Rows))
+	}
+	return response
+}
+
+// FinishClaim deletes the notifications that a worker has processed, and no newer ones.
+// That shares a log entry with the commit of their rows, which arrives at the same time.
+func (d *Dispatcher) FinishClaim(l *leader.Leader, c leader.Call, request *pb.FinishClaimRequest) error {
+	fence := l.Replica.GetState().Fence
+	queues := l.LockIndexes().Notifications
+	processed := queues.ListProcessed(request, fence)
+	l.UnlockIndexes()
+	processedRows := make([]notification.RowNotifications, 0, len(processed))
+	for index, timestamps := range processed {
+		if len(timestamps) > 0 {
+			processedRows = append(processedRows, notification.RowNotifications{Row: request.Rows[index].Row, Timestamps: timestamps})
+		}
+	}
+	if len(processedRows) > 0 {
+		if err := d.deleteNotifications(l, request.Observer, processedRows, c.IsPaced); err != nil {
+			queues := l.LockIndexes().Notifications
+			defer l.UnlockIndexes()
+			queues.CancelFinish(request)
+			return err
+		}
+		d.Events.Record(events.ProcessedRow, len(processedRows))
+	}
+	queues = l.LockIndexes().Notifications
+	defer l.UnlockIndexes()
+	queues.Finish(request, processed, time.Now())
+	return nil
+}
+
+// TransferClaims tells the store that is to lead the shard about its running claims.
+// A *pb.Failure is that store's refusal to lead. Any other error costs only redundant runs.
+func (d *Dispatcher) TransferClaims(l *leader.Leader, nodeID uint64) error {
+	claims := d.claims.ListLive(time.Now())
+	queues := l.LockIndexes().Notifications
+	request := &pb.HandOverClaimsRequest{ShardStart: l.Shard.Start, Claims: queues.ExportClaims(claims)}
+	l.UnlockIndexes()
+	ctx, cancel := context.WithTimeout(l.Context, claimTransferTimeout)
+	defer cancel()
+	_, err := d.Router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
+	return err
+}
+
+// ImportClaims adds the claims that another store's TransferClaims has sent.
+func (d *Dispatcher) ImportClaims(request *pb.HandOverClaimsRequest) {
+	d.claims.Import(request.Claims, time.Now())
+}
+
+// RenewClaim extends the lease of a claim.
+func (d *Dispatcher) RenewClaim(claimID uint64) { d.claims.Renew(claimID, time.Now()) }

@@ -1,0 +1,76 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// observerProgress sums one observer's progress over the shards of a store.
+type observerProgress struct {
+	watermarkAge                                                                      time.Duration
+	backlog, blockedCount, quarantinedCount, backfillingShardCount, spilledShardCount uint64
+}
+
+// addProgress adds to totals what clients learn from a pb.ProgressRequest.
+func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.Time) (lockedRowCount uint64) {
+	indexes := l.LockIndexes()
+	defer l.UnlockIndexes()
+	for _, column := range indexes.Notifications.Columns {
+		if !notification.HasTableRows(l.Shard, column) {
+			continue
+		}
+		total, progress := totals[column.Observer], computeProgress(l, indexes, column, l.Shard.Start, l.Shard.End)
+		total.backlog += progress.Backlog + progress.BlockedCount - progress.QuarantinedCount
+		total.blockedCount += progress.BlockedCount
+		total.quarantinedCount += progress.QuarantinedCount
+		if progress.IsSpilled {
+			total.spilledShardCount++
+		}
+		// A new leader has no stable timestamp, and so no watermark.
+		if l.GetStableTimestamp() != 0 {
+			watermark := max(progress.ProcessedTimestamp, column.BackfillTimestamp)
+			total.watermarkAge = max(total.watermarkAge, now.Sub(pb.GetTimestampTime(watermark)))
+			if progress.IsBackfilling {
+				total.backfillingShardCount++
+			}
+		}
+		totals[column.Observer] = total
+	}
+	return computeProgress(l, indexes, nil, nil, nil).LockedRowCount
+}
+
+// ReadMetrics adds the progress of each observer to scrape. leaderlessSince has the replicas
+// without a leader.
+func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, leaderlessSince map[*replica.Replica]time.Time) {
+	totals := map[string]observerProgress{}
+	var lockedRowCount uint64
+	for _, l := range d.Leaders.ListLeaders() {
+		lockedRowCount += addProgress(l, totals, now)
+	}
+	// The watermark of a shard stops when it loses its leader.
+	for r, since := range leaderlessSince {
+		state := r.GetState()
+		for _, column := range state.ObservedColumns {
+			if !notification.HasTableRows(state.Shard, column) {
+				continue
+			}
+			total := totals[column.Observer]
+			total.watermarkAge = max(total.watermarkAge, now.Sub(since))
+			totals[column.Observer] = total
+		}
+	}
+	scrape.AddGauge("store_locked_rows", "Locked rows in the shards that the store leads.", float64(lockedRowCount))
+	for observer, total := range totals {
+		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of the store's shards.", total.watermarkAge.Seconds(), "observer", observer)
+		scrape.AddGauge("observer_backlog_rows", "Notified rows that are not processed yet, apart from quarantined ones.", float64(total.backlog), "observer", observer)
+		scrape.AddGauge("observer_blocked_rows", "Notified rows whose last run failed, quarantined ones included.", float64(total.blockedCount), "observer", observer)
+		scrape.AddGauge("observer_quarantined_rows", "Notified rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
+		scrape.AddGauge("observer_spilled_shards", "Shards that keep notifications of the observer on disk, because its backlog passed the limit.", float64(total.spilledShardCount), "observer", observer)
+		scrape.AddGauge("observer_backfilling_shards", "Shards in which the observer has not processed all rows that predate it.", float64(total.backfillingShardCount), "observer", observer)
+	}
+}

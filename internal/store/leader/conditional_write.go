@@ -1,0 +1,58 @@
+package leader
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// newConditionalWrite validates and admits a request.
+func (l *Leader) newConditionalWrite(c Call, request *pb.ConditionalWriteRequest) (concurrency.Operation, error) {
+	span, err := mvcc.Batch(request.Rows).Validate(c.Start, c.End)
+	if err != nil {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: %v", err)
+	}
+	operation, err := concurrency.NewConditionalWrite(request, span)
+	if err == nil {
+		// No observer writes conditionally, so the reserve is for deletions.
+		err = l.admitWrite(request.Rows, request.UsesDiskReserve, request.UsesDiskReserve)
+	}
+	if err == nil && request.IsBulk {
+		err = l.admitBulkWrite(c, request.Rows, span.RowCount)
+	}
+	if err != nil {
+		return nil, err
+	}
+	l.sampleWrites(&mvcc.Lock{Rows: request.Rows, RowSpan: span})
+	return operation, nil
+}
+
+// allocationTimeout exceeds timing.StoreWaitTimeout, since a retry would start another allocation, and on a
+// delayed link none would end. The stream's keep-alives cover the wait.
+const allocationTimeout = 6 * time.Second
+
+// readAndAllocate carries out concurrency.ActionReadAndAllocate. The router sends the
+// oracle one request for all concurrent writes.
+func (l *Leader) readAndAllocate(c Call, step concurrency.Step) error {
+	// A restore that closes the shard from now on waits for the write's lock.
+	if err := replica.CheckNotRestoring(l.Replica.GetState()); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(l.Context, allocationTimeout+l.set.Router.GetTimestampTimeoutExtension())
+	defer cancel()
+	allocated := make(chan error, 1)
+	go func() {
+		var err error
+		if *step.Timestamp, err = l.set.Router.AllocateTimestamp(ctx); err != nil {
+			err = pb.ErrPending
+		}
+		allocated <- err
+	}()
+	err := l.ReadEngine(step.Start, step.End, c.GetConditionalWrite().StartTimestamp, func(reader *mvcc.Reader) { step.Read(reader) })
+	return cmp.Or(err, <-allocated)
+}

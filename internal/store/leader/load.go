@@ -1,0 +1,144 @@
+package leader
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// requestLoad is the cost of a request apart from its rows, in rows.
+	requestLoad = 10
+	// bytesPerLoad is how many written bytes cost as much as a row.
+	bytesPerLoad = 512
+	// All shards end their windows at the same multiples of loadWindow, so that a change of
+	// the cluster's load does not look like an imbalance.
+	loadWindow = time.Second
+	// loadSampleInterval is the mean load between two sampled rows. One second of a first
+	// load then gives some 10,000 rows, which place 100 cuts to within 10%.
+	loadSampleInterval = 32
+	// A generation of samples ends at maxGenerationSize rows, or after generationDuration if it
+	// has minGenerationSize. So a pause of the load keeps the last samples.
+	minGenerationSize  = 512
+	maxGenerationSize  = 8192
+	generationDuration = 10 * time.Second
+	// rollupSampleInterval makes one delta in so many request a rollup, which finds
+	// the hot counters without counting per counter.
+	rollupSampleInterval = 512
+)
+
+// loadMeter measures a shard's load, and where in the shard it falls.
+type loadMeter struct {
+	// rowsPerSecond is that of the last window. It is valid once isMeasured is set.
+	rowsPerSecond float64
+	isMeasured    bool
+	windowStart   time.Time
+	windowLoad    int
+	// samples has the rows that were sampled since generationStart, and olderSamples the generation before.
+	samples, olderSamples [][]byte
+	generationStart       time.Time
+	loadUntilSample       int
+}
+
+func newLoadMeter() loadMeter {
+	now := time.Now()
+	return loadMeter{windowStart: now, generationStart: now}
+}
+
+// record counts load. getRow returns the row to which the unit at index is due.
+func (m *loadMeter) record(load int, getRow func(index int) []byte) {
+	m.windowLoad += load
+	for ; m.loadUntilSample < load; m.loadUntilSample += 1 + rand.N(2*loadSampleInterval-1) {
+		m.addSample(bytes.Clone(getRow(m.loadUntilSample)))
+	}
+	m.loadUntilSample -= load
+}
+
+func (m *loadMeter) addSample(row []byte) {
+	if m.samples = append(m.samples, row); len(m.samples) == maxGenerationSize {
+		m.startGeneration()
+	}
+}
+
+func (m *loadMeter) startGeneration() {
+	m.olderSamples, m.samples, m.generationStart = m.samples, nil, m.windowStart
+}
+
+func (m *loadMeter) update(now time.Time) {
+	elapsed := now.Sub(m.windowStart)
+	if elapsed < loadWindow/2 || !now.Truncate(loadWindow).After(m.windowStart) {
+		return
+	}
+	m.rowsPerSecond, m.isMeasured, m.windowStart, m.windowLoad = float64(m.windowLoad)/elapsed.Seconds(), true, now, 0
+	if len(m.samples) >= minGenerationSize && now.Sub(m.generationStart) >= generationDuration {
+		m.startGeneration()
+	}
+}
+
+// selectQuantiles sorts rows, and returns up to maxCount of them that each start an equal part.
+func selectQuantiles(rows [][]byte, maxCount int) [][]byte {
+	slices.SortFunc(rows, bytes.Compare)
+	quantiles := make([][]byte, min(maxCount, len(rows)))
+	for index := range quantiles {
+		quantiles[index] = rows[index*len(rows)/len(quantiles)]
+	}
+	return quantiles
+}
+
+// SampleRows tells the coordinator where in the shard its load and bytes are.
+func (l *Leader) SampleRows(request *pb.SampleRequest) (*pb.SampleResponse, error) {
+	l.reads.mutex.Lock()
+	rows := slices.Concat(l.reads.load.olderSamples, l.reads.load.samples)
+	l.reads.mutex.Unlock()
+	view := l.Replica.Storage.Tree.OpenView()
+	defer view.Close()
+	if request.Epoch != l.Shard.Epoch || l.Context.Err() != nil {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "shard %d has changed since epoch %d", l.Shard.Id, request.Epoch)
+	}
+	byteRows, fileBytes, err := mvcc.ListQuantileRows(view, int(request.QuantileCount))
+	return &pb.SampleResponse{LoadRows: selectQuantiles(rows, int(request.QuantileCount)), ByteRows: byteRows, FileBytes: fileBytes}, l.set.Engine.CheckError(err)
+}
+
+// sampleWrites feeds a prewrite to the load meter and the rollup trigger. It samples
+// without the mutex of readState, for which stable reads would wait.
+func (l *Leader) sampleWrites(lock *mvcc.Lock) {
+	var samples [][]byte
+	// The load is counted in bytes here, so that the bytes of small rows add up.
+	rowCost := bytesPerLoad + requestLoad*bytesPerLoad/max(1, lock.RowCount)
+	bytesUntilSample := rand.N(loadSampleInterval * bytesPerLoad)
+	for row, mutations := range lock.Rows.All() {
+		for bytesUntilSample -= rowCost + len(mutations); bytesUntilSample < 0; bytesUntilSample += loadSampleInterval * bytesPerLoad {
+			samples = append(samples, bytes.Clone(row))
+		}
+		if rand.N(rollupSampleInterval) != 0 {
+			continue
+		}
+		for mutation := range mutations.All() {
+			if mutation.Operation == mvcc.OperationAdd {
+				l.reads.requestRollup(row, mutation.Column)
+			}
+		}
+	}
+	l.reads.mutex.Lock()
+	defer l.reads.mutex.Unlock()
+	l.reads.load.windowLoad += requestLoad + lock.RowCount + len(lock.Rows)/bytesPerLoad
+	for _, row := range samples {
+		l.reads.load.addSample(row)
+	}
+}
+
+// NewReport describes the shard for a heartbeat.
+func (l *Leader) NewReport() *pb.ShardReport {
+	state, tree := l.Replica.GetState(), l.Replica.Storage.Tree.GetStatus()
+	l.reads.mutex.Lock()
+	defer l.reads.mutex.Unlock()
+	return &pb.ShardReport{
+		Shard: state.Shard, Term: l.Term, ByteCount: tree.Total.ByteCount, DiskBytes: tree.DiskBytes + tree.ActiveBytes,
+		Load: l.reads.load.rowsPerSecond, IsLoadUnknown: !l.reads.load.isMeasured, IsRestoring: replica.IsRestoring(state),
+	}
+}

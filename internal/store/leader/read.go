@@ -1,0 +1,172 @@
+package leader
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
+	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// MaxResponseBytes is the size at which a read stops and lets the client continue.
+	MaxResponseBytes = 2 << 20
+	// maxChangeBytes is that size for a scan of changes, of which a client holds several.
+	maxChangeBytes = 512 << 10
+	// maxStableSums bounds the cached sums of one shard.
+	maxStableSums = 256
+)
+
+// ServeRead serves an admitted get or scan.
+func (l *Leader) ServeRead(c Call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	response, err := l.readWithSum(c, request)
+	return response, cmp.Or(c.CheckRestoreUnchanged(l), err)
+}
+
+// readWithSum serves a read. If it has a sum column, that counter is read first,
+// and fixes the timestamp of the rest.
+func (l *Leader) readWithSum(c Call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if len(request.SumColumn) == 0 {
+		return l.readCells(c, request)
+	}
+	sumCall := c
+	sumCall.Request = &pb.Request{Id: c.Id, Start: c.Start, End: mvcc.GetSuccessor(c.Start)}
+	sum, err := l.readCells(sumCall, &pb.ReadRequest{
+		Timestamp: request.Timestamp, MinTimestamp: request.MinTimestamp, PreferredTimestamp: request.PreferredTimestamp, IsCounter: true,
+		Keys: []*pb.Cell{{Row: c.Start, Column: request.SumColumn}},
+	})
+	if err != nil || sum.IsRestart {
+		return sum, err
+	}
+	request.Timestamp = sum.Timestamp
+	response, err := l.readCells(c, request)
+	if err == nil {
+		response.Sum = sum.Cells[0]
+	}
+	return response, err
+}
+
+// readCells serves a get or a scan.
+func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, error) {
+	if err := validateRead(c, request); err != nil {
+		return nil, err
+	}
+	l.reads.mutex.Lock()
+	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp
+	l.reads.load.record(requestLoad+len(request.Keys), func(index int) []byte {
+		if len(request.Keys) == 0 {
+			return c.Start
+		}
+		return request.Keys[index%len(request.Keys)].Row
+	})
+	l.reads.mutex.Unlock()
+	lockFreeTimestamp := max(stable, request.MinTimestamp, l.set.Router.GetHistoryStart())
+	response := &pb.ReadResponse{Timestamp: request.Timestamp}
+	if response.Timestamp == 0 {
+		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)
+	}
+	if max(response.Timestamp, request.PreferredTimestamp) > confirmed {
+		if err := c.confirmLeadership(l); err != nil {
+			return nil, err
+		}
+	}
+	if response.Timestamp > stable {
+		read := concurrency.Read{Request: request, Start: c.Start, End: c.End, Timestamp: response.Timestamp}
+		l.mutex.Lock()
+		candidates := l.indexes.Locks.ListCandidateLocks(read)
+		l.mutex.Unlock()
+		for _, lock := range candidates {
+			for lock = read.FindBlocker(lock); lock != nil; lock = read.FindBlocker(lock) {
+				if request.MinTimestamp != 0 && lockFreeTimestamp < response.Timestamp {
+					return &pb.ReadResponse{Timestamp: lockFreeTimestamp, IsRestart: true}, nil
+				}
+				l.set.Events.Record(events.LockWait, 1)
+				if err := l.waitForSignal(c, lock.Released()); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	isStableSum := request.IsCounter && len(request.Keys) == 1 && response.Timestamp == stable
+	if isStableSum {
+		if cell := l.reads.findStableSum(request.Keys[0], stable); cell != nil {
+			response.Cells = []*pb.Cell{cell}
+			return response, nil
+		}
+	}
+	isLongSum := false
+	l.set.Admission.AcquireReadSlot()
+	defer l.set.Admission.ReleaseReadSlot()
+	gapGeneration := l.Replica.Gaps.GetGeneration()
+	err := l.ReadEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
+		reader.OnLongSum = func(row, column []byte) {
+			isLongSum = true
+			l.reads.requestRollup(row, column)
+		}
+		l.fillResponse(reader, request, response, stable, gapGeneration)
+	})
+	isPartial := replica.IsRestoring(l.Replica.GetState())
+	if l.Replica.Gaps.GetGeneration() != gapGeneration {
+		// A restore has finished, and the view may have had only part of the backup.
+		return nil, pb.ErrPending
+	}
+	if err == nil && isStableSum && isLongSum && !isPartial {
+		l.reads.storeStableSum(request.Keys[0], stable, response.Cells[0])
+	}
+	return response, err
+}
+
+// validateRead refuses a read that the shard would answer wrongly or only in part.
+func validateRead(c Call, request *pb.ReadRequest) error {
+	keys := request.Keys
+	switch {
+	case bytes.Compare(c.Start, c.End) >= 0:
+		return pb.NewFailure(pb.Failure_INVALID, "read: range [%q, %q) is empty", c.Start, c.End)
+	case !slices.IsSortedFunc(keys, (*pb.Cell).CompareAddress):
+		return pb.NewFailure(pb.Failure_INVALID, "read: keys are not sorted")
+	case len(keys) > 0 && (bytes.Compare(keys[0].Row, c.Start) < 0 || bytes.Compare(keys[len(keys)-1].Row, c.End) >= 0):
+		return pb.NewFailure(pb.Failure_INVALID, "read: a key is outside the range [%q, %q)", c.Start, c.End)
+	case request.SinceTimestamp != 0 && (len(keys) > 0 || request.SinceTimestamp > request.Timestamp):
+		return pb.NewFailure(pb.Failure_INVALID, "read: since_timestamp %d needs a scan at a timestamp that is not below it", request.SinceTimestamp)
+	default:
+		return nil
+	}
+}
+
+func (l *Leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp, gapGeneration uint64) {
+	if request.SinceTimestamp != 0 {
+		changes, resume, splitRows := reader.ScanChanges(mvcc.ChangeOptions{
+			Column: request.Column, StartColumn: request.StartColumn, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
+			PartitionIndex: request.PartitionIndex, PartitionCount: request.PartitionCount,
+		})
+		response.Changes, response.ResumeRow, response.ResumeColumn, response.SplitRows = changes, resume.Row, resume.Column, splitRows
+		return
+	}
+	family := getReadFamily(request)
+	if len(request.Keys) == 0 {
+		cells, resume := reader.Scan(mvcc.ScanOptions{
+			Family: family, Column: request.Column, StartColumn: request.StartColumn, Timestamp: response.Timestamp,
+			MaxCells: max(int(request.Limit), 1), MaxBytes: MaxResponseBytes,
+			Gaps: &l.Replica.Gaps, GapGeneration: gapGeneration, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
+		})
+		response.Cells, response.ResumeRow, response.ResumeColumn = cells, resume.Row, resume.Column
+		return
+	}
+	response.Cells, reader.MaxValueBytes = make([]*pb.Cell, 0, len(request.Keys)), int(request.MaxValueBytes)
+	for byteCount := 0; len(response.Cells) < len(request.Keys) && byteCount < MaxResponseBytes; {
+		key := request.Keys[len(response.Cells)]
+		cell := reader.Get(family, key.Row, key.Column, response.Timestamp)
+		response.Cells, byteCount = append(response.Cells, cell), byteCount+len(cell.Value)
+	}
+}
+
+func getReadFamily(request *pb.ReadRequest) mvcc.Family {
+	if request.IsCounter {
+		return mvcc.FamilyCounter
+	}
+	return mvcc.FamilyCell
+}

@@ -1,0 +1,62 @@
+package leader
+
+import (
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/store/concurrency"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// readState is all that a read at the stable timestamp needs, so that it does not wait while the
+// locks of a large transaction are added or released.
+type readState struct {
+	// mutex is taken after that of the Leader.
+	mutex sync.Mutex
+	// These are copies of the concurrency.Timestamps, written with both mutexes held.
+	stableTimestamp, confirmedTimestamp uint64
+	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
+	// counter has thousands of deltas above its last rollup.
+	stableSums map[counterAddress]*pb.Cell
+	rollups    map[counterAddress]struct{}
+	load       loadMeter
+}
+
+// publishTimestamps shows readers the timestamps of the lock manager. The caller holds
+// the leader's mutex.
+func (s *readState) publishTimestamps(timestamps concurrency.Timestamps) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if timestamps.Stable != s.stableTimestamp {
+		clear(s.stableSums)
+	}
+	s.stableTimestamp, s.confirmedTimestamp = timestamps.Stable, timestamps.Confirmed
+}
+
+// findStableSum returns the cached sum of a counter at timestamp, or nil.
+func (s *readState) findStableSum(counter *pb.Cell, timestamp uint64) *pb.Cell {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if timestamp != s.stableTimestamp {
+		return nil
+	}
+	return s.stableSums[counterAddress{string(counter.Row), string(counter.Column)}]
+}
+
+// storeStableSum caches sum, which must not be modified afterwards, while timestamp
+// is the stable timestamp.
+func (s *readState) storeStableSum(counter *pb.Cell, timestamp uint64, sum *pb.Cell) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if timestamp == s.stableTimestamp && len(s.stableSums) < maxStableSums {
+		s.stableSums[counterAddress{string(counter.Row), string(counter.Column)}] = sum
+	}
+}
+
+// requestRollup notes a counter that has, or may have, many deltas.
+func (s *readState) requestRollup(row, column []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.rollups) < maxPendingRollups {
+		s.rollups[counterAddress{string(row), string(column)}] = struct{}{}
+	}
+}

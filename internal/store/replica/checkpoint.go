@@ -1,0 +1,94 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/snapshot"
+	"github.com/cutwater/cutwater/internal/store/storage"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// RunBetweenApplies calls read while the replica's state, writer and tree agree.
+func (r *Replica) RunBetweenApplies(read func()) error {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	if r.isAbandoned {
+		return multiraft.ErrStopped
+	}
+	read()
+	return nil
+}
+
+// buildCheckpoint copies the locks and notifications of state's shard. The caller holds applyMutex.
+func (r *Replica) buildCheckpoint(state *pb.ShardState) *pb.Checkpoint {
+	defer r.Group.SuspendStallTimer()()
+	return r.writer.GetCheckpoint(state)
+}
+
+// WriteCheckpoint makes everything that has been applied durable.
+func (r *Replica) WriteCheckpoint() error {
+	var c storage.Checkpoint
+	if err := r.RunBetweenApplies(func() { c = r.freezeCheckpoint(r.GetState()) }); err != nil {
+		return err
+	}
+	return r.Storage.StoreCheckpoint(c)
+}
+
+// changeRange runs the change of a split or a merge under the lifecycle lock. It flushes the
+// preceding entries first: a flush waits for disk space, which only a holder of that lock frees.
+func (a *applier) changeRange(change func() error) error {
+	position, checksum := multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
+	setPosition(a.state, a.previousPosition, a.previousChecksum)
+	a.publish()
+	c := a.freezeCheckpoint(a.state)
+	a.begin()
+	setPosition(a.state, position, checksum)
+
+	flushed := make(chan error, 1)
+	go func() { flushed <- a.Storage.StoreCheckpoint(c) }()
+	select {
+	case err := <-flushed:
+		if err != nil {
+			return err
+		}
+	case <-a.Group.Stopping():
+		a.Storage.CancelJobs()
+		return errors.Join(multiraft.ErrStopped, <-flushed)
+	}
+	return a.set.WithLifecycle(a.Group.Stopping(), change)
+}
+
+// storeNewRange writes the checkpoint of a split or a merge, whose state the applier has published.
+func (a *applier) storeNewRange(changeRuns storage.RangeChange) error {
+	c := a.freezeCheckpoint(a.state)
+	if err := a.Storage.StoreNewRange(c, changeRuns); err != nil {
+		return err
+	}
+	defer a.Group.SuspendStallTimer()()
+	a.writer = mvcc.NewWriter(a.Storage.Tree, c.Checkpoint)
+	return nil
+}
+
+// closeTree discards what has been applied since the last checkpoint. The replica's
+// group must have stopped.
+func (r *Replica) closeTree() {
+	_ = r.RunBetweenApplies(func() { r.isAbandoned = true })
+	r.Storage.Close()
+}
+
+func (r *Replica) openView() (view *snapshot.View, err error) {
+	err = r.RunBetweenApplies(func() { view = r.openViewLocked() })
+	return view, err
+}
+
+// openViewLocked must be called with applyMutex held, and everything published.
+func (r *Replica) openViewLocked() *snapshot.View {
+	return &snapshot.View{View: r.Storage.Tree.OpenView(), Checkpoint: r.buildCheckpoint(r.GetState())}
+}
+
+// freezeCheckpoint seals the memtable, which must agree with state. The caller holds applyMutex.
+func (r *Replica) freezeCheckpoint(state *pb.ShardState) storage.Checkpoint {
+	return storage.Checkpoint{Checkpoint: r.buildCheckpoint(state), Mark: r.Storage.Tree.Freeze()}
+}

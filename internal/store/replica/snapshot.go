@@ -1,0 +1,121 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/store/snapshot"
+	"github.com/cutwater/cutwater/internal/store/storage"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// OpenSnapshot implements multiraft.StateMachine.
+func (r *Replica) OpenSnapshot() (sender *multiraft.Snapshot, err error) {
+	err = r.RunBetweenApplies(func() { sender = snapshot.NewSender(r.set.Engine, r.Storage, r.GetState(), r.openView) })
+	return sender, err
+}
+
+// CheckSnapshot implements snapshot.Target.
+func (s *Set) CheckSnapshot(id raftlog.ID, state *pb.ShardState) error {
+	if !s.HasReplayed() {
+		return errors.New("store is replaying its log")
+	}
+	_, err := s.listReplaced(id, state)
+	return err
+}
+
+// InstallSnapshot implements snapshot.Target.
+func (s *Set) InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
+	return s.WithLifecycle(s.ctx.Done(), func() error {
+		replaced, err := s.listReplaced(id, checkpoint.State)
+		if err != nil {
+			return err
+		}
+		return s.Engine.CheckError(s.replaceReplicas(replaced, id, checkpoint, runs))
+	})
+}
+
+// listReplaced returns the local replicas that the snapshot overlaps, or an error
+// if one of them must stay. Such a replica has yet to apply a split or a merge,
+// and destroying it would lose entries that it has acknowledged.
+func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, error) {
+	shard := state.Shard
+	if shard.Membership.FindNode(s.NodeID).GetReplicaId() != id.Replica || s.IsRemoved(id) {
+		return nil, fmt.Errorf("replica %d of shard %d has been removed", id.Replica, shard.Id)
+	}
+	if s.Engine.Catalog.HasReplica(shard.Id) && s.FindShardReplica(shard) == nil {
+		return nil, fmt.Errorf("snapshot of shard %d has the ID of a replica with other rows", shard.Id)
+	}
+	replaced := slices.DeleteFunc(s.ListReplicas(), func(r *Replica) bool {
+		return bytes.Compare(r.GetShard().End, shard.Start) <= 0 || bytes.Compare(r.GetShard().Start, shard.End) >= 0
+	})
+	for _, r := range replaced {
+		isOlderCopy := r.ID.Group == id.Group && r.ID.Replica <= id.Replica
+		if r.ID == id {
+			if err := r.requireSplitApplied(state.PendingSplit); err != nil {
+				return nil, err
+			}
+		}
+		mergeTarget := s.findMergeTarget(r)
+		if !isOlderCopy && (!IsMergedAway(r.GetShard(), shard) || (mergeTarget != nil && !slices.Contains(replaced, mergeTarget))) {
+			return nil, fmt.Errorf("snapshot of shard %d overlaps replica %d of shard %d", shard.Id, r.ID.Replica, r.ID.Group)
+		}
+		if bytes.Compare(r.GetShard().End, shard.End) > 0 && s.MayBeLastCopy(r) {
+			return nil, fmt.Errorf("snapshot of shard %d lacks rows of which replica %d of shard %d may be the last copy", shard.Id, r.ID.Replica, r.ID.Group)
+		}
+	}
+	return replaced, nil
+}
+
+// FreeSpaceForSnapshot deletes the replica that the snapshot would replace, if the disk
+// holds only one of the two. The sender's log no longer reaches that replica, so a majority
+// has committed more than it has. The restart record keeps the bounds of its promises.
+func (s *Set) FreeSpaceForSnapshot(shard *pb.ShardDescriptor, bulkBytes int64) {
+	lackingBytes := bulkBytes - s.Engine.Disk.GetSpareBytes(diskspace.Snapshot)
+	if r := s.FindShardReplica(shard); r != nil && lackingBytes > 0 && lackingBytes <= r.Storage.Tree.GetStatus().DiskBytes {
+		s.destroyReplicaAndLog(r, 0, nil, func() bool { return s.findMergeTarget(r) == nil && !r.isSalvageSource.Load() }, s.host.DiscardLog)
+	}
+}
+
+func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
+	if index := slices.IndexFunc(replaced, func(r *Replica) bool { return r.ID == id }); index >= 0 {
+		s.stopReplica(replaced[index])
+		// The log may have caught up during the transfer. Resetting it would then
+		// drop entries that the replica has acknowledged.
+		if s.host.HasPosition(id, multiraft.GetAppliedPosition(checkpoint.State)) {
+			return s.startReplica(id.Group, false)
+		}
+	}
+	if err := s.DeclareReplicaIfNew(checkpoint.State.Shard); err != nil {
+		return err
+	}
+	edit := &storage.CatalogEdit{}
+	var removedLogs []raftlog.ID
+	for _, r := range replaced {
+		if r.ID == id {
+			continue
+		}
+		s.stopReplica(r)
+		tombstone := uint64(allReplicas)
+		if r.ID.Group == id.Group {
+			tombstone = r.ID.Replica
+		}
+		edit.RemoveReplica(r.ID.Group, s.recordTombstone(r.ID.Group, tombstone, nil))
+		removedLogs = append(removedLogs, r.ID)
+	}
+	if err := s.Engine.Catalog.Commit(edit.PutReplica(checkpoint, runs)); err != nil {
+		return err
+	}
+	if err := s.removeLogs(removedLogs...); err != nil {
+		return err
+	}
+	s.Events.Record(events.Snapshot, 1)
+	return s.startReplica(id.Group, false)
+}

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/store/admission"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// A larger prewrite or get has a goroutine of its own.
+	maxSharedPrewriteBytes = 2 << 10
+	maxSharedKeyCount      = 8
+	// maxSharedGetCount bounds the gets of one goroutine, since each may read the disk.
+	maxSharedGetCount = 32
+)
+
+// scheduleRequests selects the goroutine on which each request reaches executeCall: this one for
+// small writes, and one for the small gets of each shard. Any other request has a goroutine of its
+// own, and so has one that must wait: it delays no other.
+func (s *clientStream) scheduleRequests(requests []*pb.Request) {
+	deadline := time.Now().Add(timing.StoreWaitTimeout)
+	defer s.server.Pipeline.Flush()
+	writes, gets := map[*leader.Leader][]*pb.Request{}, map[*leader.Leader][]*pb.Request{}
+	for _, request := range requests {
+		if !s.admitRequest(request, deadline) {
+			continue
+		}
+		switch l := s.server.Leaders.FindLeader(request); {
+		case l != nil && l.IsReady() && isSmallWrite(request):
+			writes[l] = append(writes[l], request)
+		case l != nil && isSmallGet(request):
+			gets[l] = append(gets[l], request)
+		default:
+			s.StartTask(func() { s.executeCall(s.newCall(request, deadline), l) })
+		}
+	}
+	for l, requests := range writes {
+		l.RunWriteBatch(func() {
+			for _, request := range requests {
+				c := s.newCall(request, deadline)
+				c.IsInline = true
+				s.executeCall(c, l)
+			}
+		})
+	}
+	for l, requests := range gets {
+		for chunk := range slices.Chunk(requests, maxSharedGetCount) {
+			s.StartTask(func() { s.newGetBatch(l, chunk, deadline).runGets() })
+		}
+	}
+}
+
+func (s *clientStream) newCall(request *pb.Request, deadline time.Time) leader.Call {
+	return leader.Call{Request: request, Context: s.ctx, Stream: s, Deadline: deadline}
+}
+
+// admitRequest reserves the memory and disk space of request, or else responds to it.
+func (s *clientStream) admitRequest(request *pb.Request, deadline time.Time) bool {
+	if err := s.server.Admission.AdmitTransaction(request, s.server); err != nil {
+		// The delayed response does not retain the rows.
+		rejected := s.newCall(&pb.Request{Id: request.Id}, deadline)
+		time.AfterFunc(admission.RetryDelay, func() { s.Respond(rejected, nil, err) })
+		return false
+	}
+	if !s.server.Admission.ReserveWriteMemory(request) {
+		s.Respond(s.newCall(request, deadline), nil, pb.ErrPending)
+		return false
+	}
+	return true
+}
+
+func isSmallWrite(request *pb.Request) bool {
+	switch request.Body.(type) {
+	case *pb.Request_Prewrite, *pb.Request_Decide, *pb.Request_Resolve:
+		return len(request.GetPrewrite().GetRows()) <= maxSharedPrewriteBytes
+	default:
+		return false
+	}
+}
+
+func isSmallGet(request *pb.Request) bool {
+	keyCount := len(request.GetRead().GetKeys())
+	return keyCount > 0 && keyCount <= maxSharedKeyCount
+}
+
+// getBatch serves small gets of one shard on one goroutine, with one confirmation of
+// leadership. It implements leader.ReadBatch.
+type getBatch struct {
+	stream      *clientStream
+	leader      *leader.Leader
+	deadline    time.Time
+	remaining   []*pb.Request
+	confirmOnce func() error
+}
+
+// newGetBatch puts the gets that need no confirmation first, so that they never wait for a quorum.
+func (s *clientStream) newGetBatch(l *leader.Leader, requests []*pb.Request, deadline time.Time) *getBatch {
+	stable := l.GetStableTimestamp()
+	ordered := make([]*pb.Request, 0, len(requests))
+	for _, isAboveStable := range [...]bool{false, true} {
+		for _, request := range requests {
+			if read := request.GetRead(); isAboveStable == (max(read.Timestamp, read.MinTimestamp, read.PreferredTimestamp) > stable) {
+				ordered = append(ordered, request)
+			}
+		}
+	}
+	return &getBatch{stream: s, leader: l, deadline: deadline, remaining: ordered, confirmOnce: sync.OnceValue(l.ConfirmWithWrites)}
+}
+
+func (b *getBatch) runGets() {
+	for len(b.remaining) > 0 {
+		c := b.stream.newCall(b.remaining[0], b.deadline)
+		b.remaining, c.Batch = b.remaining[1:], b
+		b.stream.executeCall(c, b.leader)
+	}
+}
+
+func (b *getBatch) ConfirmLeadership() error { return b.confirmOnce() }
+
+func (b *getBatch) Detach() {
+	if len(b.remaining) > 0 {
+		rest := *b
+		b.remaining = nil
+		b.stream.StartTask(rest.runGets)
+	}
+}

@@ -1,0 +1,135 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/admission"
+	"github.com/cutwater/cutwater/internal/store/commit"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// maxStreamRequests bounds the pending requests of one client. Past it the
+	// store stops reading from that client.
+	maxStreamRequests = 16 << 10
+	keepAliveInterval = timing.StreamKeepAliveInterval
+	// maxIdleGoroutines of a stream serve its usual concurrency. A new goroutine copies
+	// its stack several times during its first read of the engine.
+	maxIdleGoroutines = 4
+)
+
+// clientStream is the state of one Execute stream.
+type clientStream struct {
+	server *Server
+	// ctx ends with the stream.
+	ctx       context.Context
+	tasks     sync.WaitGroup
+	pool      *queue.GoroutinePool
+	responses *queue.Queue[*pb.Response]
+	// sentSignal is signalled after pendingCount has decreased.
+	pendingCount atomic.Int64
+	sentSignal   chan struct{}
+	budget       *admission.StreamBudget
+	// keepAliveTimer runs only while isTimerArmed is set, so an idle stream costs nothing.
+	keepAliveTimer *time.Timer
+	isTimerArmed   atomic.Bool
+	// isReceiving is set if bytes have arrived since the last whole batch or keep-alive.
+	isReceiving atomic.Bool
+}
+
+// Execute implements pb.StoreServer.
+func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
+	ctx, cancel := context.WithCancel(transport.Context())
+	stream := &clientStream{server: s, budget: s.Admission.OpenStreamBudget(), ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
+	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
+	// On a slow link, the client must not take the upload of one batch for silence.
+	rpc.ObserveReceivedBytes(ctx, func() {
+		stream.isReceiving.Store(true)
+		stream.armKeepAlive()
+	})
+	defer stream.budget.Close()
+	defer stream.tasks.Wait()
+	defer cancel()
+	stream.tasks.Go(func() {
+		defer cancel()
+		stream.sendResponses(transport)
+	})
+	for {
+		batch, err := transport.Recv()
+		if err != nil {
+			return err
+		}
+		stream.isReceiving.Store(false)
+		// The address may have passed from a store of the client's cluster to this one.
+		if batch.ClusterId != 0 && batch.ClusterId != s.ClusterID {
+			return fmt.Errorf("requests for cluster %x reached store %q of cluster %x", batch.ClusterId, s.StoreName, s.ClusterID)
+		}
+		s.Router.RecordHistoryStart(batch.HistoryStartTimestamp)
+		for requests := range slices.Chunk(batch.Requests, commit.MaxChangesPerEntry) {
+			for stream.pendingCount.Load()+int64(len(requests)) > maxStreamRequests {
+				select {
+				case <-stream.sentSignal:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+			stream.pendingCount.Add(int64(len(requests)))
+			stream.armKeepAlive()
+			stream.scheduleRequests(requests)
+		}
+	}
+}
+
+// StartTask runs task concurrently. Execute waits for it.
+func (s *clientStream) StartTask(task func()) {
+	s.tasks.Add(1)
+	s.pool.StartTask(func() {
+		defer s.tasks.Done()
+		task()
+	})
+}
+
+func (s *clientStream) armKeepAlive() {
+	if s.isTimerArmed.CompareAndSwap(false, true) {
+		s.keepAliveTimer.Reset(keepAliveInterval)
+	}
+}
+
+// sendResponses runs until the stream fails. Its first message is empty, and tells a
+// client that had lost the store that it is back.
+func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) {
+	for err := transport.Send(&pb.ResponseBatch{}); err == nil; {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.keepAliveTimer.C:
+			if s.isTimerArmed.Store(false); s.isReceiving.Swap(false) || s.pendingCount.Load() > 0 {
+				s.armKeepAlive()
+				err = transport.Send(&pb.ResponseBatch{})
+			}
+		case <-s.responses.Ready():
+			for pending := s.responses.Take(); len(pending) > 0 && err == nil; {
+				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
+				if count == 1 {
+					pending[0] = s.prepareUnbatchedResponse(pending[0], transport.Send)
+				}
+				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.server.Router.GetHistoryStart()})
+				s.budget.ReleaseResponses(pending[:count])
+				pending = pending[count:]
+				s.pendingCount.Add(-int64(count))
+				queue.Signal(s.sentSignal)
+			}
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// lockEntryKey marks the entries of a View whose value is a lock record. It is
+// in none of the keyspaces of package mvcc.
+const lockEntryKey = "l"
+
+// View is a consistent copy of a replica. It must be closed.
+type View struct {
+	*lsm.View
+	*pb.Checkpoint
+}
+
+// visitPendingEntries visits the locks and the notifications.
+func (v *View) visitPendingEntries(visit lsm.Visitor) error {
+	slices.SortFunc(v.Locks, func(first, second *pb.LockRecord) int {
+		return cmp.Or(cmp.Compare(first.StartTimestamp, second.StartTimestamp), bytes.Compare(first.Rows, second.Rows))
+	})
+	for _, record := range v.Locks {
+		if err := visit([]byte(lockEntryKey), pb.MustMarshal(record)); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(v.NotificationKeys, bytes.Compare)
+	for _, key := range v.NotificationKeys {
+		if err := visit(key, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ComputeChecksum hashes the locks, the notifications and the versions that are not
+// garbage. The result is the same on every replica at one applied index.
+func (v *View) ComputeChecksum(ctx context.Context) ([]byte, error) {
+	hash := sha256.New()
+	var entry []byte
+	visit := func(key, value []byte) error {
+		entry = appendEntry(entry[:0], key, value)
+		hash.Write(entry)
+		return ctx.Err()
+	}
+	if err := v.visitPendingEntries(visit); err != nil {
+		return nil, err
+	}
+	err := mvcc.NewGarbageFilter(v.State.SafePoint)(v.View, func(key, value []byte) error {
+		// An earlier release dropped such a record even if it committed above the safe point.
+		if mvcc.IsOutcomeBelow(key, v.State.SafePoint) {
+			return nil
+		}
+		return visit(key, value)
+	})
+	return hash.Sum(nil), err
+}
+
+func appendEntry(chunk, key, value []byte) []byte {
+	chunk = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(chunk, uint32(len(key))), uint32(len(value)))
+	return append(append(chunk, key...), value...)
+}
+
+func cutEntry(chunk []byte) (key, value, rest []byte, err error) {
+	if len(chunk) >= 8 {
+		keyLength, valueLength := int(binary.BigEndian.Uint32(chunk)), int(binary.BigEndian.Uint32(chunk[4:]))
+		if chunk = chunk[8:]; keyLength > 0 && keyLength+valueLength <= len(chunk) {
+			return chunk[:keyLength], chunk[keyLength:][:valueLength], chunk[keyLength+valueLength:], nil
+		}
+	}
+	return nil, nil, nil, errors.New("snapshot chunk is malformed")
+}

@@ -1,0 +1,126 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// The policy of collections, as pure functions. journal/partitions.md has the measurements.
+
+const (
+	// maxGarbageShare is the share of a store's run files that may be garbage. Collecting a
+	// partition with the share g writes (1-g)/g bytes for each byte that it frees.
+	maxGarbageShare = 0.25
+	// lowDiskGarbageShare trades five times the rewriting for a fifth of the garbage.
+	lowDiskGarbageShare = 1.0 / 16
+	// criticalDiskGarbageShare makes all garbage due.
+	criticalDiskGarbageShare = 0
+	// A partition with urgentGarbageShare of its bytes or keys is collected even if the store
+	// has little garbage: that is cheap, and scans step over the deleted keys until then.
+	urgentGarbageShare = 0.5
+	// coldGarbageShare is enough in a partition that is no longer written, since waiting would
+	// not make its collection cheaper.
+	coldGarbageShare = 1.0 / 32
+	// coldDelay, an hour in timestamps, is how far the safe point has passed the last write of
+	// such a partition.
+	coldDelay = uint64(time.Hour/time.Millisecond) << pb.TimestampCounterBits
+	// A small change may hide large values. So it causes a flush and a new estimate once in each
+	// retention period, but at intervals of at least minSmallChangeDelay, and at most coldDelay.
+	minSmallChangeDelay = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
+	// maxCaughtUpLag, a second in timestamps, is the lag up to which isSafePointCaughtUp holds.
+	maxCaughtUpLag = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
+)
+
+// isSafePointCaughtUp reports whether the safe point is close to the last write, so that
+// minSmallChangeDelay does not apply. The shard is then idle, or the oracle's clock is behind
+// its timestamps, in which that delay would not pass until the clock has caught up.
+func isSafePointCaughtUp(state *pb.ShardState) bool {
+	return state.SafePoint+maxCaughtUpLag >= state.MaxTimestamp
+}
+
+// newCollector returns the garbage of the runs that hold what was applied at stored.
+func newCollector(stored *pb.ShardState) lsm.Collector {
+	collector := lsm.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable, StaleTimestamp: stored.SafePoint}
+	if !isSafePointCaughtUp(stored) {
+		// In a shard that is being written, the safe point is a retention period behind.
+		collector.StaleTimestamp -= min(max(stored.MaxTimestamp-stored.SafePoint, minSmallChangeDelay), coldDelay, stored.SafePoint)
+	}
+	return collector
+}
+
+// shardStats describes a replica's partitions at its stored safe point.
+type shardStats struct {
+	safePoint  uint64
+	partitions []lsm.PartitionStatus
+	// These summarize the partitions.
+	total, unexamined           lsm.Usage
+	maxTimestamp                uint64
+	needsInspection, needsMerge bool
+}
+
+func newShardStats(safePoint uint64, partitions []lsm.PartitionStatus) shardStats {
+	s := shardStats{safePoint: safePoint, partitions: partitions}
+	for _, p := range partitions {
+		s.total, s.unexamined, s.maxTimestamp = s.total.Add(p.Total), s.unexamined.Add(p.Unexamined), max(s.maxTimestamp, p.MaxTimestamp)
+		s.needsInspection, s.needsMerge = s.needsInspection || p.NeedsInspection, s.needsMerge || p.NeedsMerge
+	}
+	return s
+}
+
+// needsCheckpoint reports whether storing the applied safe point is worth a flush. A busy
+// shard's own flushes store it often enough.
+func (s *shardStats) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, garbageShare float64) bool {
+	unexamined := s.unexamined.Add(tree.Unflushed)
+	if unexamined.KeyCount == 0 || applied.SafePoint <= s.safePoint {
+		return false
+	}
+	isLarge := float64(unexamined.KeyCount) >= garbageShare*float64(tree.Total.KeyCount) || float64(unexamined.ByteCount) >= garbageShare*float64(tree.Total.ByteCount)
+	isDue := isLarge || isSafePointCaughtUp(applied) || applied.SafePoint >= s.safePoint+minSmallChangeDelay
+	// Waiting for the runs to be passed allows one such flush in each retention period.
+	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && isDue)
+}
+
+// dueCollection is a partition of the shard at shardIndex.
+type dueCollection struct {
+	shardIndex int
+	*lsm.PartitionStatus
+}
+
+func getGarbageShare(p *lsm.PartitionStatus) float64 {
+	return float64(p.GarbageBytes) / float64(max(p.DiskBytes, 1))
+}
+
+// selectCollections returns the partitions that are due, those with the greatest share of
+// garbage first. Once they are collected, at most garbageShare of all bytes are garbage.
+func selectCollections(shards []shardStats, garbageShare float64) (due []dueCollection) {
+	var candidates []dueCollection
+	var diskBytes, garbageBytes int64
+	for shardIndex, shard := range shards {
+		for index := range shard.partitions {
+			p := &shard.partitions[index]
+			if diskBytes, garbageBytes = diskBytes+p.DiskBytes, garbageBytes+p.GarbageBytes; p.GarbageBytes > 0 || p.GarbageKeyShare > 0 {
+				candidates = append(candidates, dueCollection{shardIndex, p})
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(first, second dueCollection) int {
+		return cmp.Compare(getGarbageShare(second.PartitionStatus), getGarbageShare(first.PartitionStatus))
+	})
+	for _, candidate := range candidates {
+		if float64(garbageBytes) > garbageShare*float64(diskBytes) || shards[candidate.shardIndex].isDueByItself(candidate.PartitionStatus) {
+			due, diskBytes, garbageBytes = append(due, candidate), diskBytes-candidate.GarbageBytes, garbageBytes-candidate.GarbageBytes
+		}
+	}
+	return due
+}
+
+// isDueByItself reports whether p, which has garbage, is due whatever other partitions hold.
+func (s *shardStats) isDueByItself(p *lsm.PartitionStatus) bool {
+	share := max(getGarbageShare(p), p.GarbageKeyShare)
+	return share >= urgentGarbageShare || s.total.ByteCount <= SmallMemtableBytes || (share >= coldGarbageShare && s.safePoint >= p.MaxTimestamp+coldDelay)
+}

@@ -1,0 +1,58 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestCollectionsAreSelectedByGarbage(t *testing.T) {
+	t.Parallel()
+	const percentBytes = 1 << 20
+	for name, test := range map[string]struct {
+		garbagePercents, expected []int64
+		safePoint                 uint64
+		garbageShare              float64
+	}{
+		"first load":               {[]int64{0, 1, 2}, nil, coldDelay, maxGarbageShare},
+		"within the store's share": {[]int64{45, 20, 5}, nil, 0, maxGarbageShare},
+		"most garbage first":       {[]int64{35, 45, 30, 40, 34}, []int64{45, 40}, 0, maxGarbageShare},
+		"mostly garbage":           {[]int64{0, 0, 50, 0}, []int64{50}, 0, maxGarbageShare},
+		"cold":                     {[]int64{2, 5, 10}, []int64{10, 5}, coldDelay, maxGarbageShare},
+		"low disk":                 {[]int64{10, 20, 5}, []int64{20}, 0, lowDiskGarbageShare},
+	} {
+		var partitions []lsm.PartitionStatus
+		for _, percent := range test.garbagePercents {
+			partitions = append(partitions, lsm.PartitionStatus{Total: lsm.Usage{ByteCount: 100 * percentBytes}, DiskBytes: 100 * percentBytes, GarbageBytes: percent * percentBytes})
+		}
+		var actual []int64
+		for _, collection := range selectCollections([]shardStats{newShardStats(test.safePoint, partitions[:1]), newShardStats(test.safePoint, partitions[1:])}, test.garbageShare) {
+			actual = append(actual, collection.GarbageBytes/percentBytes)
+		}
+		require.Equal(t, test.expected, actual, name)
+	}
+}
+
+func TestSafePointCausesCheckpointOnlyIfFlushesAreRare(t *testing.T) {
+	t.Parallel()
+	const halfSecond = 500 << pb.TimestampCounterBits
+	stats := shardStats{safePoint: 10 * halfSecond, maxTimestamp: 20 * halfSecond}
+	for name, test := range map[string]struct {
+		safePoint, maxTimestamp uint64
+		unflushedCount          int64
+		expected                bool
+	}{
+		"busy":                           {25, 30, 1, false},
+		"idle":                           {30, 30, 1, true},
+		"idle and unchanged":             {30, 30, 0, false},
+		"much is unflushed":              {25, 30, 50, true},
+		"last flush is not passed":       {15, 30, 50, false},
+		"slowly written for a long time": {10 + coldDelay/halfSecond, 15 + coldDelay/halfSecond, 1, true},
+	} {
+		tree := lsm.Status{Summary: lsm.Summary{Total: lsm.Usage{KeyCount: 100, ByteCount: 100}}, Unflushed: lsm.Usage{KeyCount: test.unflushedCount}}
+		require.Equal(t, test.expected, stats.needsCheckpoint(&pb.ShardState{SafePoint: test.safePoint * halfSecond, MaxTimestamp: test.maxTimestamp * halfSecond}, tree, maxGarbageShare), name)
+	}
+}

@@ -1,0 +1,182 @@
+// Package storage keeps a store's replicas on disk: their trees, the catalog that names
+// their files, and the flushes and compactions that change both. It applies no log entry.
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/restart"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	engineDirectoryName  = "data"
+	catalogDirectoryName = "catalog"
+	runDirectoryName     = "runs"
+)
+
+// Config has the dependencies of an Engine.
+type Config struct {
+	FS            vfs.FS
+	DataDirectory string
+	Disk          *diskspace.Budget
+	// MemoryBytes is for memtables, indexes and filters.
+	MemoryBytes int64
+	// SplitBytes is the uncompressed size at which a partition splits.
+	SplitBytes int64
+	Logger     *slog.Logger
+	Events     *events.Counters
+	// Tasks counts the background users of the engine.
+	Tasks *sync.WaitGroup
+	// These are the methods of node.Node.
+	OpenLog       func(kind restart.LogKind, path string) (*raftlog.Log, error)
+	SyncDirectory func(path string) error
+	Fail          func(error)
+}
+
+// Engine is where a store keeps its replicas. It has no write-ahead log of its own:
+// a replica's Raft log is truncated only up to its checkpoint.
+type Engine struct {
+	Config
+	// Directory and Catalog are nil until Open.
+	Directory *lsm.Directory
+	Catalog   *Catalog
+
+	ctx context.Context
+	// signal wakes the Scheduler.
+	signal chan struct{}
+	// totals is nil until the first pass of the Scheduler.
+	totals              atomic.Pointer[compactionTotals]
+	isCompactionLagging atomic.Bool
+}
+
+// NewEngine returns an engine that is not open yet. Its background jobs end with ctx.
+func NewEngine(ctx context.Context, config Config) *Engine {
+	return &Engine{Config: config, ctx: ctx, signal: make(chan struct{}, 1)}
+}
+
+// Open reads the catalog, and deletes the files that nothing uses. It returns the snapshot
+// transfers that an earlier process has not finished.
+func (e *Engine) Open() (transfers []*lsm.Receiver, err error) {
+	path := e.FS.PathJoin(e.DataDirectory, engineDirectoryName)
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("open the data engine in %s: %w", path, err)
+		}
+	}()
+	options := lsm.Options{
+		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk,
+		CacheBytes: e.MemoryBytes / 4, PartitionBytes: e.SplitBytes,
+	}
+	if e.Directory, err = lsm.OpenDirectory(options); err != nil {
+		return nil, err
+	}
+	log, err := e.OpenLog(restart.Catalog, e.FS.PathJoin(path, catalogDirectoryName))
+	if err == nil {
+		e.Catalog, err = openCatalog(log, e.Directory)
+	}
+	if err != nil {
+		return nil, errors.Join(err, e.Directory.Close())
+	}
+	transfers, err = e.Directory.OpenReceivers(e.ctx)
+	if err = errors.Join(err, e.Directory.RemoveUnusedFiles(transfers...), e.SyncDirectory(path), e.SyncDirectory(e.DataDirectory)); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return transfers, nil
+}
+
+// Close must follow the end of all Tasks.
+func (e *Engine) Close() error { return errors.Join(e.Catalog.close(), e.Directory.Close()) }
+
+// CheckError stops the node after a failed read or write of its disk. A
+// write that the disk budget refused has not failed, and can be repeated, as can a transfer.
+func (e *Engine) CheckError(err error) error {
+	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || errors.Is(err, lsm.ErrIncompleteTransfer) {
+		return err
+	}
+	if !errors.Is(err, multiraft.ErrStopped) && !errors.Is(err, context.Canceled) {
+		e.Fail(fmt.Errorf("data engine: %w", err))
+	}
+	return pb.ErrWrongStore
+}
+
+// WakeScheduler reports a change that may make a flush or a compaction due.
+func (e *Engine) WakeScheduler() { queue.Signal(e.signal) }
+
+// IsOpen reports whether Open has been called.
+func (e *Engine) IsOpen() bool { return e.Directory != nil }
+
+// GetMemtableBytes returns the memory of all memtables.
+func (e *Engine) GetMemtableBytes() int64 { return e.Directory.GetMemtableBytes() }
+
+// GetOverheadBytes returns the result of lsm.Directory.GetOverheadBytes.
+func (e *Engine) GetOverheadBytes() int64 { return e.Directory.GetOverheadBytes() }
+
+// GetFileUsage returns the size of all files of the engine, and the number of its run files.
+func (e *Engine) GetFileUsage() (dataBytes, runFileCount int64) {
+	return e.Disk.GetFileTotals(engineDirectoryName).ByteCount, e.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount
+}
+
+// GetUnexaminedBytes returns the flushed writes that a stored safe point has yet to pass.
+func (e *Engine) GetUnexaminedBytes() (byteCount int64, isKnown bool) {
+	if totals := e.totals.Load(); totals != nil {
+		return totals.unexaminedBytes, true
+	}
+	return 0, false
+}
+
+// IsCompactionLagging reports whether a partition has OverloadRunCount runs that wait for a merge.
+func (e *Engine) IsCompactionLagging() bool { return e.isCompactionLagging.Load() }
+
+// ReadMetrics adds the engine's gauges to scrape. unflushedBytes is the sum over all trees.
+func (e *Engine) ReadMetrics(scrape monitor.Scrape, unflushedBytes int64) {
+	totals := cmp.Or(e.totals.Load(), &compactionTotals{})
+	scrape.AddGauge("store_partitions", "Partitions of all replicas.", float64(totals.partitionCount))
+	scrape.AddGauge("store_run_file_bytes", "Size of the run files of all replicas.", float64(totals.diskBytes))
+	scrape.AddGauge("store_garbage_bytes", "Estimated part of the run files that collections would free.", float64(totals.garbageBytes))
+	scrape.AddGauge("store_unexamined_bytes", "Writes that a stored safe point has yet to pass, before compression.", float64(totals.unexaminedBytes+unflushedBytes))
+	scrape.AddGauge("store_pending_compaction_bytes", "Size before compression of the partitions whose estimate, merge or collection is due or running.", float64(totals.pendingBytes))
+	scrape.AddGauge("store_memtable_bytes", "Memory of all memtables.", float64(e.GetMemtableBytes()))
+}
+
+// getMemtableLimits returns the memory of all memtables above which the largest
+// are flushed, and that above which replicas stop applying.
+func (e *Engine) getMemtableLimits() (flushBytes, stallBytes int64) {
+	return e.MemoryBytes / 3, e.MemoryBytes * 2 / 3
+}
+
+// WaitForMemory returns once a replica may add to its memtable.
+func (e *Engine) WaitForMemory(shardID uint64, stopping <-chan struct{}) error {
+	_, stallBytes := e.getMemtableLimits()
+	if e.GetMemtableBytes() < stallBytes {
+		return nil
+	}
+	defer func(startTime time.Time) {
+		e.Logger.Warn("shard waited for memtables to be flushed", "shard", shardID, "duration", time.Since(startTime))
+	}(time.Now())
+	for e.GetMemtableBytes() >= stallBytes {
+		select {
+		case <-stopping:
+			return multiraft.ErrStopped
+		case <-time.After(passInterval):
+		}
+	}
+	return nil
+}

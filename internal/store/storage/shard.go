@@ -1,0 +1,163 @@
+package storage
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Source is the state machine whose writes a Shard stores.
+type Source interface {
+	// GetState returns the last applied state.
+	GetState() *pb.ShardState
+	// WriteCheckpoint passes a checkpoint of that state to Shard.StoreCheckpoint.
+	WriteCheckpoint() error
+	IsLeader() bool
+}
+
+// Shard is the stored data of one replica. Its runs hold exactly the versions that were applied at
+// the stored state. Each replica flushes and compacts on its own, so replicas give the same
+// results but do not hold the same keys.
+type Shard struct {
+	Tree *lsm.Tree
+
+	id     uint64
+	engine *Engine
+	source Source
+
+	// catalogMutex is held to change the shard's runs or records. Its holder must not
+	// wait for the source to apply.
+	catalogMutex sync.Mutex
+	storedState  atomic.Pointer[pb.ShardState]
+	// rangeContext ends when the replica stops or its range changes.
+	rangeContext context.Context
+	cancelRange  context.CancelFunc
+
+	needsCheckpoint, isFlushing, isCompacting atomic.Bool
+	// transferCount is the number of snapshots whose bulk is being sent.
+	transferCount atomic.Int32
+	// These belong to the Scheduler.
+	stats         shardStats
+	wasCollecting bool
+}
+
+// Checkpoint is a replica at one applied index, before it is stored.
+type Checkpoint struct {
+	*pb.Checkpoint
+	// Mark is the result of Tree.Freeze at that index.
+	Mark lsm.Mark
+}
+
+// OpenShard opens the runs that the catalog has with storedState.
+func (e *Engine) OpenShard(storedState *pb.ShardState, source Source) *Shard {
+	s := &Shard{Tree: e.Directory.NewTree(e.Catalog.GetRuns(storedState.Shard.Id)), id: storedState.Shard.Id, engine: e, source: source}
+	s.rangeContext, s.cancelRange = context.WithCancel(context.Background())
+	s.storedState.Store(storedState)
+	return s
+}
+
+// GetStoredState returns the state of the last durable checkpoint.
+func (s *Shard) GetStoredState() *pb.ShardState { return s.storedState.Load() }
+
+// GetDataSpan returns the keys of a shard's tree.
+func GetDataSpan(shard *pb.ShardDescriptor) (lower, upper []byte) {
+	return mvcc.KeyspaceData.GetSpan(shard.Start, shard.End)
+}
+
+// StoreCheckpoint flushes the tree up to c, and makes both durable. It does nothing if a later
+// checkpoint is stored.
+func (s *Shard) StoreCheckpoint(c Checkpoint) error {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	if s.rangeContext.Err() != nil {
+		return multiraft.ErrStopped
+	}
+	if s.Tree.HasFlushed(c.Mark) {
+		return nil
+	}
+	return s.flushTree(c, func(runs lsm.Partitions) error {
+		return s.engine.Catalog.Commit(new(CatalogEdit).PutReplica(c.Checkpoint, runs))
+	})
+}
+
+// flushTree must be called with catalogMutex held.
+func (s *Shard) flushTree(c Checkpoint, commit lsm.Commit) error {
+	lower, upper := GetDataSpan(s.storedState.Load().Shard)
+	defer s.engine.WakeScheduler()
+	previousBytes := s.Tree.GetStatus().DiskBytes
+	defer func() {
+		s.engine.Events.Record(events.FlushedByte, int(max(s.Tree.GetStatus().DiskBytes-previousBytes, 0)))
+	}()
+	return s.Tree.Flush(s.rangeContext, c.Mark, lower, upper, func(partitions lsm.Partitions) error {
+		if err := commit(partitions); err != nil {
+			return err
+		}
+		// The change of the tree updates the scheduler's statistics, which must find this state.
+		s.storedState.Store(c.State)
+		return nil
+	})
+}
+
+// RequestCheckpoint has a checkpoint written in the background.
+func (s *Shard) RequestCheckpoint() {
+	s.needsCheckpoint.Store(true)
+	s.engine.WakeScheduler()
+}
+
+// MakeDurable implements multiraft.StateMachine. It does not wait for a checkpoint:
+// a split that waits for the lifecycle lock can delay one, and the holder of that
+// lock may be waiting for this call.
+func (s *Shard) MakeDurable(index uint64) (uint64, error) {
+	storedIndex := s.storedState.Load().AppliedIndex
+	// The call is repeated until it succeeds, and a running flush may suffice.
+	if storedIndex < index && !s.isFlushing.Load() {
+		s.RequestCheckpoint()
+	}
+	return min(index, storedIndex), nil
+}
+
+// IsCheckpointRequested reports whether a checkpoint of RequestCheckpoint has yet to start.
+func (s *Shard) IsCheckpointRequested() bool { return s.needsCheckpoint.Load() }
+
+// RangeChange returns the runs that a shard has after a split or a merge, and adds the other
+// shard's part of the change to edit.
+type RangeChange func(runs lsm.Partitions, edit *CatalogEdit) (lsm.Partitions, error)
+
+// StoreNewRange stores the checkpoint of a split or a merge, and cancels the jobs of the former range.
+func (s *Shard) StoreNewRange(c Checkpoint, changeRuns RangeChange) error {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	s.cancelRange()
+	s.rangeContext, s.cancelRange = context.WithCancel(context.Background())
+	var next lsm.Partitions
+	err := s.flushTree(c, func(runs lsm.Partitions) (err error) {
+		edit := &CatalogEdit{}
+		if next, err = changeRuns(runs, edit); err != nil {
+			return err
+		}
+		return s.engine.Catalog.Commit(edit.PutReplica(c.Checkpoint, next))
+	})
+	if err == nil {
+		s.Tree.Replace(next)
+	}
+	return err
+}
+
+// CancelJobs makes all running and later flushes and compactions fail. It must not be
+// concurrent with StoreNewRange.
+func (s *Shard) CancelJobs() { s.cancelRange() }
+
+// Close discards what has been added since the last checkpoint.
+func (s *Shard) Close() {
+	// A flush that waits for disk space holds the mutex until it is cancelled.
+	s.CancelJobs()
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	s.Tree.Close()
+}
