@@ -39,6 +39,13 @@ type Subscription struct {
 	RegistrationTimestamp, RemovalTimestamp Timestamp
 }
 
+// HasRegistrationTimestamp reports whether a result of ListSubscriptions has a backfill or a
+// RegistrationTimestamp that the oracle allocated. A data directory of version 4 stores neither
+// for a subscription without a backfill.
+func (s Subscription) HasRegistrationTimestamp() bool {
+	return s.BackfillTimestamp != 0 || s.RegistrationTimestamp > notification.UnknownRegistrationTimestamp
+}
+
 func (s Subscription) getSpan() (start, end []byte, err error) {
 	if s.Observer == "" || len(s.Observer) > MaxTableLength {
 		return nil, nil, fmt.Errorf("observer name %.100q must have 1 to %d bytes", s.Observer, MaxTableLength)

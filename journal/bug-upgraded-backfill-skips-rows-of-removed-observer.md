@@ -1,6 +1,4 @@
-# A backfill after the upgrade skips the rows of a removed observer
-
-**Open,** as `upgraded-backfill-skips-rows-of-removed-observer`.
+# A backfill after the upgrade skipped the rows of a removed observer
 
 **Found by** a model, as the cost of [its fix for repeated runs](bug-observers-added-backfill-repeats-runs.md).
 
@@ -11,10 +9,10 @@
 | Attempt | Result |
 |---|---|
 | `Registrations.Register` replaces an unknown registration timestamp with that of the backfill | The row runs, but so does each row that the observer itself has processed: `TestAddingBackfillAfterUpgradeDoesNotRepeatProcessedChange` fails with 2 committed runs for one change. |
-| Refuse to turn `Backfill` on for such a registration | Not built. It would also refuse each observer whose name was never reused, which that test requires to succeed. |
+| Refuse to turn `Backfill` on for such a registration | Chosen. It also refuses an observer whose name was never reused, so its owner can state that with `AssumesNameNotReused`. |
 
 The histories with and without the removal leave the same column and the same ack, and require opposite results. No rule over the stored state is correct for both.
 
-**Workaround.** Remove the observer with this release, delete output that is not idempotent, and register it with `Backfill`.
+**Fix.** `Register` reads all shards first, and fails with `ErrAmbiguousBackfill`, which names both ways out. A check in each store would not do: a shard outside the table has no such column, would store the backfill, and would spread it in the next merge. A weak observer has no acks, and is not refused. The cost is that a new strong observer with `Backfill` starts on no shard while one is unavailable.
 
-**Test.** `TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver`, marked as expected to fail.
+**Test.** `TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver`.

@@ -21,6 +21,11 @@ const defaultMaxBatchRows = 512
 // its work. Its rows stay notified and hold the watermark back, so it is called again.
 var ErrIncomplete = errors.New("observer has processed only a part of its rows")
 
+// ErrAmbiguousBackfill reports that Backfill cannot be turned on for a strong observer whose
+// registration has no timestamp. Its acks cannot be distinguished from those of a removed
+// observer of the same name, so the backfill could skip rows that it has never processed.
+var ErrAmbiguousBackfill = errors.New("cannot turn Backfill on for a registration of an earlier release, which may have the acks of a removed observer")
+
 // Observer is a named function that follows one column of one table.
 type Observer struct {
 	// Name is unique in the cluster, and has at most 32 bytes.
@@ -37,6 +42,9 @@ type Observer struct {
 	// is Column, which has no cells if it is only notified. A transaction that sets such a
 	// cell may notify another row, so this backfill starts once every shard is registered.
 	BackfillColumn string
+	// AssumesNameNotReused states that no removed observer has had Name. It lets Register turn
+	// Backfill on where that otherwise fails with ErrAmbiguousBackfill.
+	AssumesNameNotReused bool
 	// ThrottlesWrites makes writes to the column fail with client.ErrOverloaded while a
 	// shard's backlog is at its limit. That bounds the observer's lag, but stops the writers
 	// when it has no worker. By default the excess waits on the stores' disks.
@@ -90,6 +98,9 @@ func Register(ctx context.Context, c *client.Client, observers ...Observer) erro
 func (o Observer) subscribe(ctx context.Context, c *client.Client) (err error) {
 	subscription := o.getSubscription()
 	if subscription.IsBackfilling = o.Backfill; o.Backfill {
+		if err := o.checkBackfillUnambiguous(ctx, c); err != nil {
+			return err
+		}
 		subscription.BackfillColumn = o.BackfillColumn
 		// This is above every ack that an earlier observer of this name has left.
 		if subscription.BackfillTimestamp, err = c.AllocateTimestamp(ctx); err != nil {
@@ -97,6 +108,22 @@ func (o Observer) subscribe(ctx context.Context, c *client.Client) (err error) {
 		}
 	}
 	return c.Subscribe(ctx, subscription)
+}
+
+// checkBackfillUnambiguous reads all shards before any stores the backfill, since merges and
+// later registrations would spread it from there.
+func (o Observer) checkBackfillUnambiguous(ctx context.Context, c *client.Client) error {
+	if o.Weak || o.AssumesNameNotReused {
+		return nil
+	}
+	subscriptions, err := c.ListSubscriptions(ctx)
+	for _, existing := range subscriptions {
+		if existing.Observer == o.Name && !existing.IsRemoving && !existing.HasRegistrationTimestamp() {
+			return fmt.Errorf("%w: remove the observer with Unregister or 'cutwater remove-observer', delete its output unless that is idempotent, "+
+				"and register it again; or set AssumesNameNotReused if no observer of this name was ever removed", ErrAmbiguousBackfill)
+		}
+	}
+	return err
 }
 
 // Unregister removes observers and their pending notifications, and keeps what they have

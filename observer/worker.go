@@ -113,7 +113,8 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 
 // registerOnActivation waits because registration asks every shard,
 // which a standby worker has no reason to connect to. An unavailable shard is
-// registered later, and does not stop work on the others.
+// registered later, and does not stop work on the others, except that it delays the start
+// of a strong observer's backfill.
 func registerOnActivation(ctx context.Context, c *client.Client, observer Observer, activated <-chan struct{}) error {
 	select {
 	case <-activated:

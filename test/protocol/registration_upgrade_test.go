@@ -9,7 +9,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // registerAsVersion4 gives the shard of row the column that a data directory of version 4 has.
@@ -69,6 +68,9 @@ func TestAddingBackfillAfterUpgradeDoesNotRepeatProcessedChange(t *testing.T) {
 		f.setCells("x", "t:after")
 		f.runClaimedRow()
 		f.startWorker(f.client, newRunCounter())
+		backfilled := newBackfilledCounter()
+		backfilled.AssumesNameNotReused = true
+		require.NoError(t, observer.Register(f.ctx, f.client, backfilled))
 		require.NoError(t, observer.Register(f.ctx, f.client, newBackfilledCounter()))
 		f.waitForObserver(newBackfilledCounter())
 		f.requireRunCounts(2, 1)
@@ -113,12 +115,32 @@ func TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver(t *testing.T) {
 		f.callRow("t:", &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: subscription.Observer}}})
 		require.Empty(t, f.listSubscriptions())
 		f.registerAsVersion4("t:", "t:", 0)
+		// A worker's registration in between does not resolve the ambiguity.
+		for range 2 {
+			err := observer.Register(f.ctx, f.client, newBackfilledCounter())
+			require.ErrorIs(t, err, observer.ErrAmbiguousBackfill)
+			require.ErrorContains(t, err, "remove-observer")
+			require.NoError(t, observer.Register(f.ctx, f.client, newRunCounter()))
+		}
+		require.ErrorIs(t, observer.Run(f.ctx, f.client, observer.Options{}, newBackfilledCounter()), observer.ErrAmbiguousBackfill)
+		require.Zero(t, f.listSubscriptions()[0].BackfillTimestamp)
+
+		require.NoError(t, observer.Unregister(f.ctx, f.client, newRunCounter()))
 		require.NoError(t, observer.Register(f.ctx, f.client, newBackfilledCounter()))
 		f.startWorker(f.client, newBackfilledCounter())
 		f.waitForObserver(newBackfilledCounter())
-		runCount := f.getSum("runs:a")
-		knownbug.ExpectFailure(t, "upgraded-backfill-skips-rows-of-removed-observer", func(t require.TestingT) {
-			require.EqualValues(t, 2, runCount, "expected one run for each registration")
-		})
+		require.EqualValues(t, 2, f.getSum("runs:a"), "expected one run for each registration")
+	})
+}
+
+// A weak observer has no acks.
+func TestAddingBackfillToWeakObserverAfterUpgradeSucceeds(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.splitAt("t:")
+		f.registerAsVersion4("t:", "t:", 0)
+		weak := newBackfilledCounter()
+		weak.Weak = true
+		require.NoError(t, observer.Register(f.ctx, f.client, weak))
 	})
 }
