@@ -144,8 +144,8 @@ type conditionalSet struct {
 type conditionalRow struct {
 	RowValue
 	index int
-	// unansweredCount is the number of requests that may have written the value.
-	unansweredCount int
+	// unanswered has the requests that may have written the value.
+	unanswered unansweredRequests
 }
 
 // writeRows reports each of rows, which are sorted, or passes it to a retry.
@@ -163,7 +163,7 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 		Rows:  make([][]byte, len(rows)),
 		Build: func(low, high int) *pb.Request { return s.buildRequest(ctx, rows[low:high]) },
 		Handle: func(low, high int, response *pb.Response) (int, error) {
-			s.reportOutcomes(rows[low:high], response.ConditionalWrite)
+			s.reportOutcomes(ctx, rows[low:high], response.ConditionalWrite)
 			// The store holds a request of which every row is locked.
 			s.startRetry(ctx, rows[low:high], 0, errors.New("another write holds the lock"))
 			return high - low, nil
@@ -189,7 +189,7 @@ func (s *conditionalSet) countBytes(row conditionalRow) int {
 func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow) *pb.Request {
 	byteCount := 0
 	for index := range rows {
-		rows[index].unansweredCount++
+		rows[index].unanswered.add(rows[0].Row)
 		byteCount += s.countBytes(rows[index])
 	}
 	var key, previousKey []byte
@@ -208,19 +208,24 @@ func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow
 }
 
 // reportOutcomes reports the rows that were not locked.
-func (s *conditionalSet) reportOutcomes(rows []conditionalRow, response *pb.ConditionalWriteResponse) {
+func (s *conditionalSet) reportOutcomes(ctx context.Context, rows []conditionalRow, response *pb.ConditionalWriteResponse) {
 	results := make([]SetResult, 0, len(rows))
+	var ambiguous []ambiguousResult
 	for index, outcome := range response.Outcomes {
 		row := &rows[index]
-		if row.unansweredCount--; outcome == pb.ConditionalWriteResponse_LOCKED {
+		if row.unanswered.removeLast(); outcome == pb.ConditionalWriteResponse_LOCKED {
 			continue
 		}
 		result := SetResult{Index: row.index, Outcome: SetOutcome(outcome), Timestamp: Timestamp(cmp.Or(response.CellTimestamps[index], response.CommitTimestamp))}
-		if result.Outcome == SetIdentical && row.unansweredCount > 0 && uint64(result.Timestamp) > s.startTimestamp {
-			// The response to the request that wrote it was lost.
-			result.Outcome = SetWritten
+		if result.Outcome == SetIdentical && len(row.unanswered.earlierPrimaryRows) > 0 && uint64(result.Timestamp) > s.startTimestamp {
+			ambiguous = append(ambiguous, ambiguousResult{result, row.unanswered.earlierPrimaryRows})
+		} else {
+			results = append(results, result)
 		}
-		results, *row = append(results, result), conditionalRow{}
+		*row = conditionalRow{}
+	}
+	if len(ambiguous) > 0 {
+		s.retries.Go(func() { s.resolveWriters(ctx, ambiguous) })
 	}
 	s.report(results)
 }

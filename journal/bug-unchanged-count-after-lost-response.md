@@ -4,7 +4,7 @@
 
 **Cause.** A retry finds its value stored either way. `SetIfNewer` told the two apart by estimating the start of the call on the oracle's clock, which jumps at a failover and can stand still.
 
-**Fix.** The call takes a timestamp before its first request, and compares the cell's with that. An identical value that another client writes during the same call, with the response lost, still counts as written for both.
+**Fix.** The call takes a timestamp before its first request, and compares the cell's with that. An identical value that another client writes during the same call, with the response lost, still counted as written for both, until [each write got an outcome record](bug-two-clients-count-one-write.md).
 
 **Test.** `TestLostResponseIsToldFromAReplayWithAnyOracleClock`.
 

@@ -1623,7 +1623,12 @@ type WriteCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// An encoded mvcc.Batch.
-	Rows          []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The first row of the request, which gets the outcome record of the write.
+	PrimaryRow []byte `protobuf:"bytes,3,opt,name=primary_row,json=primaryRow,proto3" json:"primary_row,omitempty"`
+	// The start timestamp of the request, which identifies the client's call. If it is zero, as
+	// in the log of data directory version 6, the write has no outcome record.
+	CallTimestamp uint64 `protobuf:"fixed64,4,opt,name=call_timestamp,json=callTimestamp,proto3" json:"call_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1670,6 +1675,20 @@ func (x *WriteCommand) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *WriteCommand) GetPrimaryRow() []byte {
+	if x != nil {
+		return x.PrimaryRow
+	}
+	return nil
+}
+
+func (x *WriteCommand) GetCallTimestamp() uint64 {
+	if x != nil {
+		return x.CallTimestamp
+	}
+	return 0
 }
 
 // ReleaseCommand commits or rolls back a transaction's locks in [start, end).
@@ -2798,10 +2817,13 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
 	"\breleases\x18\x02 \x03(\v2\x18.cutwater.ReleaseCommandR\breleases\x12.\n" +
 	"\x06writes\x18\t \x03(\v2\x16.cutwater.WriteCommandR\x06writes\x12>\n" +
-	"\vmaintenance\x18\b \x03(\v2\x1c.cutwater.MaintenanceCommandR\vmaintenance\"M\n" +
+	"\vmaintenance\x18\b \x03(\v2\x1c.cutwater.MaintenanceCommandR\vmaintenance\"\x95\x01\n" +
 	"\fWriteCommand\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12\x12\n" +
-	"\x04rows\x18\x02 \x01(\fR\x04rows\"\xad\x01\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12\x1f\n" +
+	"\vprimary_row\x18\x03 \x01(\fR\n" +
+	"primaryRow\x12%\n" +
+	"\x0ecall_timestamp\x18\x04 \x01(\x06R\rcallTimestamp\"\xad\x01\n" +
 	"\x0eReleaseCommand\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x14\n" +

@@ -2215,6 +2215,9 @@ type DecideResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Outcome         DecideResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=cutwater.DecideResponse_Outcome" json:"outcome,omitempty"`
 	CommitTimestamp uint64                 `protobuf:"varint,2,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
+	// Set for a conditional write, which is a transaction that starts at its commit timestamp.
+	// It is that of the WriteCommand.
+	CallTimestamp uint64 `protobuf:"fixed64,3,opt,name=call_timestamp,json=callTimestamp,proto3" json:"call_timestamp,omitempty"`
 	// Set with UNKNOWN. A request to commit above it would have found the record of that commit.
 	SafePoint     uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2261,6 +2264,13 @@ func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
 func (x *DecideResponse) GetCommitTimestamp() uint64 {
 	if x != nil {
 		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *DecideResponse) GetCallTimestamp() uint64 {
+	if x != nil {
+		return x.CallTimestamp
 	}
 	return 0
 }
@@ -4497,10 +4507,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"KEEP_ALIVE\x10\x02\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\r\n" +
-	"\tROLL_BACK\x10\x04\"\xde\x01\n" +
+	"\tROLL_BACK\x10\x04\"\x85\x02\n" +
 	"\x0eDecideResponse\x12:\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2 .cutwater.DecideResponse.OutcomeR\aoutcome\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1e\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12%\n" +
+	"\x0ecall_timestamp\x18\x03 \x01(\x06R\rcallTimestamp\x12\x1e\n" +
 	"\n" +
 	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\"E\n" +
 	"\aOutcome\x12\r\n" +

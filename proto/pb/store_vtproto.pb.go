@@ -802,6 +802,7 @@ func (m *DecideResponse) CloneVT() *DecideResponse {
 	r := new(DecideResponse)
 	r.Outcome = m.Outcome
 	r.CommitTimestamp = m.CommitTimestamp
+	r.CallTimestamp = m.CallTimestamp
 	r.SafePoint = m.SafePoint
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3098,6 +3099,9 @@ func (this *DecideResponse) EqualVT(that *DecideResponse) bool {
 		return false
 	}
 	if this.CommitTimestamp != that.CommitTimestamp {
+		return false
+	}
+	if this.CallTimestamp != that.CallTimestamp {
 		return false
 	}
 	if this.SafePoint != that.SafePoint {
@@ -6130,6 +6134,12 @@ func (m *DecideResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.CallTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallTimestamp))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.CommitTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimestamp))
 		i--
@@ -8896,6 +8906,9 @@ func (m *DecideResponse) SizeVT() (n int) {
 	}
 	if m.CommitTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
+	}
+	if m.CallTimestamp != 0 {
+		n += 9
 	}
 	if m.SafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
@@ -14305,6 +14318,16 @@ func (m *DecideResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTimestamp", wireType)
+			}
+			m.CallTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
@@ -23304,6 +23327,16 @@ func (m *DecideResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTimestamp", wireType)
+			}
+			m.CallTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)

@@ -107,6 +107,57 @@ func TestConditionalWriteWithALostResponseIsToldFromAReplay(t *testing.T) {
 }
 
 // The time in timestamps first jumps ahead during a call, and then stands still.
+// newClientLosingFirstResponse returns a client that sends its first conditional write after
+// beforeRequest, loses the response, and sends no further one until beforeRetry has returned.
+func (f *fixture) newClientLosingFirstResponse(beforeRequest, beforeRetry func()) *client.Client {
+	var requestCount atomic.Int64
+	isRetryAllowed := make(chan struct{})
+	return f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
+		if request.GetConditionalWrite() == nil {
+			return nil
+		}
+		switch requestCount.Add(1) {
+		case 1:
+			beforeRequest()
+			return dropResponse
+		case 2:
+			beforeRetry()
+			close(isRetryAllowed)
+		}
+		<-isRetryAllowed
+		return nil
+	}))
+}
+
+func TestOnlyOneClientCountsAValueAsWrittenAfterALostResponse(t *testing.T) {
+	forEachLeaderChange(t, func(t *testing.T, f *fixture, changeLeader func()) {
+		writer := f.newClientLosingFirstResponse(func() {
+			assert.Equal(t, client.SetWritten, (<-f.startSetIfNewer(f.client, encodeVersioned(1), "t:m")).Outcome)
+		}, changeLeader)
+		requireSetOutcomes(t, f.startSetIfNewer(writer, encodeVersioned(1), "t:m", "t:n"), client.SetIdentical, client.SetWritten)
+	})
+}
+
+// The request has not written its primary row, which the split then puts in another shard.
+func TestLostResponseIsToldFromAReplayAfterASplit(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.requireSetOutcome(client.SetWritten, f.startSetIfNewer(f.client, encodeVersioned(2), "t:a"))
+		writer := f.newClientLosingFirstResponse(func() {}, func() { f.splitAt("t:m") })
+		requireSetOutcomes(t, f.startSetIfNewer(writer, encodeVersioned(1), "t:a", "t:z"), client.SetSuperseded, client.SetWritten)
+	})
+}
+
+// requireSetOutcomes compares each result with the element of expected at its Index.
+func requireSetOutcomes(t *testing.T, results <-chan client.SetResult, expected ...client.SetOutcome) {
+	t.Helper()
+	for range expected {
+		result := <-results
+		require.NoError(t, result.Err)
+		require.Equal(t, expected[result.Index], result.Outcome, "value %d", result.Index)
+	}
+}
+
 func TestLostResponseIsToldFromAReplayWithAnyOracleClock(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		var clockOffset, requestCount atomic.Int64

@@ -85,7 +85,7 @@ func (w *ConditionalWrite) Advance(m *Manager, inputs Inputs) Step {
 		}
 		m.locks.add(w.newer)
 	}
-	command := &pb.WriteCommand{CommitTimestamp: w.Response.CommitTimestamp, Rows: w.newer.Rows}
+	command := &pb.WriteCommand{CommitTimestamp: w.Response.CommitTimestamp, Rows: w.newer.Rows, PrimaryRow: w.requested.FirstRow, CallTimestamp: w.request.StartTimestamp}
 	return Step{Action: ActionPropose, Change: Change{Write: &Write{Command: command, lock: w.newer}}}
 }
 
@@ -204,5 +204,6 @@ func (m *Manager) ApplyWrite(write *Write, isRefused bool, now time.Time) {
 	m.admitRetries(write.lock, now)
 	if m.locks.remove(write.lock); !isRefused {
 		m.recordCommit(write.Command.CommitTimestamp, write.lock.lockedCells)
+		m.history.record(write.Command.CommitTimestamp, hashOutcome(write.Command.CommitTimestamp))
 	}
 }

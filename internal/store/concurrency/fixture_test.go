@@ -40,6 +40,8 @@ func newFixture(t *testing.T) *fixture {
 // changeLeader drops everything that is not applied.
 func (f *fixture) changeLeader() { f.Manager = NewManager(f.state, f.appliedLocks, f.Now) }
 
+func (f *fixture) GetCallTimestamp([]byte, uint64) uint64 { return 0 }
+
 func (f *fixture) GetOutcome(_ []byte, startTimestamp uint64) (commitTimestamp uint64, found bool) {
 	commitTimestamp, found = f.outcomes[startTimestamp]
 	return commitTimestamp, found

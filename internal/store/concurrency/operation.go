@@ -67,6 +67,7 @@ type Step struct {
 // Versions is a view of the engine. *mvcc.Reader implements it.
 type Versions interface {
 	GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool)
+	GetCallTimestamp(primaryRow []byte, commitTimestamp uint64) uint64
 	GetLatestCommit(family mvcc.Family, row, column []byte) uint64
 	GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool)
 }

@@ -59,7 +59,9 @@ func (p *primaryAccess) newOutcomeRead() Step {
 	return Step{Action: ActionRead, Start: p.primaryRow, End: mvcc.GetSuccessor(p.primaryRow), Read: func(versions Versions) {
 		p.hasReadOutcome = true
 		if commitTimestamp, found := versions.GetOutcome(p.primaryRow, p.startTimestamp); found {
-			p.outcome = newOutcome(commitTimestamp)
+			if p.outcome = newOutcome(commitTimestamp); commitTimestamp == p.startTimestamp {
+				p.outcome.CallTimestamp = versions.GetCallTimestamp(p.primaryRow, commitTimestamp)
+			}
 		}
 	}}
 }
