@@ -13,7 +13,7 @@ func (c *coordinator) RegisterCommits(_ context.Context, request *pb.RegisterCom
 	if err != nil {
 		return nil, err
 	}
-	if request.IsLossAccepted || slices.ContainsFunc(request.Registrations, func(r *pb.CommitRegistration) bool { return r.Term != 0 }) {
+	if request.IsLossAccepted || slices.ContainsFunc(request.Registrations, (*pb.CommitRegistration).IsWrite) {
 		command := &pb.CoordinatorCommand{}
 		if command.Commits, err = l.omitOutdatedRegistrations(request); err == nil {
 			err = l.propose(command, nil)

@@ -22,6 +22,8 @@ var ErrIncompatibleCluster = errors.New("cannot use any coordinator")
 // coordinators finds the leader of the coordinator group by trying each in turn.
 type coordinators struct {
 	connections []*grpc.ClientConn
+	// listHash identifies the set of addresses.
+	listHash    uint64
 	leaderIndex atomic.Int64
 	// lastRefusal is the latest ErrIncompatibleCluster.
 	lastRefusal atomic.Pointer[error]
@@ -31,7 +33,7 @@ func dialCoordinators(addresses []string, options []grpc.DialOption) (*coordinat
 	if len(addresses) == 0 {
 		return nil, errors.New("no coordinator address is configured")
 	}
-	c := &coordinators{}
+	c := &coordinators{listHash: hashAddresses(addresses)}
 	for _, address := range addresses {
 		connection, err := rpc.Dial(address, options)
 		if err != nil {

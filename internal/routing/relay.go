@@ -3,6 +3,7 @@ package routing
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -56,12 +57,17 @@ type relaySelector struct {
 	resumeTime   time.Time
 	// countedTime is when the client last counted itself in a request.
 	countedTime time.Time
+	// registryCallCount counts the calls of the commit registry since the last timestamp request.
+	registryCallCount atomic.Uint64
 }
+
+// recordRegistryCall adds a call to the load from which the oracle computes the number of relays.
+func (s *relaySelector) recordRegistryCall() { s.registryCallCount.Add(1) }
 
 func (s *relaySelector) newRequest(count int) *pb.TimestampRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	request := &pb.TimestampRequest{Count: uint64(count), RequestCount: 1, RelayListVersion: s.list.GetVersion()}
+	request := &pb.TimestampRequest{Count: uint64(count), RequestCount: 1 + s.registryCallCount.Swap(0), RelayListVersion: s.list.GetVersion()}
 	if time.Since(s.countedTime) >= time.Second {
 		request.ClientCount, s.countedTime = 1, time.Now()
 	}
@@ -84,7 +90,7 @@ func (s *relaySelector) updateList(list *pb.RelayList) {
 	if s.list == nil {
 		s.seed, s.avoidedUntil = maphash.MakeSeed(), map[uint64]time.Time{}
 	}
-	s.list, s.isListChanged = list, true
+	s.list, s.isListChanged = list, s.isListChanged || list != s.list
 }
 
 // selectRelay returns nil if the client is to ask the oracle.

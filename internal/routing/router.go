@@ -38,6 +38,8 @@ type Router struct {
 	oracleDelay atomic.Int64
 	history     knownHistory
 	relays      relaySelector
+	// registryRelays is separate from relays, so that slow coordinator fsyncs move no timestamp client.
+	registryRelays relaySelector
 	// timestampResults has open, empty channels for timestampWaiter.result. It is not
 	// global, because a channel belongs to the testing/synctest bubble that created it.
 	timestampResults sync.Pool
@@ -83,6 +85,7 @@ func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router,
 func (r *Router) Close() {
 	r.cancel(ErrClosed)
 	r.coordinators.close()
+	r.registryRelays.close()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, store := range r.stores {

@@ -83,7 +83,7 @@ func (r *Router) GetLastTimestamp() uint64 { return r.lastTimestamp.Load() }
 func (r *Router) RecordTimestamp(timestamp uint64) { raiseTimestamp(&r.lastTimestamp, timestamp) }
 
 func (r *Router) runTimestampBatcher() {
-	batcher := timestampBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}
+	batcher := requestBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}
 	var lanes [clientLaneCount]clientLane
 	batcher.run(r.ctx, func(laneIndex int, waiters []timestampWaiter) { r.allocateBatch(&lanes[laneIndex], waiters) })
 	r.relays.close()

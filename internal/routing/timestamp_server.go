@@ -25,7 +25,7 @@ const (
 // TimestampServer merges the requests of many streams into one. It serves the oracle
 // and its relays.
 type TimestampServer struct {
-	batcher timestampBatcher[*streamWaiter]
+	batcher requestBatcher[*streamWaiter]
 	// relayNodeID is zero for the oracle.
 	relayNodeID uint64
 }
@@ -42,7 +42,7 @@ type streamWaiter struct {
 // StartOracleServer returns a server that calls allocate for one batch at a time,
 // until ctx ends.
 func StartOracleServer(ctx context.Context, allocate func(*pb.TimestampRequest) (*pb.TimestampResponse, error)) *TimestampServer {
-	s := &TimestampServer{batcher: timestampBatcher[*streamWaiter]{waiters: queue.New[*streamWaiter](), laneCount: 1}}
+	s := &TimestampServer{batcher: requestBatcher[*streamWaiter]{waiters: queue.New[*streamWaiter](), laneCount: 1}}
 	go s.batcher.run(ctx, func(_ int, waiters []*streamWaiter) { answerWaiters(waiters, allocate) })
 	return s
 }
@@ -51,7 +51,7 @@ func StartOracleServer(ctx context.Context, allocate func(*pb.TimestampRequest) 
 // is closed. It forwards a request only after receiving it, and keeps no timestamp,
 // so the oracle's order holds whatever becomes of the relay.
 func (r *Router) StartRelayServer(nodeID uint64) *TimestampServer {
-	s := &TimestampServer{relayNodeID: nodeID, batcher: timestampBatcher[*streamWaiter]{
+	s := &TimestampServer{relayNodeID: nodeID, batcher: requestBatcher[*streamWaiter]{
 		waiters: queue.New[*streamWaiter](), laneCount: relayLaneCount, minInterval: relayInterval,
 	}}
 	var streams [relayLaneCount]timestampStream

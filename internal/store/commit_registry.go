@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -15,7 +14,7 @@ import (
 // that the coordinators refuse.
 func (s *store) callCommitRegistry(request *pb.RegisterCommitsRequest) ([]*pb.ShardCommit, error) {
 	for {
-		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterCommits, request)
+		response, err := s.router.RegisterCommits(s.ctx, request)
 		if err == nil || rpc.Sleep(s.ctx, heartbeatInterval) != nil {
 			return response.GetCommits(), err
 		}

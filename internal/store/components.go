@@ -70,5 +70,6 @@ func (s *store) startServer() {
 	})
 	service.PublishMetrics(s.node.Monitor)
 	pb.RegisterStoreServer(s.node.Server, service)
+	pb.RegisterRegistryRelayServer(s.node.Server, s.router.StartRegistryRelay(s.node.GetID()))
 	s.node.Serve()
 }

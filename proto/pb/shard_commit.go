@@ -23,3 +23,6 @@ func (c *ShardCommit) NewSuccessor(request *CommitRegistration) *ShardCommit {
 func (c *ShardCommit) FindHolder(nodeID uint64) *Member {
 	return (&Membership{Members: c.Holders}).FindNode(nodeID)
 }
+
+// IsWrite reports whether the registration can change its shard's record.
+func (r *CommitRegistration) IsWrite() bool { return r.Term != 0 }

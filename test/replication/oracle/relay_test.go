@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -16,9 +17,9 @@ import (
 )
 
 // startRelayFixture returns a cluster whose oracle measures the load of a large one.
-func startRelayFixture(t *testing.T) *fixture.Fixture {
+func startRelayFixture(t *testing.T, dialOptions ...grpc.DialOption) *fixture.Fixture {
 	t.Helper()
-	f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, Clock: new(fixture.ManualClock).GetTime})
+	f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, Clock: new(fixture.ManualClock).GetTime}, dialOptions...)
 	f.AddFilter(func(m fixture.Message) bool {
 		if m.Timestamps != nil && strings.HasPrefix(m.To, "coordinator") {
 			m.Timestamps.RequestCount, m.Timestamps.ClientCount = 1e6, 1e6

@@ -16,9 +16,9 @@ const (
 	busyBatchInterval = 2 * time.Millisecond
 )
 
-// timestampBatcher forms the batches of a client, a relay or the oracle. A batch is
+// requestBatcher forms the batches of a client, a relay or the oracle. A batch is
 // handled only after all its waiters have arrived, so nothing is prefetched.
-type timestampBatcher[Waiter any] struct {
+type requestBatcher[Waiter any] struct {
 	waiters *queue.Queue[Waiter]
 	// laneCount bounds the batches in flight.
 	laneCount int
@@ -30,7 +30,7 @@ type timestampBatcher[Waiter any] struct {
 }
 
 // run returns when ctx ends. It calls handle concurrently, but not for one laneIndex.
-func (b *timestampBatcher[Waiter]) run(ctx context.Context, handle func(laneIndex int, waiters []Waiter)) {
+func (b *requestBatcher[Waiter]) run(ctx context.Context, handle func(laneIndex int, waiters []Waiter)) {
 	batches, finished := make([]chan []Waiter, b.laneCount), make(chan int, b.laneCount)
 	var idleIndexes []int
 	for laneIndex := range batches {

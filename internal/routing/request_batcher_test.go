@@ -17,14 +17,14 @@ import (
 func TestBatcherBoundsLatencyAndBatchCount(t *testing.T) {
 	const waiterCount, arrivalInterval = 1400, 700 * time.Microsecond
 	for name, test := range map[string]struct {
-		batcher                    timestampBatcher[time.Time]
+		batcher                    requestBatcher[time.Time]
 		roundTrip, expectedLatency time.Duration
 		expectedBatchCount         int
 	}{
-		"a fast client delays nothing":       {timestampBatcher[time.Time]{laneCount: 3, overlapDelay: 6 * time.Millisecond}, time.Millisecond / 2, time.Millisecond / 2, waiterCount},
-		"one lane costs two round trips":     {timestampBatcher[time.Time]{laneCount: 1}, 12 * time.Millisecond, 24 * time.Millisecond, 83},
-		"more lanes cost the overlap delay":  {timestampBatcher[time.Time]{laneCount: 3, overlapDelay: 6 * time.Millisecond}, 12 * time.Millisecond, 18 * time.Millisecond, 165},
-		"a relay keeps its minimum interval": {timestampBatcher[time.Time]{laneCount: 3, minInterval: 4 * time.Millisecond}, time.Millisecond, 5 * time.Millisecond, 246},
+		"a fast client delays nothing":       {requestBatcher[time.Time]{laneCount: 3, overlapDelay: 6 * time.Millisecond}, time.Millisecond / 2, time.Millisecond / 2, waiterCount},
+		"one lane costs two round trips":     {requestBatcher[time.Time]{laneCount: 1}, 12 * time.Millisecond, 24 * time.Millisecond, 83},
+		"more lanes cost the overlap delay":  {requestBatcher[time.Time]{laneCount: 3, overlapDelay: 6 * time.Millisecond}, 12 * time.Millisecond, 18 * time.Millisecond, 165},
+		"a relay keeps its minimum interval": {requestBatcher[time.Time]{laneCount: 3, minInterval: 4 * time.Millisecond}, time.Millisecond, 5 * time.Millisecond, 246},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
