@@ -53,17 +53,13 @@ func (c *coordinator) findCluster(state *pb.CoordinatorState) (*pb.CoordinatorSt
 	return state, c.waitForOwnCluster()
 }
 
-// waitForOwnCluster returns once a majority of the peers belong to this node's
-// cluster, and fails if a majority belong to another. The disk of a cluster with one
-// coordinator would otherwise elect itself, and serve that cluster's timestamps.
+// waitForOwnCluster returns once findPeerCluster finds this node's cluster, and fails if it finds
+// another. The disk of a cluster with one coordinator would otherwise elect itself, and serve that
+// cluster's timestamps.
 func (c *coordinator) waitForOwnCluster() error {
 	for {
-		peers, peerCounts := c.peers.listPeers(), map[uint64]int{}
-		for _, p := range peers {
-			clusterID := p.identity.GetClusterId()
-			if peerCounts[clusterID]++; clusterID != 0 && peerCounts[clusterID] > len(peers)/2 {
-				return c.JoinCluster(clusterID)
-			}
+		if clusterID := findPeerCluster(c.peers.listPeers(), len(c.config.Peers)); clusterID != 0 {
+			return c.JoinCluster(clusterID)
 		}
 		if err := rpc.Sleep(c.ctx, startupPollInterval/5); err != nil {
 			return err
@@ -71,25 +67,37 @@ func (c *coordinator) waitForOwnCluster() error {
 	}
 }
 
+// findPeerCluster returns the cluster of a majority of addressCount addresses, or zero. Half of four
+// or more suffice if no peer has another cluster, so that a group can double its size.
+func findPeerCluster(peers []peer, addressCount int) uint64 {
+	peerCounts := map[uint64]int{}
+	for _, p := range peers {
+		if clusterID := p.identity.GetClusterId(); clusterID != 0 {
+			peerCounts[clusterID]++
+		}
+	}
+	for clusterID, peerCount := range peerCounts {
+		if 2*peerCount > addressCount || (2*peerCount == addressCount && peerCount > 1 && len(peerCounts) == 1) {
+			return clusterID
+		}
+	}
+	return 0
+}
+
 // chooseCluster returns zero if it is too early to tell, and the founders if this
 // node is one of them.
 func chooseCluster(nodeID uint64, peers []peer) (founders []uint64, clusterID uint64) {
-	peerCounts := map[uint64]int{}
-	for _, p := range peers {
-		if !p.isUp {
-			continue
-		}
-		clusterID := p.identity.ClusterId
+	running := slices.DeleteFunc(slices.Clone(peers), func(p peer) bool { return !p.isUp })
+	for _, p := range running {
 		if slices.Contains(p.identity.FounderNodeIds, nodeID) {
-			return p.identity.FounderNodeIds, clusterID
+			return p.identity.FounderNodeIds, p.identity.ClusterId
 		}
-		if peerCounts[clusterID]++; clusterID != 0 && peerCounts[clusterID] > len(peers)/2 {
-			return nil, clusterID
+		if p.identity.ClusterId == 0 {
+			founders = append(founders, p.identity.NodeId)
 		}
-		founders = append(founders, p.identity.NodeId)
 	}
-	if peerCounts[0] < len(peers) {
-		return nil, 0
+	if len(founders) < len(peers) {
+		return nil, findPeerCluster(running, len(peers))
 	}
 	slices.Sort(founders)
 	return founders, deriveClusterID(founders)

@@ -18,8 +18,8 @@ import (
 
 // The coordinators are the witnesses of package restart. For a store that is their group.
 // A coordinator must start while the group has no leader, so each of its peers is a
-// witness by itself. Its run without a proof takes part in Raft only after every other
-// voter has answered it, and it sends nothing to a peer with which it has not registered.
+// witness by itself. Its run without a proof takes part in Raft only after peers that intersect
+// every quorum have answered it, and it sends nothing to a peer with which it has not registered.
 // So whichever peers form a majority with a later run, they know of that one.
 
 // incarnationsFileName holds a pb.PeerIncarnations followed by its CRC-32.

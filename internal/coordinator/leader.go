@@ -101,6 +101,11 @@ func (l *leader) propose(command *pb.CoordinatorCommand, attachment any) error {
 	if l.replica.group.Propose(l.term, encoded, attachment) != nil {
 		return errNotLeader
 	}
+	// Each response follows a confirmation that began after its result was computed. So a leader
+	// that has resumed from a snapshot confirms nothing if it has forgotten a response.
+	if l.replica.getMembership().ToleratesRollback() {
+		return l.confirm()
+	}
 	return nil
 }
 

@@ -10,44 +10,81 @@ import (
 // replaceLostPeers takes one step toward a group whose voters are the nodes that
 // answer at the peer addresses.
 func (l *leader) replaceLostPeers() {
-	move := planPeerMove(l.replica.getMembership(), l.peers.listPeers(), l.GetClusterID(), l.IsLost)
-	if move.FromNodeID != 0 || move.ToNodeID != 0 {
+	var err error
+	if move, pair := planPeerChange(l.replica.getMembership(), l.peers.listPeers(), l.GetClusterID(), l.IsLost); pair != nil {
+		err = l.replica.group.Resize(l.term, pair, l.announceMembershipChange)
+	} else if move.FromNodeID != 0 || move.ToNodeID != 0 {
 		move.PrepareChange = l.announceMembershipChange
-		if _, err := l.replica.group.AdvanceMove(l.term, move); err != nil {
-			l.Logger.Debug("coordinator was not replaced", "error", err)
-		}
+		_, err = l.replica.group.AdvanceMove(l.term, move)
+	}
+	if err != nil {
+		l.Logger.Debug("coordinator was not replaced", "error", err)
 	}
 }
 
-// planPeerMove returns a move without nodes if there is nothing to change.
+// planPeerChange returns the next move, or a pair of nodes for Group.Resize. Between two even sizes
+// the voters change in pairs, since an odd number of them tolerates no rollback.
+func planPeerChange(membership *pb.Membership, peers []peer, clusterID uint64, isLost func(nodeID uint64) bool) (move multiraft.Move, pair []uint64) {
+	joining, leaving := listJoiningNodes(membership, peers, clusterID), listLeavingNodes(membership, peers, clusterID, isLost)
+	move.MinVoterCount = len(peers)
+	if len(joining) > 0 {
+		move.ToNodeID = joining[len(joining)-1]
+	}
+	for _, nodeID := range leaving {
+		// A lost learner goes first, since it has no bearing on the quorum.
+		if membership.FindNode(nodeID).IsLearner {
+			return multiraft.Move{FromNodeID: nodeID}, nil
+		}
+		if move.FromNodeID == 0 || !hasPeer(peers, nodeID) {
+			move.FromNodeID = nodeID
+		}
+	}
+	newIndex := slices.IndexFunc(joining, func(nodeID uint64) bool { return membership.FindNode(nodeID) == nil })
+	switch voterCount := membership.CountVoters(); {
+	case !membership.ToleratesRollback() || len(peers)%2 == 1:
+		return move, nil
+	case membership.IsJoint():
+	case len(joining) > 0 && len(leaving) > 0:
+		move.MinVoterCount = voterCount
+		return move, nil
+	case newIndex >= 0:
+		return multiraft.Move{ToNodeID: joining[newIndex]}, nil
+	case len(joining) >= 2:
+		pair = joining[:2]
+	case len(leaving) >= 2 && voterCount > len(peers):
+		pair = leaving[:2]
+	}
+	return multiraft.Move{}, pair
+}
+
+// listJoiningNodes returns the nodes of the cluster that answer at an address, and are no voters.
+func listJoiningNodes(membership *pb.Membership, peers []peer, clusterID uint64) (nodeIDs []uint64) {
+	for _, p := range peers {
+		if member := membership.FindNode(p.identity.GetNodeId()); p.isUp && p.identity.ClusterId == clusterID && (member == nil || member.IsLearner) {
+			nodeIDs = append(nodeIDs, p.identity.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
+// listLeavingNodes returns the members that are lost, or for which no address is left.
 //
 // While an address is down, a silent member may be the one that belongs there. But of more
 // members than addresses, one belongs nowhere, and would raise the quorum. So one that was
 // not last seen at any address is removed. If it returns after all, it is added again.
-func planPeerMove(membership *pb.Membership, peers []peer, clusterID uint64, isLost func(nodeID uint64) bool) multiraft.Move {
-	move := multiraft.Move{MinVoterCount: len(peers)}
+func listLeavingNodes(membership *pb.Membership, peers []peer, clusterID uint64, isLost func(nodeID uint64) bool) (nodeIDs []uint64) {
 	memberCount := len(membership.Members)
-	for _, p := range peers {
-		if member := membership.FindNode(p.identity.GetNodeId()); p.isUp && p.identity.ClusterId == clusterID && (member == nil || member.IsLearner) {
-			move.ToNodeID = p.identity.NodeId
-			if member == nil {
-				memberCount++
-			}
+	for _, nodeID := range listJoiningNodes(membership, peers, clusterID) {
+		if membership.FindNode(nodeID) == nil {
+			memberCount++
 		}
 	}
 	for _, member := range membership.Members {
-		if !isLost(member.NodeId) && (memberCount <= len(peers) || hasPeer(peers, member.NodeId)) {
-			continue
-		}
-		// A lost learner goes first, since it has no bearing on the quorum.
-		if member.IsLearner {
-			return multiraft.Move{FromNodeID: member.NodeId}
-		}
-		if move.FromNodeID == 0 || !hasPeer(peers, member.NodeId) {
-			move.FromNodeID = member.NodeId
+		if isLost(member.NodeId) || (memberCount > len(peers) && !hasPeer(peers, member.NodeId)) {
+			nodeIDs = append(nodeIDs, member.NodeId)
 		}
 	}
-	return move
+	return nodeIDs
 }
 
 // hasPeer reports whether a node gave the last answer at one of the addresses.

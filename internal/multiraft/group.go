@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/multiraft/continuity"
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
@@ -78,6 +79,7 @@ type Group struct {
 	probe          *probe.Replica
 	recovery       *recovery.Tracker
 	pendingQueries map[uint64]pendingQuery
+	acceptedRounds *continuity.Follower
 	// checksums describes the last entries of the log, without a gap. It may be empty.
 	checksums []positionChecksum
 	// checkpoints has the applied index at the last maxCheckpointCount log checkpoints.
@@ -141,6 +143,7 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		appliedIndex:    config.Applied.Index,
 		replayIndex:     hardState.Commit,
 		pendingQueries:  map[uint64]pendingQuery{},
+		acceptedRounds:  continuity.NewFollower(nonce.New()),
 		snapshotIndexes: map[uint64]uint64{},
 	}
 	g.estimateCheckpoints()
@@ -301,6 +304,7 @@ func (g *Group) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 			g.raiseTerm(message.Term + 1)
 			g.campaignTicks = electionTicks
 		}
+		g.receiveRounds(message)
 		g.postponeCampaign(message)
 		g.leaderCommitIndex = max(g.leaderCommitIndex, message.Commit)
 		g.stepMessage(decodeMessage(message))
@@ -316,6 +320,7 @@ func (g *Group) send(message *pb.RaftMessage) {
 		return
 	}
 	g.addChecksums(message)
+	g.addRounds(message)
 	if g.lacksPredecessorChecksum(message) {
 		return
 	}

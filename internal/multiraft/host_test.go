@@ -105,9 +105,9 @@ func TestRequestsOfEarlierTermAreRefusedByLaterLeadership(t *testing.T) {
 func TestResultOfEarlierReadRoundConfirmsNothing(t *testing.T) {
 	t.Parallel()
 	confirmedCount := 0
-	l := &leadership{term: 2, readRoundID: 1}
-	earlierContext := l.getReadContext()
-	l.readRoundID++
+	l := &leadership{term: 2}
+	earlierContext := l.startReadRound()
+	l.startReadRound()
 	l.confirmingReads = []func(error){func(error) { confirmedCount++ }}
 
 	l.confirmReads([]raft.ReadState{{Index: 5, RequestCtx: earlierContext}}, 5)

@@ -19,18 +19,17 @@ import (
 // transfer that fails, during which Raft takes no proposal.
 const outgoingLeaderTicks = 2 * electionTicks
 
-// newJointEntry returns the entry that replaces the voter outgoing by the learner incoming.
-// Both are members of next, and are modified.
-func newJointEntry(next *pb.Membership, outgoing, incoming *pb.Member) *raftpb.Entry {
-	outgoing.IsOutgoing, incoming.IsIncoming, incoming.IsLearner = true, true, false
-	return newChangeEntry(raftpb.EntryConfChangeV2, &raftpb.ConfChangeV2{
-		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
-		Changes: []*raftpb.ConfChangeSingle{
-			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &incoming.ReplicaId},
-			{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &outgoing.ReplicaId},
-		},
-		Context: pb.MustMarshal(next),
-	})
+// newJointEntry returns the entry that adds the incoming voters of next, and removes its outgoing ones.
+func newJointEntry(next *pb.Membership) *raftpb.Entry {
+	change := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Context: pb.MustMarshal(next)}
+	for _, member := range next.Members {
+		if member.IsIncoming {
+			change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &member.ReplicaId})
+		} else if member.IsOutgoing {
+			change.Changes = append(change.Changes, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &member.ReplicaId})
+		}
+	}
+	return newChangeEntry(raftpb.EntryConfChangeV2, change)
 }
 
 func (g *Group) isOutgoing() bool { return g.membership.FindReplica(g.id.Replica).GetIsOutgoing() }

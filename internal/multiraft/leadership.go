@@ -8,6 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/internal/multiraft/continuity"
+	"github.com/cutwater/cutwater/internal/nonce"
 )
 
 // leadership is the event loop's state for one term in which the replica leads.
@@ -30,6 +33,7 @@ type leadership struct {
 	queuedReads, confirmingReads []func(error)
 	confirmedReads               []confirmedReads
 	readRoundID                  uint64
+	rounds                       continuity.Leader
 	// earlierReadRounds are in flight beside that of confirmingReads, oldest first.
 	earlierReadRounds []readRound
 	// probedReads wait for a quorum of probe replies instead.
@@ -184,9 +188,15 @@ func (g *Group) updateLeadership() {
 	g.probeQueuedReads()
 	if g.host.config.CommitRegistry == nil && len(l.queuedReads) > 0 && len(l.confirmingReads) == 0 {
 		l.confirmingReads, l.queuedReads = l.queuedReads, nil
-		l.readRoundID++
-		g.node.ReadIndex(l.getReadContext())
+		g.node.ReadIndex(l.startReadRound())
 	}
+}
+
+// startReadRound returns the context of the next round.
+func (l *leadership) startReadRound() []byte {
+	l.readRoundID++
+	l.rounds.StartRound(nonce.New())
+	return l.getReadContext()
 }
 
 // overlapReadRound runs at each tick, and lets the next round start beside the one in flight. On a
@@ -214,6 +224,9 @@ func (l *leadership) getReadContext() []byte {
 
 func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) {
 	for _, state := range states {
+		if binary.BigEndian.Uint64(state.RequestCtx) == l.term {
+			l.rounds.ConfirmRound(binary.BigEndian.Uint64(state.RequestCtx[8:]))
+		}
 		if index := slices.IndexFunc(l.earlierReadRounds, func(round readRound) bool { return bytes.Equal(round.context, state.RequestCtx) }); index >= 0 {
 			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, 0, l.earlierReadRounds[index].callbacks})
 			l.earlierReadRounds = slices.Delete(l.earlierReadRounds, index, index+1)

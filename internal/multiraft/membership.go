@@ -111,7 +111,8 @@ func (g *Group) planMoveStep(move Move) (change *raftpb.Entry, successorNodeID u
 			added.IsLearner = false
 			return newChange(raftpb.ConfChangeAddNode, added)
 		}
-		change = newJointEntry(next, replaced, added)
+		replaced.IsOutgoing, added.IsIncoming, added.IsLearner = true, true, false
+		change = newJointEntry(next)
 		if _, hasQuorum := g.planRemoval(next.WithoutOutgoingVoter()); !hasQuorum {
 			return nil, 0, nil
 		}

@@ -125,11 +125,18 @@ func (g *Group) ReadCommittedMembership() (membership *pb.Membership, err error)
 			err = ErrStopped
 		}
 	})
-	commitIndex := g.getLogState().HardState.Commit
-	if err != nil || commitIndex <= appliedIndex {
-		return membership, err
+	if err != nil {
+		return nil, err
 	}
-	entries, err := g.host.config.Log.GetEntries(g.id, appliedIndex+1, commitIndex+1, math.MaxUint64)
+	return g.readMembership(membership, appliedIndex, g.getLogState().HardState.Commit)
+}
+
+// readMembership returns the membership at lastIndex, given the one at appliedIndex.
+func (g *Group) readMembership(membership *pb.Membership, appliedIndex, lastIndex uint64) (*pb.Membership, error) {
+	if lastIndex <= appliedIndex {
+		return membership, nil
+	}
+	entries, err := g.host.config.Log.GetEntries(g.id, appliedIndex+1, lastIndex+1, math.MaxUint64)
 	for _, entry := range entries {
 		if !isChangeEntry(entry) {
 			continue

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -61,6 +62,14 @@ func (g *Group) raiseTerm(term uint64) {
 	}
 }
 
+// endTermsBefore is raiseTerm, after which a leader campaigns at its next tick.
+func (g *Group) endTermsBefore(term uint64) {
+	if g.leadership != nil && g.leadership.term < term {
+		g.campaignTicks = electionTicks
+	}
+	g.raiseTerm(term)
+}
+
 // rejectsAcknowledgedIndex reports whether message tells a leader that a follower lacks an
 // entry that it has acknowledged, as when the acknowledgement arrived after a rollback. Raft
 // would answer each such rejection with the same append, until a new term resets its progress.
@@ -80,7 +89,7 @@ func (g *Group) handleRecoveryOutput(output recovery.Output) {
 		g.host.config.Owner.Fail(fmt.Errorf("group %d may have committed entries that no other replica holds: %w", g.id.Group, output.Failure))
 	}
 	for replicaID, nodeID := range output.Queries {
-		query := &pb.RecoveryQuery{Nonce: output.Nonce}
+		query := &pb.RecoveryQuery{Nonce: output.Nonce, MinTerm: output.QueryTerm}
 		g.host.transport.enqueue(nodeID, &pb.RaftMessage{GroupId: g.id.Group, From: g.id.Replica, To: replicaID, RecoveryQuery: query})
 	}
 	if output.ReadsRegistry {
@@ -116,6 +125,7 @@ func (g *Group) isFirstCandidate() bool {
 }
 
 func (g *Group) receiveRecoveryQuery(from uint64, query *pb.RecoveryQuery) {
+	g.endTermsBefore(query.MinTerm)
 	g.handleRecoveryOutput(g.recovery.ReceiveQuery(from, g.probe.FindNodeID(from)))
 	if pending, isPending := g.pendingQueries[from]; !isPending || pending.nonce != query.Nonce {
 		g.pendingQueries[from] = pendingQuery{nonce: query.Nonce, commitIndex: g.node.BasicStatus().GetCommit()}
@@ -143,7 +153,20 @@ func (g *Group) answerRecoveryQueries() {
 			reply.Term, reply.LastTerm, reply.LastIndex = state.HardState.Term, state.Last.Term, state.Last.Index
 			// The term stays zero if the entry has been truncated.
 			reply.MatchTerm, _ = g.host.config.Log.GetTerm(g.id, reply.MatchIndex)
+			if g.host.config.CommitRegistry == nil {
+				reply.LastMembershipVersion = g.readLastMembershipVersion(state.Last.Index)
+			}
 			g.send(&pb.RaftMessage{To: replicaID, RecoveryReply: reply})
 		}})
 	}
+}
+
+// readLastMembershipVersion returns the version that applying the log up to lastIndex would reach,
+// or the greatest value if the log cannot be read.
+func (g *Group) readLastMembershipVersion(lastIndex uint64) uint64 {
+	membership, err := g.readMembership(g.membership, g.appliedIndex, lastIndex)
+	if err != nil {
+		return math.MaxUint64
+	}
+	return membership.Version
 }

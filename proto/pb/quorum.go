@@ -6,12 +6,12 @@ import (
 )
 
 // This file has all rules for quorums. A membership has one set of voters, or two while it is
-// joint: the set before the replacement of a voter, and the set after it. A quorum is a majority
+// joint: the set before a replacement or resize, and the set after it. A quorum is a majority
 // of each set.
 
 // IsJoint reports whether the membership has two sets of voters.
 func (m *Membership) IsJoint() bool {
-	return slices.ContainsFunc(m.GetMembers(), (*Member).GetIsOutgoing)
+	return slices.ContainsFunc(m.GetMembers(), func(member *Member) bool { return member.IsIncoming || member.IsOutgoing })
 }
 
 // WithoutOutgoingVoter returns a copy with the members that remain once the membership is no
@@ -37,12 +37,30 @@ func (m *Membership) CountVoters() int {
 	return voterCount
 }
 
-// GetVoterSetSize returns the number of voters in a set. Both sets of a joint membership have that size.
-func (m *Membership) GetVoterSetSize() int {
-	if m.IsJoint() {
-		return m.CountVoters() - 1
+// countVoterSets returns the sizes of the two sets, which are equal unless the membership is joint.
+func (m *Membership) countVoterSets() (oldCount, newCount int) {
+	for _, member := range m.GetMembers() {
+		if !member.IsLearner && !member.IsIncoming {
+			oldCount++
+		}
+		if !member.IsLearner && !member.IsOutgoing {
+			newCount++
+		}
 	}
-	return m.CountVoters()
+	return oldCount, newCount
+}
+
+// GetVoterSetSize returns the number of voters in the smaller set.
+func (m *Membership) GetVoterSetSize() int {
+	oldCount, newCount := m.countVoterSets()
+	return min(oldCount, newCount)
+}
+
+// ToleratesRollback reports whether any two quorums share two voters, so that one voter may
+// forget its promises without knowing it.
+func (m *Membership) ToleratesRollback() bool {
+	oldCount, newCount := m.countVoterSets()
+	return oldCount%2 == 0 || newCount%2 == 0
 }
 
 // findMajorities reports whether matches holds for a majority of the set before a replacement,

@@ -28,7 +28,7 @@ type Member struct {
 	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	NodeId    uint64 `protobuf:"fixed64,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	IsLearner bool   `protobuf:"varint,3,opt,name=is_learner,json=isLearner,proto3" json:"is_learner,omitempty"`
-	// A joint membership has one voter with each of these. The incoming one replaces the outgoing one.
+	// A membership is joint while a voter has one of these: it is only in the new set, or only in the old.
 	IsIncoming    bool `protobuf:"varint,4,opt,name=is_incoming,json=isIncoming,proto3" json:"is_incoming,omitempty"`
 	IsOutgoing    bool `protobuf:"varint,5,opt,name=is_outgoing,json=isOutgoing,proto3" json:"is_outgoing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -452,7 +452,10 @@ type RaftMessage struct {
 	// In an append or a vote request, those of the sender's entries of log_term that end at index.
 	// In an acknowledgement, that of the entry of term at index. Zero is unknown.
 	// See internal/multiraft/entry_checksum.go.
-	Checksums     []uint64 `protobuf:"fixed64,220,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	Checksums []uint64 `protobuf:"fixed64,220,rep,packed,name=checksums,proto3" json:"checksums,omitempty"`
+	// In a heartbeat with a context, and in its response. See package internal/multiraft/continuity.
+	PendingRounds *PendingRounds `protobuf:"bytes,300,opt,name=pending_rounds,json=pendingRounds,proto3" json:"pending_rounds,omitempty"`
+	AcceptedRound *AcceptedRound `protobuf:"bytes,301,opt,name=accepted_round,json=acceptedRound,proto3" json:"accepted_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +609,153 @@ func (x *RaftMessage) GetChecksums() []uint64 {
 	return nil
 }
 
+func (x *RaftMessage) GetPendingRounds() *PendingRounds {
+	if x != nil {
+		return x.PendingRounds
+	}
+	return nil
+}
+
+func (x *RaftMessage) GetAcceptedRound() *AcceptedRound {
+	if x != nil {
+		return x.AcceptedRound
+	}
+	return nil
+}
+
+// PendingRounds has the confirmation rounds of a leader that no quorum has accepted yet.
+type PendingRounds struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	ConfirmedRoundId uint64                 `protobuf:"varint,1,opt,name=confirmed_round_id,json=confirmedRoundId,proto3" json:"confirmed_round_id,omitempty"`
+	// Those of the rounds after confirmed_round_id, in order.
+	Nonces        []uint64 `protobuf:"fixed64,2,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingRounds) Reset() {
+	*x = PendingRounds{}
+	mi := &file_cutwater_raft_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingRounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingRounds) ProtoMessage() {}
+
+func (x *PendingRounds) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_raft_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingRounds.ProtoReflect.Descriptor instead.
+func (*PendingRounds) Descriptor() ([]byte, []int) {
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PendingRounds) GetConfirmedRoundId() uint64 {
+	if x != nil {
+		return x.ConfirmedRoundId
+	}
+	return 0
+}
+
+func (x *PendingRounds) GetNonces() []uint64 {
+	if x != nil {
+		return x.Nonces
+	}
+	return nil
+}
+
+// AcceptedRound is the last confirmation round that a follower has accepted in a term.
+type AcceptedRound struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RoundId uint64                 `protobuf:"varint,1,opt,name=round_id,json=roundId,proto3" json:"round_id,omitempty"`
+	Nonce   uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// Identifies the follower's process. Zero if no earlier one can have accepted a round of the term.
+	RestartNonce uint64 `protobuf:"fixed64,3,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
+	// The end of the follower's log, if that is of the term. It shows a forgotten change of the voters.
+	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastChecksum  uint64 `protobuf:"fixed64,5,opt,name=last_checksum,json=lastChecksum,proto3" json:"last_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptedRound) Reset() {
+	*x = AcceptedRound{}
+	mi := &file_cutwater_raft_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptedRound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptedRound) ProtoMessage() {}
+
+func (x *AcceptedRound) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_raft_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptedRound.ProtoReflect.Descriptor instead.
+func (*AcceptedRound) Descriptor() ([]byte, []int) {
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AcceptedRound) GetRoundId() uint64 {
+	if x != nil {
+		return x.RoundId
+	}
+	return 0
+}
+
+func (x *AcceptedRound) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *AcceptedRound) GetRestartNonce() uint64 {
+	if x != nil {
+		return x.RestartNonce
+	}
+	return 0
+}
+
+func (x *AcceptedRound) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *AcceptedRound) GetLastChecksum() uint64 {
+	if x != nil {
+		return x.LastChecksum
+	}
+	return 0
+}
+
 // Probe is a heartbeat for many groups that its sender leads. The reply repeats
 // the entries whose replicas still follow that leader in that term.
 type Probe struct {
@@ -620,7 +770,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +782,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +795,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Probe) GetRoundId() uint64 {
@@ -681,7 +831,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +843,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +856,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -741,14 +891,16 @@ func (x *RaftEntry) GetData() []byte {
 type RecoveryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Distinguishes the replies to this start of the replica from older ones.
-	Nonce         uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The peer enters at least this term before it replies. See internal/multiraft/recovery/fence.go.
+	MinTerm       uint64 `protobuf:"varint,300,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +912,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,12 +925,19 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
+	}
+	return 0
+}
+
+func (x *RecoveryQuery) GetMinTerm() uint64 {
+	if x != nil {
+		return x.MinTerm
 	}
 	return 0
 }
@@ -803,13 +962,16 @@ type RecoveryReply struct {
 	HasLostWrites bool `protobuf:"varint,41,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	// The peer has applied a command after the entry of its membership, so it votes for no removed voter.
 	HasCommandAfterMembership bool `protobuf:"varint,42,opt,name=has_command_after_membership,json=hasCommandAfterMembership,proto3" json:"has_command_after_membership,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The version of the last membership in the peer's log, committed or not.
+	// Only a group without a registry sets it.
+	LastMembershipVersion uint64 `protobuf:"varint,300,opt,name=last_membership_version,json=lastMembershipVersion,proto3" json:"last_membership_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +983,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +996,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -921,6 +1083,13 @@ func (x *RecoveryReply) GetHasCommandAfterMembership() bool {
 	return false
 }
 
+func (x *RecoveryReply) GetLastMembershipVersion() uint64 {
+	if x != nil {
+		return x.LastMembershipVersion
+	}
+	return 0
+}
+
 type SnapshotHeader struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId    uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -943,7 +1112,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_cutwater_raft_proto_msgTypes[11]
+	mi := &file_cutwater_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1124,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[11]
+	mi := &file_cutwater_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1137,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotHeader) GetClusterId() uint64 {
@@ -1059,7 +1228,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cutwater_raft_proto_msgTypes[12]
+	mi := &file_cutwater_raft_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1240,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[12]
+	mi := &file_cutwater_raft_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1253,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1128,7 +1297,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_cutwater_raft_proto_msgTypes[13]
+	mi := &file_cutwater_raft_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1140,7 +1309,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[13]
+	mi := &file_cutwater_raft_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1153,7 +1322,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1245,7 +1414,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x05offer\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x05offer\x12$\n" +
 	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"A\n" +
 	"\x18DelegateSnapshotResponse\x12%\n" +
-	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xa8\x04\n" +
+	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xaa\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1265,7 +1434,19 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x0erecovery_reply\x18\x0e \x01(\v2\x17.cutwater.RecoveryReplyR\rrecoveryReply\x12%\n" +
 	"\x05probe\x18\x0f \x01(\v2\x0f.cutwater.ProbeR\x05probe\x12\x19\n" +
 	"\bflush_id\x18\x14 \x01(\x04R\aflushId\x12\x1d\n" +
-	"\tchecksums\x18\xdc\x01 \x03(\x06R\tchecksumsJ\x06\b\xa0\x01\x10\xa4\x01\"W\n" +
+	"\tchecksums\x18\xdc\x01 \x03(\x06R\tchecksums\x12?\n" +
+	"\x0epending_rounds\x18\xac\x02 \x01(\v2\x17.cutwater.PendingRoundsR\rpendingRounds\x12?\n" +
+	"\x0eaccepted_round\x18\xad\x02 \x01(\v2\x17.cutwater.AcceptedRoundR\racceptedRoundJ\x06\b\xa0\x01\x10\xa4\x01\"U\n" +
+	"\rPendingRounds\x12,\n" +
+	"\x12confirmed_round_id\x18\x01 \x01(\x04R\x10confirmedRoundId\x12\x16\n" +
+	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\"\xa9\x01\n" +
+	"\rAcceptedRound\x12\x19\n" +
+	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12#\n" +
+	"\rrestart_nonce\x18\x03 \x01(\x06R\frestartNonce\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12#\n" +
+	"\rlast_checksum\x18\x05 \x01(\x06R\flastChecksum\"W\n" +
 	"\x05Probe\x12\x19\n" +
 	"\bround_id\x18\x01 \x01(\x04R\aroundId\x12\x19\n" +
 	"\bis_reply\x18\x02 \x01(\bR\aisReply\x12\x18\n" +
@@ -1274,9 +1455,10 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"%\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"A\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xaf\x03\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bmin_term\x18\xac\x02 \x01(\x04R\aminTerm\"\xe8\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\x12!\n" +
@@ -1294,7 +1476,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"matchIndex\x12\x19\n" +
 	"\bwon_term\x18( \x01(\x04R\awonTerm\x12&\n" +
 	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\x12?\n" +
-	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\"\xf5\x02\n" +
+	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\x127\n" +
+	"\x17last_membership_version\x18\xac\x02 \x01(\x04R\x15lastMembershipVersion\"\xf5\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -1345,7 +1528,7 @@ func file_cutwater_raft_proto_rawDescGZIP() []byte {
 	return file_cutwater_raft_proto_rawDescData
 }
 
-var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cutwater_raft_proto_goTypes = []any{
 	(*Member)(nil),                   // 0: cutwater.Member
 	(*Membership)(nil),               // 1: cutwater.Membership
@@ -1354,35 +1537,39 @@ var file_cutwater_raft_proto_goTypes = []any{
 	(*DelegateSnapshotRequest)(nil),  // 4: cutwater.DelegateSnapshotRequest
 	(*DelegateSnapshotResponse)(nil), // 5: cutwater.DelegateSnapshotResponse
 	(*RaftMessage)(nil),              // 6: cutwater.RaftMessage
-	(*Probe)(nil),                    // 7: cutwater.Probe
-	(*RaftEntry)(nil),                // 8: cutwater.RaftEntry
-	(*RecoveryQuery)(nil),            // 9: cutwater.RecoveryQuery
-	(*RecoveryReply)(nil),            // 10: cutwater.RecoveryReply
-	(*SnapshotHeader)(nil),           // 11: cutwater.SnapshotHeader
-	(*SnapshotChunk)(nil),            // 12: cutwater.SnapshotChunk
-	(*NodeIdentity)(nil),             // 13: cutwater.NodeIdentity
+	(*PendingRounds)(nil),            // 7: cutwater.PendingRounds
+	(*AcceptedRound)(nil),            // 8: cutwater.AcceptedRound
+	(*Probe)(nil),                    // 9: cutwater.Probe
+	(*RaftEntry)(nil),                // 10: cutwater.RaftEntry
+	(*RecoveryQuery)(nil),            // 11: cutwater.RecoveryQuery
+	(*RecoveryReply)(nil),            // 12: cutwater.RecoveryReply
+	(*SnapshotHeader)(nil),           // 13: cutwater.SnapshotHeader
+	(*SnapshotChunk)(nil),            // 14: cutwater.SnapshotChunk
+	(*NodeIdentity)(nil),             // 15: cutwater.NodeIdentity
 }
 var file_cutwater_raft_proto_depIdxs = []int32{
 	0,  // 0: cutwater.Membership.members:type_name -> cutwater.Member
 	6,  // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
-	11, // 2: cutwater.DelegateSnapshotRequest.offer:type_name -> cutwater.SnapshotHeader
-	8,  // 3: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
-	9,  // 4: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
-	10, // 5: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
-	7,  // 6: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
-	1,  // 7: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
-	11, // 8: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
-	2,  // 9: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
-	12, // 10: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
-	4,  // 11: cutwater.Raft.DelegateSnapshot:input_type -> cutwater.DelegateSnapshotRequest
-	3,  // 12: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
-	3,  // 13: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
-	5,  // 14: cutwater.Raft.DelegateSnapshot:output_type -> cutwater.DelegateSnapshotResponse
-	12, // [12:15] is the sub-list for method output_type
-	9,  // [9:12] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 2: cutwater.DelegateSnapshotRequest.offer:type_name -> cutwater.SnapshotHeader
+	10, // 3: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
+	11, // 4: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
+	12, // 5: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
+	9,  // 6: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
+	7,  // 7: cutwater.RaftMessage.pending_rounds:type_name -> cutwater.PendingRounds
+	8,  // 8: cutwater.RaftMessage.accepted_round:type_name -> cutwater.AcceptedRound
+	1,  // 9: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
+	13, // 10: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
+	2,  // 11: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
+	14, // 12: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
+	4,  // 13: cutwater.Raft.DelegateSnapshot:input_type -> cutwater.DelegateSnapshotRequest
+	3,  // 14: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
+	3,  // 15: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
+	5,  // 16: cutwater.Raft.DelegateSnapshot:output_type -> cutwater.DelegateSnapshotResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_raft_proto_init() }
@@ -1390,14 +1577,14 @@ func file_cutwater_raft_proto_init() {
 	if File_cutwater_raft_proto != nil {
 		return
 	}
-	file_cutwater_raft_proto_msgTypes[13].OneofWrappers = []any{}
+	file_cutwater_raft_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_raft_proto_rawDesc), len(file_cutwater_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

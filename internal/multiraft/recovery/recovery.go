@@ -75,6 +75,8 @@ type Output struct {
 	Nonce uint64
 	// Queries has, by replica ID, the nodes to which a pb.RecoveryQuery goes.
 	Queries map[uint64]uint64
+	// QueryTerm is their MinTerm.
+	QueryTerm uint64
 	// ReadsRegistry asks for one call of ReceiveRegisteredTerm, with a term that is read
 	// after this output.
 	ReadsRegistry bool
@@ -181,13 +183,13 @@ func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uin
 	if r.tickCount++; t.IsRecovered() && r.tickCount <= t.config.RefreshTicks {
 		return Output{}
 	}
-	if t.isRoundComplete() {
+	if t.advanceFence(); t.isRoundComplete() {
 		return t.finishRound()
 	}
 	// After a long rollback, every member that the disk knows of may be gone, and only
 	// those that make contact can report the present membership. Peers that have replied
 	// are asked again: they may since have removed a silent one.
-	output := Output{Nonce: r.nonce, Queries: maps.Collect(contacts)}
+	output := Output{Nonce: r.nonce, Queries: maps.Collect(contacts), QueryTerm: r.fence.term}
 	for _, member := range r.membership.Members {
 		output.Queries[member.ReplicaId] = member.NodeId
 	}
@@ -209,6 +211,9 @@ func (t *Tracker) startRound(membership *pb.Membership) {
 }
 
 func (t *Tracker) isRoundComplete() bool {
+	if t.round.fence.phase == fenceComplete {
+		return true
+	}
 	return !t.round.awaitsMembership && !t.round.hasNewLoss(t.config.IsLost) && t.round.isComplete(t.config.ReplicaID, t.config.IsLost)
 }
 
@@ -260,7 +265,8 @@ func (t *Tracker) updateRound(nonce uint64, update func(*round)) Output {
 	if t.round == nil || t.round.nonce != nonce {
 		return Output{}
 	}
-	if update(t.round); !t.isRoundComplete() {
+	update(t.round)
+	if t.advanceFence(); !t.isRoundComplete() {
 		return Output{}
 	}
 	return t.finishRound()

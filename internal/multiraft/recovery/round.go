@@ -11,6 +11,7 @@ import (
 type round struct {
 	nonce     uint64
 	tickCount int
+	fence     fence
 	// replies has the last of each replica.
 	replies map[uint64]*pb.RecoveryReply
 	// membership is the newest that any replica or the source has reported.
