@@ -12,8 +12,12 @@
 
 **Cost:** one call to the coordinators for each leading store in that interval, with no write.
 
-## What stays open
+## What that left open
 
-`resumed-voters-confirm-each-other` (`TestResumedFormerVotersConfirmNoStaleRead`) remains until that check, while the resumed stores reach no coordinator, and if the registry has nothing after the snapshot.
+`resumed-voters-confirm-each-other` (`TestResumedFormerVotersConfirmNoStaleRead`) remained until that check, while the resumed stores reach no coordinator, and if the registry has nothing after the snapshot.
 
 The resumed voters hold the same bytes, and exchange the same messages, as they did when the snapshot was taken. They then had to answer without the coordinators. A lease would tell the two apart only by a clock, which the snapshot may restore too. So every commit would have to be registered, and every read would have to call the registry. No shard would then work without the coordinators' leader, and [each commit would wait for their disks](bug-commits2-slow-coordinator-disks-stop-commits.md). That is not paid for the rollback of a whole group, where the promise covers a minority.
+
+## Fixed
+
+That price is now paid: [every commit is registered](register-every-commit.md), and every confirmation reads the registry. `TestResumedFormerVotersConfirmNoStaleRead` passes.

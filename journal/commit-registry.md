@@ -25,7 +25,7 @@ Let A and B commit an entry, B return to an earlier state that it cannot recogni
 - Changes of the membership, splits, merges and the first entry of a term are [always registered](bug-history3-restored-former-members-replace-shard.md).
 - A leader names its previous position, so one that was resumed from a snapshot is refused, and exits.
 
-An entry that all voters hold is on every replica of an electing quorum, and so survives the rollback of a minority. A registered position is on a quorum, so plain faults leave an electable replica. No model checks these rules.
+An entry that all voters hold is on every replica of an electing quorum, and so survives the rollback of a minority. A registered position is on a quorum, so plain faults leave an electable replica. The exemption of entries that all voters hold was later [removed](register-every-commit.md).
 
 ## Cost
 

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,21 +14,18 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// A minority of replicas can be rolled back without any sign of it, and may form a quorum with a
-// voter that lacks an entry. So an entry commits only once all of three or more voters have it, or
-// a registry outside the group has its position. The registry gives each term to one candidate,
-// whose log must reach that position, and then refuses the positions of earlier terms.
-//
-// All voters are a safeguard only while they stay the voters: a quorum of former members is no
-// part of the present group. So urgent entries are always registered. They include every change of
-// the membership, the end of a group, and a term's first entry, which may commit either.
+// Any number of replicas can be rolled back without a sign of it on their nodes. So an entry commits
+// only once a quorum has it, and a registry outside the group has its position. The registry gives
+// each term to one candidate, whose log must reach that position, and then refuses the positions of
+// earlier terms. test/model/model_registry.pml checks the rules.
 
 // commitRegistrationDelay is how long a leader waits for a voter that has kept up so far. It
 // exceeds the usual difference between two fsyncs, so that a healthy group registers little.
 const commitRegistrationDelay = 25 * time.Millisecond
 
-// minRedundantVoterCount is the least number of voters of which a minority may be rolled back.
-const minRedundantVoterCount = 3
+// minRedundantVoterCount is the least number of voters whose unanimity replaces the registry. No
+// number does, since all voters can be rolled back together.
+const minRedundantVoterCount = math.MaxInt
 
 // A CommitRegistry durably applies each request as pb.ShardCommit.Admits decides, and returns, in
 // the same order, the records that it then holds. A request without a term only reads. It fails
@@ -88,7 +86,7 @@ func (g *Group) callCommitRegistry(term, index uint64, previous raftlog.Position
 		ShardId: g.id.Group, Nonce: nonce.New(), Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders,
 		Checksum: g.findChecksum(raftlog.Position{Term: term, Index: index}),
 	}
-	g.host.commitRequests.Push(commitRequest{g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.Nonce == registration.Nonce) }})
+	g.host.commitRequests.Push(commitRequest{g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.IsResultOf(registration)) }})
 }
 
 func (g *Group) newCommitGate() commitGate {

@@ -75,8 +75,7 @@ func (g *Group) Propose(term uint64, command []byte, attachment any) error {
 }
 
 // ProposeLazily is Propose with half the messages, for a command that followers may
-// apply a heartbeat interval later. It is just as durable, but bypasses the CommitRegistry if all
-// voters have it, so it must not end the group.
+// apply a heartbeat interval later. It is just as durable.
 func (g *Group) ProposeLazily(term uint64, command []byte, attachment any) error {
 	return g.submitProposal(term, &proposal{entry: &raftpb.Entry{Data: command}, attachment: attachment, isLazy: true})
 }
@@ -141,7 +140,7 @@ func (l *leadership) hasUrgentEntry() bool {
 
 // ConfirmLeadership returns nil once a quorum has confirmed the term after the call,
 // and everything committed before the call has been applied. With a CommitRegistry, that
-// or the remaining voters confirm it too.
+// confirms it too.
 func (g *Group) ConfirmLeadership(term uint64) error {
 	result := make(chan error, 1)
 	g.host.events.Push(func() {

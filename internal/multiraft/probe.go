@@ -85,7 +85,7 @@ func (h *Host) receiveProbeReply(fromNodeID uint64, reply *pb.Probe) {
 // confirmProbedReads passes the reads to the readGate, unless readIndex is zero, and advances that.
 func (g *Group) confirmProbedReads(readIndex uint64) {
 	if l := g.leadership; readIndex != 0 {
-		l.confirmedReads, l.probedReads = append(l.confirmedReads, confirmedReads{readIndex, l.probedRoundID, l.probedReads}), nil
+		l.confirmedReads, l.probedReads = append(l.confirmedReads, confirmedReads{max(readIndex, l.readGate.registeredIndex), l.probedRoundID, l.probedReads}), nil
 		g.probeQueuedReads()
 	}
 	g.advanceReadGate()

@@ -9,7 +9,7 @@ import (
 
 // A replica that resumes from a VM snapshot has forgotten its later terms and entries. With a voter
 // that has missed them it is a quorum, and would confirm a former leader. So a confirmation follows
-// the rule for commits: it needs all of three or more voters, or a quorum and the CommitRegistry.
+// the rule for commits: it needs a quorum and the CommitRegistry.
 // All confirmations then use probes, whose replies also show a leader the entries that it has forgotten.
 
 // readGate holds back what a quorum has confirmed. It counts in rounds of probes.
@@ -18,6 +18,8 @@ type readGate struct {
 	answeredRoundIDs map[uint64]uint64
 	releasedRoundID  uint64
 	isReading        bool
+	// registeredIndex is from the last read of the registry, and is the least read index.
+	registeredIndex uint64
 	// timer is nil unless the leader waits for the remaining answers to timerRoundID.
 	timer                        *time.Timer
 	timerRoundID, overdueRoundID uint64
@@ -132,7 +134,13 @@ func (g *Group) confirmWithRegistry(roundID uint64) {
 			g.handleRefusedLeader(stored)
 			return
 		}
-		l.readGate.isReading = false
+		// A leader that has resumed from a snapshot may have the entry, and have forgotten its commit.
+		for index := range l.confirmedReads {
+			if reads := &l.confirmedReads[index]; reads.roundID > l.readGate.releasedRoundID {
+				reads.index = max(reads.index, stored.Index)
+			}
+		}
+		l.readGate.isReading, l.readGate.registeredIndex = false, stored.Index
 		g.releaseRounds(roundID)
 		g.advanceReadGate()
 	}})

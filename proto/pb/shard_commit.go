@@ -19,6 +19,12 @@ func (c *ShardCommit) NewSuccessor(request *CommitRegistration) *ShardCommit {
 	return next
 }
 
+// IsResultOf reports whether request was the last that the record has admitted. The nonce alone
+// does not show that: a process that resumes from a snapshot may repeat it for another entry.
+func (c *ShardCommit) IsResultOf(request *CommitRegistration) bool {
+	return c.Nonce == request.Nonce && c.GrantedTerm == request.Term && (request.Index == 0 || (c.Index == request.Index && c.Checksum == request.Checksum))
+}
+
 // FindHolder returns the holder on a node, or nil.
 func (c *ShardCommit) FindHolder(nodeID uint64) *Member {
 	return (&Membership{Members: c.Holders}).FindNode(nodeID)

@@ -27,3 +27,16 @@ func TestShardCommitAdmitsOnlyCurrentLeaderAndCompleteCandidate(t *testing.T) {
 	next := stored.NewSuccessor(&pb.CommitRegistration{Term: 6, Nonce: 7})
 	require.True(t, next.EqualVT(&pb.ShardCommit{GrantedTerm: 6, Nonce: 7, Term: 4, Index: 20}), "a candidacy must keep the position")
 }
+
+func TestShardCommitIsNoResultOfOtherRequestWithSameNonce(t *testing.T) {
+	request := &pb.CommitRegistration{Nonce: 7, Term: 5, Index: 21, Checksum: 1}
+	stored := new(pb.ShardCommit).NewSuccessor(request)
+	require.True(t, stored.IsResultOf(request))
+	for name, other := range map[string]*pb.CommitRegistration{
+		"term":     {Nonce: 7, Term: 4, Index: 21, Checksum: 1},
+		"index":    {Nonce: 7, Term: 5, Index: 22, Checksum: 1},
+		"checksum": {Nonce: 7, Term: 5, Index: 21, Checksum: 2},
+	} {
+		require.False(t, stored.IsResultOf(other), name)
+	}
+}

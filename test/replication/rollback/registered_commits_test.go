@@ -165,3 +165,26 @@ func TestRebootedCopyThatPredatesReturnOfItsReplicaIsRefused(t *testing.T) {
 		require.ErrorContains(t, f.WaitForExit(restored), "lacks writes")
 	})
 }
+
+// Failure: an entry that all voters hold is not registered, so their copies serve without it.
+func TestStoresThatAllRebootOnSnapshotsServeNoOldValue(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SetCell(fixture.LeftRow, "copied")
+		f.Workload.VerifyReplicas()
+		f.AdvanceTime(time.Second)
+		var disks []*vfs.MemFS
+		for _, store := range f.StoreNodes {
+			disks = append(disks, store.CopyDisk())
+		}
+		f.SetCell(fixture.LeftRow, "committed")
+		for _, store := range f.StoreNodes {
+			store.Kill()
+		}
+		for index, store := range f.StoreNodes {
+			fixture.RestartWithDisk(store, disks[index])
+		}
+		f.RequireOutage()
+		requireSomeStoreRefused(f)
+	})
+}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -67,8 +66,7 @@ func TestResumedFormerVotersConfirmNoStaleRead(t *testing.T) {
 		f.Workload.VerifyReplicas()
 		f.AdvanceTime(2 * time.Second)
 		registerForgottenCommit(f, 1)
-		err := f.ReadWithTimeout(fixture.LeftRow, time.Second)
-		knownbug.ExpectFailure(t, "resumed-voters-confirm-each-other", func(t require.TestingT) { require.Error(t, err) })
+		require.Error(t, f.ReadWithTimeout(fixture.LeftRow, time.Second))
 	})
 }
 

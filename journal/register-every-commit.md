@@ -1,0 +1,25 @@
+# Register every commit
+
+## The problem
+
+The [commit registry](commit-registry.md) exempted an entry or a read that all voters had acknowledged, which is the normal case. Voters that were rolled back together then [lost commits](bug-stores-rollback-loses-commits.md) or [served stale reads](bug-resumed-voters-confirm-each-other.md). Incarnations, the restart record and a periodic read of the registry each detected a part of that.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Send the registry's version with each timestamp | Not built. Voters that are rolled back within one term leave the registry unchanged. |
+| Register in parallel with the append | Not built. If the leader dies after only the registry has the position, a plain crash looks like a rollback. |
+| **Register after the quorum's fsync, always** | Chosen. It was already the path of shards with one or two replicas. |
+
+## The model
+
+`test/model/model_registry.pml` was written before the change. Each of three replicas can return to a copy of its disk or of its memory. Allowing both kinds on all three holds in 16,730,495 states; CI runs that as smaller cases, which take 76 CPU-seconds with their eleven mutants.
+
+Writing it showed three faults in the rules:
+
+| Fault | Correction |
+|---|---|
+| A leader that was copied between an append and its commit has the registered entry, and so confirmed reads at its earlier commit index. | The read index is at least the registered index. |
+| A registration counted as admitted if the record had its nonce, which a resumed process can repeat for another entry. This came from reading the code; the model has no nonces. | The term, index and checksum must match too. |
+| With two holders rolled back, the peers' logs end before the position in an upgraded, incomplete record. | An incomplete record still raises the recovery bounds. |
