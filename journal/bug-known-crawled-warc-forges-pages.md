@@ -33,4 +33,4 @@ Stopping early first reset the connection of an upload that was still being sent
 
 ## What remains
 
-A `Content-Length` that is too short, and ends where the payload continues with a terminator and a record, gives bytes that are a valid WARC file. Only a digest can tell, and [one is used](bug-warc-length-ends-in-payload.md) where there is one. `TestTooShortLengthThatEndsAtTerminatorInPayload` is expected to fail. A site that can read the running crawl's own file knows its IDs.
+A `Content-Length` that is too short, and ends where the payload continues with a terminator and a record, gives bytes that are a valid WARC file. Only a digest can tell, and [one is used](bug-warc-length-ends-in-payload.md) where there is one. `TestTooShortLengthThatEndsAtTerminatorInPayload` shows the equal bytes. A site that can read the running crawl's own file [knows its IDs](warc-ambiguous-input.md).

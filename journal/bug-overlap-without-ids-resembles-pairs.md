@@ -21,7 +21,7 @@
 | The same without its first record | 0 | 0 | 1,788 | 2,057 |
 | Each request up to 0.3 s after its response | 60 | 0 | 1,746 | 2,484 |
 
-## Open: a file that lacks a request
+## A file that lacks a request
 
 Two crawls of one URL write the same bytes:
 
@@ -30,4 +30,4 @@ Two crawls of one URL write the same bytes:
 | A POST, and then a GET | | `POST`, its response, `GET`, its response |
 | A GET is answered during a POST, and a second GET fails | `GET` | `POST`, the response to the first GET, `GET`, the response to the POST |
 
-The first is an ordinary file, whose last response must be committed. `TestOverlapAfterRotationHasBytesOfPlainPairs` builds both, and is expected to fail.
+[The rule that replaced the groups](warc-request-pairing.md) skips both responses as `request_ambiguous`, and reports them. `TestOverlapAfterRotationHasBytesOfPlainPairs` builds both files.

@@ -1,6 +1,6 @@
 # One corrupt member costs the rest of a file without shared IDs
 
-**Found** by a model that tested the fixes of crawl input. One corrupt gzip member of a Heritrix, ArchiveWeb.page or WAT file gets the rest rejected. Earlier releases read it. This is a cost of [the fix against forged pages](bug-known-crawled-warc-forges-pages.md), and it stays **open**.
+**Found** by a model that tested the fixes of crawl input. One corrupt gzip member of a Heritrix, ArchiveWeb.page or WAT file gets the rest rejected. Earlier releases read it. This is a cost of [the fix against forged pages](bug-known-crawled-warc-forges-pages.md), and [no rule avoids it](warc-ambiguous-input.md).
 
 **Cause.** No later record shares a random ID with one from before the damage.
 
@@ -12,7 +12,7 @@
 
 **Change.** The rejection names the first intact member with a record, from which an operator can ingest the rest with `tail`.
 
-**Test.** `TestRecordsWithoutSharedIDAfterCorruptMember` is expected to fail.
+**Test.** `TestRecordsWithoutSharedIDAfterCorruptMember` checks that offset.
 
 ## WAT files
 

@@ -22,7 +22,7 @@ A site chooses its HTTP length, and could aim it into a later payload. Reading t
 
 **Cost.** Such payloads are hashed. A live stream without block digests, shared IDs or a member for each record waits for the lookahead. The lookahead stops for a while once it has read twice the input plus 66 MiB, so a file with many wrong payload digests is checked only in part. A short body whose missing length equals that of the next records costs those records, with a rejection.
 
-## Open: no fix is possible
+## No fix is possible for the rest
 
 Take a writer without digests that records a download without an HTTP length, and then a page. Take another that records one download, whose payload continues with a terminator and that page's record, and miscounts. Both write the same bytes. The first file must be read, so the second is too.
 
@@ -31,4 +31,4 @@ Take a writer without digests that records a download without an HTTP length, an
 | The next record lacks the `WARC-Warcinfo-ID` of the others | The payload can start with a `warcinfo`, as a second file after `cat` does. |
 | The next record starts inside a gzip member | Valid files have any member boundaries, and a live stream puts any number of records in one. |
 
-`TestTooShortLengthThatEndsAtTerminatorInPayload` builds both files, checks that they are equal, and is expected to fail.
+`TestTooShortLengthThatEndsAtTerminatorInPayload` builds both files, and checks that they are equal. See [the other such inputs](warc-ambiguous-input.md), and there the later fix for the lookahead.

@@ -6,7 +6,7 @@
 
 **Fix.** A WARC record in such input must match its block digest, or else its payload digest. For JSON Lines, WARC headers and records without a digest there is no fix: the damaged frame is exactly what the compressor writes for the altered text. Refusing all such frames would refuse valid files, which the format allows and plain input does not protect either.
 
-**Test.** `TestDigestDetectsDamageInZstdFrameWithoutChecksum`. `TestFlippedBitInLineOfZstdFrameWithoutChecksum` checks that its damaged frame equals the intact frame of another line, and is expected to fail.
+**Test.** `TestDigestDetectsDamageInZstdFrameWithoutChecksum`. `TestFlippedBitInLineOfZstdFrameWithoutChecksum` checks that its damaged frame equals the intact frame of another line. See [the other such inputs](warc-ambiguous-input.md).
 
 **Cost.** One hash of each record in such input. An intact record with a wrong digest is rejected there; the corpus has one. `zstd -dc` reads it.
 

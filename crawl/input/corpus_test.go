@@ -46,11 +46,6 @@ func TestCorpusMatchesCensus(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			data := corpus.ReadFile(t, name)
 			records := readAll(t, data)
-			if name == "wrong-length.warc" {
-				// Its IDs are not random, so the request after the damage is not shown to be the crawler's.
-				entry.Records, entry.Types["request"] = entry.Records-1, 0
-				require.ErrorContains(t, records[len(records)-1].Err, "the rest of the input is not read")
-			}
 			require.Len(t, records, entry.Records)
 			require.Equal(t, records, readAll(t, compressZstd(t, decompressIfGzip(t, data))))
 			if strings.Contains(name, "wat") {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 // errRestIsNotRead ends an input whose remaining bytes already have a rejection.
@@ -25,6 +26,10 @@ type memberDamage struct {
 	// hasKnownExtent reports that no search was needed to find endOffset. A search can find
 	// a member that the damaged one contains, whose bytes a crawled site has chosen.
 	hasKnownExtent bool
+	// isPadding reports that the range has only zeros and line breaks.
+	isPadding bool
+	// endsInHeader reports that the range is one member, which was truncated inside its WARC header.
+	endsInHeader bool
 }
 
 // newRejection describes the range, or everything from its start if isAtEnd is set.
@@ -69,6 +74,9 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 	rejection := damage.framingErr
 	if damage.members != nil {
 		rejection = damage.members.newRejection(isAtEnd)
+		if damage.members.isPadding {
+			rejection = extendRejection(rejection, "it starts with zeros, which --ignore-digests accepts as padding")
+		}
 	} else if isAtEnd && errors.Is(rejection, io.ErrUnexpectedEOF) {
 		rejection = errTruncatedRecord
 	}
@@ -77,6 +85,8 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 		rejection = extendRejection(rejection, "the rest of the input is not read, because it "+reason)
 		if damage.intactOffset > 0 {
 			rejection = extendRejection(rejection, fmt.Sprintf("intact %s data with records starts at byte %d", s.members.codec.name, damage.intactOffset))
+		} else {
+			rejection = extendRejection(rejection, fmt.Sprintf("the next record header is at offset %d", s.records.GetUnauthenticatedOffset()))
 		}
 	} else if count > 0 {
 		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
@@ -87,7 +97,11 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 
 // addWARCRejection is addRejection for damage that starts with a request record if isRequest is set.
 func (s *splitter) addWARCRejection(ctx context.Context, position Position, err error, isRequest bool) error {
-	return s.addTask(ctx, 0, func(time.Time) Record { return Record{Position: position, Err: err, isDamagedRequest: isRequest} })
+	record := Record{Position: position, Err: err, exchange: &warc.Exchange{Role: warc.RoleDamage}}
+	if isRequest {
+		record.exchange.Role = warc.RoleDamagedRequest
+	}
+	return s.addTask(ctx, 0, func(time.Time) Record { return record })
 }
 
 func extendRejection(rejection error, consequence string) error {

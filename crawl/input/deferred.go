@@ -10,22 +10,22 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-// deferredResponses keeps the responses of a stream that have left the pairing window without
-// a request. Only the end of the stream shows that they have none. The zero value is empty.
+// deferredResponses keeps the responses of a stream that have left the pairing window unlinked.
+// Only the end of the stream shows which requests they may answer. The zero value is empty.
 type deferredResponses struct {
 	spool   tempfile.Spool
 	encoder *gob.Encoder
 	count   int64
 }
 
-// deferredResponse is the stored form of a Record that has a Change or a Revisit.
+// deferredResponse is the stored form of the Record of a response.
 type deferredResponse struct {
-	Position          Position
-	Change            *crawl.Change
-	LinkStats         crawl.LinkStats
-	Revisit, Original []byte
-	// OutOfReachSkipReason applies if the stream has a request that may be this response's.
-	OutOfReachSkipReason string
+	Position                        Position
+	Change                          *crawl.Change
+	LinkStats                       crawl.LinkStats
+	Revisit, Original               []byte
+	Exchange                        warc.Exchange
+	RejectionReason, RejectionCause string
 }
 
 // Write is the output of d.encoder.
@@ -33,10 +33,10 @@ func (d *deferredResponses) Write(data []byte) (int, error) {
 	return len(data), d.spool.Append(func(buffer []byte) []byte { return append(buffer, data...) })
 }
 
-func (d *deferredResponses) addRecord(record Record) error {
-	stored := deferredResponse{
-		Position: record.Position, Change: record.Change, LinkStats: record.LinkStats,
-		OutOfReachSkipReason: record.exchange.ClassifyResponse(warc.RequestOutOfReach),
+func (d *deferredResponses) addRecord(record Record, response *warc.Exchange) error {
+	stored := deferredResponse{Position: record.Position, Change: record.Change, LinkStats: record.LinkStats, Exchange: *response}
+	if record.Err != nil {
+		stored.RejectionReason, stored.RejectionCause = crawl.GetReason(record.Err), record.Err.Error()
 	}
 	if record.Revisit != nil {
 		stored.Revisit = record.Revisit.AppendTo(nil)
@@ -51,9 +51,7 @@ func (d *deferredResponses) addRecord(record Record) error {
 	return wrapDeferralError(d.encoder.Encode(stored))
 }
 
-// visitRecords calls handle with the outcome of each response for a request of that kind, which
-// is warc.RequestUnrecorded or warc.RequestOutOfReach.
-func (d *deferredResponses) visitRecords(ctx context.Context, request warc.RequestKind, handle func(Record) error) error {
+func (d *deferredResponses) visitRecords(ctx context.Context, handle func(Record) error) error {
 	if d.count == 0 {
 		return nil
 	}
@@ -63,7 +61,7 @@ func (d *deferredResponses) visitRecords(ctx context.Context, request warc.Reque
 	}
 	decoder := gob.NewDecoder(reader)
 	for range d.count {
-		record, err := decodeResponse(decoder, request)
+		record, err := decodeResponse(decoder)
 		if err != nil {
 			return wrapDeferralError(err)
 		} else if err := ctx.Err(); err != nil {
@@ -75,20 +73,20 @@ func (d *deferredResponses) visitRecords(ctx context.Context, request warc.Reque
 	return nil
 }
 
-func decodeResponse(decoder *gob.Decoder, request warc.RequestKind) (record Record, err error) {
+func decodeResponse(decoder *gob.Decoder) (record Record, err error) {
 	var stored deferredResponse
 	if err := decoder.Decode(&stored); err != nil {
 		return record, err
 	}
-	if request == warc.RequestOutOfReach && stored.OutOfReachSkipReason != "" {
-		return Record{Position: stored.Position, SkipReason: stored.OutOfReachSkipReason}, nil
+	record = Record{Position: stored.Position, Change: stored.Change, LinkStats: stored.LinkStats, exchange: &stored.Exchange}
+	if stored.RejectionReason != "" {
+		record.Err = crawl.NewRejection(stored.RejectionReason, "%s", stored.RejectionCause)
 	}
-	record = Record{Position: stored.Position, Change: stored.Change, LinkStats: stored.LinkStats}
 	if stored.Original != nil {
 		record.AppendOriginal = func(buffer []byte) []byte { return append(buffer, stored.Original...) }
 	}
 	if stored.Revisit != nil {
-		record.SkipReason, record.Request = warc.SkipUnresolvedRevisit, request
+		record.SkipReason = warc.SkipUnresolvedRevisit
 		record.Revisit, err = warc.DecodeRecord(stored.Revisit)
 	}
 	return record, err

@@ -14,6 +14,8 @@ import (
 // gzipMagic includes the compression method, DEFLATE.
 const gzipMagic = "\x1F\x8B\x08"
 
+const gzipFixedHeaderBytes = 10
+
 // The header flags of RFC 1952.
 const (
 	gzipHasHeaderCRC  = 1 << 1
@@ -43,15 +45,14 @@ func newGzipCodec() codec {
 }
 
 func skipGzipHeader(compressed *bufio.Reader) error {
-	const fixedHeaderBytes = 10
-	header, err := compressed.Peek(fixedHeaderBytes)
+	header, err := compressed.Peek(gzipFixedHeaderBytes)
 	if !strings.HasPrefix(gzipMagic, string(header[:min(len(header), len(gzipMagic))])) || err == nil && header[3]&gzipReservedFlags != 0 {
 		return errors.New("invalid header")
 	} else if err != nil {
 		return err
 	}
 	flags := header[3]
-	_, err = compressed.Discard(fixedHeaderBytes)
+	_, err = compressed.Discard(gzipFixedHeaderBytes)
 	if flags&gzipHasExtra != 0 {
 		var length uint16
 		if err = binary.Read(compressed, binary.LittleEndian, &length); err == nil {

@@ -10,8 +10,20 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
+// Overrides accept WARC input that is ambiguous, and is otherwise skipped or rejected. They are off
+// by default, because each can commit a wrong page: see journal/warc-ambiguous-input.md.
+type Overrides struct {
+	// AssumesGET reads a response whose request is missing or ambiguous as a response to a GET.
+	// It is for a crawl that made no other request.
+	AssumesGET bool
+	// IgnoresDigests reads records that do not match their digests, or follow many zero bytes.
+	// It is for an intact file that a tool has edited or padded.
+	IgnoresDigests bool
+}
+
 // Options configures ReadRecords. The zero value is valid.
 type Options struct {
+	Overrides
 	// Parallelism bounds the goroutines that parse at once. Zero means GOMAXPROCS.
 	Parallelism int
 	// Budget, if not nil, replaces Parallelism and is shared with other calls.
@@ -29,12 +41,11 @@ type Options struct {
 	// VisitWARC, if not nil, is called on any goroutine with each intact WARC record,
 	// in input order. The record must not be modified.
 	VisitWARC func(*warc.Record)
-	// FindRequest, if not nil, is called on the calling goroutine for a response whose request is
-	// not in the pairing window, just before its delivery. It returns warc.RequestUnrecorded if
-	// that is not in the rest of the input either. With it, all records keep their order.
-	FindRequest func(response *warc.Exchange) (warc.RequestKind, error)
-	// OnWait, if not nil, is called at most once, on the calling goroutine, if responses are
-	// delayed because the input has had no request record and has not ended.
+	// FindRequest, if not nil, is called on the calling goroutine for a response that is not linked
+	// to a request in the pairing window, just before its delivery. With it, all records keep their order.
+	FindRequest func(response *warc.Exchange) (warc.RequestKinds, error)
+	// OnWait, if not nil, is called at most once, on the calling goroutine, if responses that are
+	// not linked to a request wait for the end of the input.
 	OnWait func()
 	// HasTrustedFraming is warc.Reader.HasTrustedFraming. It is never set for a crawler's data.
 	HasTrustedFraming bool
@@ -55,8 +66,8 @@ type Options struct {
 // reader blocks. A large member is read twice: from reader if it is an io.ReaderAt
 // that can seek, and otherwise from a temporary file.
 //
-// A WARC response also waits for its request record: see warc.Pairer. Without
-// Options.FindRequest, one that has none waits for the end of the input, in a temporary file
+// A WARC response also waits for its request record. Without
+// Options.FindRequest, one that is not linked to it waits for the end of the input, in a temporary file
 // if necessary, and later records may overtake it. Package revisit resolves the revisits of pages.
 //
 // Invalid input is not an error of ReadRecords: it arrives as a Record with Err

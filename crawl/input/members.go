@@ -181,9 +181,10 @@ func (r *memberReader) skipDamage() (*memberDamage, error) {
 	isPadding = isPadding && r.getOffset() > damage.startOffset
 	if (isPadding || errors.Is(damage.cause, errChecksumMismatch)) && hasPrefix(r.compressed, r.codec.magic) {
 		r.content.Reset()
-		r.memberErr, damage.endOffset, damage.hasKnownExtent = nil, r.getOffset(), true
+		r.memberErr, damage.endOffset, damage.hasKnownExtent, damage.isPadding = nil, r.getOffset(), true, isPadding
 		return damage, nil
 	}
+	memberStart := r.readMemberStart()
 	for r.memberErr != nil && !errors.Is(r.memberErr, io.EOF) {
 		if r.memberErr = r.findNextMagic(); r.memberErr == nil {
 			r.memberErr = r.verifyMember()
@@ -193,6 +194,7 @@ func (r *memberReader) skipDamage() (*memberDamage, error) {
 		}
 	}
 	damage.endOffset, damage.isAtEnd = r.memberOffset, r.memberErr != nil
+	damage.endsInHeader = !damage.isAtEnd && isTruncatedInHeader(memberStart, damage.endOffset-damage.startOffset)
 	return damage, nil
 }
 

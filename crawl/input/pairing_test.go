@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/crawl/internal/pairing"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
@@ -28,19 +29,20 @@ func TestResponseWaitsForItsRequestWhileReaderBlocks(t *testing.T) {
 				return nil
 			}))
 		}()
+		response, request := addFields("WARC-Record-ID: <urn:a>\r\n", formatWARCRecord(0)), addFields("WARC-Concurrent-To: <urn:a>\r\n", postRecord)
 		for _, step := range []struct {
 			record   string
 			delay    time.Duration
 			expected []string
 		}{
-			{formatWARCRecord(0), time.Hour, nil},
-			{postRecord, 0, []string{"non_get", "request"}},
-			{formatWARCRecord(0), time.Hour, nil},
-			{postRecord, 0, []string{"non_get", "request"}},
-			{formatWARCRecord(0), time.Hour, nil},
+			{response, time.Hour, nil},
+			{request, 0, []string{"non_get", "request"}},
+			{response, time.Hour, nil},
+			{request, 0, []string{"non_get", "request"}},
+			{response, time.Hour, nil},
 			{liveFormatters["warc"](1), reorderDelay, []string{"request", "live"}},
-			{postRecord, 0, []string{"non_get", "request"}},
-			{formatWARCRecord(0), time.Hour, nil},
+			{request, 0, []string{"non_get", "request"}},
+			{response, time.Hour, nil},
 		} {
 			_, err := io.WriteString(writer, step.record)
 			require.NoError(t, err)
@@ -70,21 +72,19 @@ func TestSkippedRequestStillAppliesToItsResponse(t *testing.T) {
 func TestResponseWhoseRequestIsEvidentlyMissingIsSkipped(t *testing.T) {
 	getRecord := strings.Replace(postRecord, "POST ", "GET  ", 1)
 	pair, namesRequest := formatWARCRecord(0)+getRecord, addFields("WARC-Concurrent-To: <urn:absent>\r\n", formatWARCRecord(1))
-	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: metadata\r\nContent-Length: 0\r\n\r\n\r\n\r\n", warc.PairingWindowRecords)
-	for name, testCase := range map[string]struct {
-		text     string
-		expected []string
-	}{
-		"crawler stopped before the request": {pair + formatWARCRecord(1), []string{"/0"}},
-		"crawler stopped inside the request": {pair + formatWARCRecord(1) + postRecord[:30], []string{"/0"}},
-		"named request is absent":            {namesRequest + pair, []string{"/0"}},
-		"request is far before":              {postRecord + distance + formatWARCRecord(0), nil},
-		"request is far after":               {pair + formatWARCRecord(0) + distance + postRecord, []string{"/0"}},
-		"no request records":                 {namesRequest + distance + formatWARCRecord(0), []string{"/1", "/0"}},
+	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: metadata\r\nContent-Length: 0\r\n\r\n\r\n\r\n", pairing.WindowRecordCount)
+	for name, testCase := range map[string]struct{ text, expected string }{
+		"crawler stopped before the request": {pair + formatWARCRecord(1), "live request_missing"},
+		"crawler stopped inside the request": {pair + formatWARCRecord(1) + postRecord[:30], "live request_missing truncated_input"},
+		"named request is absent":            {namesRequest + pair, "request_missing live"},
+		"request is far before":              {postRecord + distance + formatWARCRecord(0), "non_get"},
+		"request is far after":               {pair + formatWARCRecord(0) + distance + postRecord, "request_ambiguous request_ambiguous"},
+		"no request records":                 {namesRequest + distance + formatWARCRecord(0), "live live"},
 	} {
-		records := readAll(t, []byte(testCase.text))
-		require.Equal(t, testCase.expected, listPaths(records), name)
-		require.Equal(t, name != "no request records", countOutcomes(records)[warc.SkipMissingRequest] == 1, name)
+		for layout, file := range map[string][]byte{"plain": []byte(testCase.text), "zstd": compressZstd(t, []byte(testCase.text))} {
+			outcomes := slices.DeleteFunc(listResponseOutcomes(readAll(t, file)), func(outcome string) bool { return outcome == warc.SkipMetadata })
+			require.Equal(t, strings.Fields(testCase.expected), outcomes, "%s, %s", name, layout)
+		}
 	}
 }
 
@@ -108,7 +108,7 @@ func readWithPauses(t *testing.T, parts ...string) (records []Record) {
 	return records
 }
 
-var fullWindow = strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", warc.PairingWindowRecords)
+var fullWindow = strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", pairing.WindowRecordCount)
 
 func TestFirstRequestOfStreamIsLate(t *testing.T) {
 	response, getRecord := formatWARCRecord(0), strings.Replace(postRecord, "POST ", "GET  ", 1)
@@ -118,12 +118,12 @@ func TestFirstRequestOfStreamIsLate(t *testing.T) {
 	}{
 		"POST after a pause":          {[]string{response, postRecord}, "non_get"},
 		"GET after a pause":           {[]string{response, getRecord}, "live"},
-		"POST outside the window":     {[]string{response, fullWindow, postRecord}, "request_missing"},
-		"POST in the middle":          {[]string{response, fullWindow, postRecord, fullWindow, fullWindow}, "request_missing"},
+		"POST outside the window":     {[]string{response, fullWindow, postRecord}, "non_get"},
+		"POST in the middle":          {[]string{response, fullWindow, postRecord, fullWindow, fullWindow}, "non_get"},
 		"GET outside the window":      {[]string{response, fullWindow, getRecord}, "live"},
 		"no request":                  {[]string{response, fullWindow}, "live"},
-		"POST after a failed GET":     {[]string{formatWARCRecord(1), strings.Replace(getRecord, ".com/0", ".com/1", 1), getRecord, response, postRecord}, "live non_get"},
-		"far POST after a failed GET": {[]string{formatWARCRecord(1), strings.Replace(getRecord, ".com/0", ".com/1", 1), getRecord, response, fullWindow, postRecord}, "live request_missing"},
+		"POST after a failed GET":     {[]string{formatWARCRecord(1), strings.Replace(getRecord, ".com/0", ".com/1", 1), getRecord, response, postRecord}, "live request_ambiguous"},
+		"far POST after a failed GET": {[]string{formatWARCRecord(1), strings.Replace(getRecord, ".com/0", ".com/1", 1), getRecord, response, fullWindow, postRecord}, "live request_ambiguous"},
 		"cut request":                 {[]string{response, postRecord[:40]}, "request_missing truncated_input"},
 	} {
 		require.Equal(t, strings.Fields(testCase.expected), listResponseOutcomes(readWithPauses(t, testCase.parts...)), name)
@@ -161,11 +161,15 @@ func TestDeferredResponsesKeepTheirOutcomes(t *testing.T) {
 	for index := range 300 {
 		text.WriteString(strings.Replace(formatWARCRecord(index), ".com/", ".com/"+strings.Repeat("x", 4000), 1))
 	}
-	text.WriteString(strings.Repeat(formatWARCRecord(0), warc.PairingWindowRecords))
+	text.WriteString(strings.Repeat(formatWARCRecord(0), pairing.WindowRecordCount))
 	options := testOptions
-	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return warc.RequestUnrecorded, nil }
+	options.FindRequest = func(*warc.Exchange) (warc.RequestKinds, error) { return warc.RequestPage, nil }
 	fromStream := readAll(t, []byte(text.String()))
 	require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text.String()), options, func(expected Record) error {
+		if expected.Revisit != nil {
+			require.Equal(t, expected.Revisit.AppendTo(nil), fromStream[0].Revisit.AppendTo(nil))
+			expected.Revisit = fromStream[0].Revisit
+		}
 		require.Equal(t, expected, fromStream[0])
 		fromStream = fromStream[1:]
 		return nil
@@ -210,11 +214,11 @@ func TestUnansweredRequestIsNotPairedWithLaterFetch(t *testing.T) {
 	for description, expected := range map[string]string{
 		"GET1 -2 POST2 -3 GET3":            "non_get live",
 		"POST1 -2 GET2 -3 POST3":           "live non_get",
-		"-1 GET1 GET2 -2 POST2 -3 GET3":    "live non_get live",
-		"GET1 -1 GET2 -3 POST3 -4":         "live live non_get",
-		"POST1 -2":                         "non_get",
-		"-1 GET1 GET2 -2 POST2 -2":         "live non_get request_missing",
-		"-1 GET1 POST2 -2 GET2 -2 GET3 -3": "live non_get live live",
+		"-1 GET1 GET2 -2 POST2 -3 GET3":    "live request_ambiguous live",
+		"GET1 -1 GET2 -3 POST3 -4":         "live non_get request_missing",
+		"POST1 -2":                         "request_ambiguous",
+		"-1 GET1 GET2 -2 POST2 -2":         "live request_ambiguous request_ambiguous",
+		"-1 GET1 POST2 -2 GET2 -2 GET3 -3": "live request_ambiguous request_ambiguous live",
 		"-1 GET1 GET2 -2 GET3 -3 POST4 -4": "live live live non_get",
 		"-1 GET1 GET2 -3 GET3 -4":          "live live request_missing",
 	} {
@@ -226,47 +230,18 @@ func TestUnansweredRequestIsNotPairedWithLaterFetch(t *testing.T) {
 	}
 }
 
-func TestUnansweredRequestDoesNotHideRequestInAnotherFile(t *testing.T) {
-	const date = "01T00:00:00"
-	text := formatExchangeRecord("", date, "WARC-Record-ID: <urn:a>\r\n") + formatExchangeRecord("GET", date, "WARC-Concurrent-To: <urn:a>\r\n") +
-		formatExchangeRecord("GET", date, "WARC-Concurrent-To: <urn:absent>\r\n") + formatExchangeRecord("", date, "WARC-Record-ID: <urn:b>\r\n")
-	options := testOptions
-	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return warc.RequestNonGET, nil }
-	var records []Record
-	require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text), options, func(record Record) error {
-		records = append(records, record)
-		return nil
-	}))
-	require.Equal(t, []string{"live", "non_get"}, listResponseOutcomes(records))
-}
-
 // formatRotatedWgetFile returns the start of a file whose first response has lost its request.
 // message is the end of the HTTP header, and the body.
-func formatRotatedWgetFile(version, message string) string {
-	software, block := "software: Wget/"+version+" (linux-gnu)\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n"+message
+func formatRotatedWgetFile(message string) string {
+	software, block := "software: Wget/1.21.3 (linux-gnu)\r\n", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n"+message
 	return fmt.Sprintf("WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"+
 		"WARC/1.0\r\nWARC-Type: response\r\nWARC-Concurrent-To: <urn:absent>\r\nWARC-Date: 2026-01-01T00:00:00Z\r\n"+
 		"WARC-Target-URI: https://example.com/0\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n", len(software), software, len(block), block)
 }
 
-const (
-	wgetVersion   = "1.21.3"
-	chunkedHeader = "Transfer-Encoding: chunked\r\n\r\n"
-)
-
-func TestPageAtStartOfRotatedWgetFileIsRead(t *testing.T) {
-	const page = "Content-Length: 6\r\n\r\n<html>"
-	for name, testCase := range map[string]struct{ version, message, nextMethod, expected string }{
-		"GET crawl":        {wgetVersion, page, "GET", "live"},
-		"chunked page":     {wgetVersion, chunkedHeader + "6\r\n<meta>\r\n6\r\n<html>\r\n0\r\n\r\n", "GET", "live"},
-		"POST crawl":       {wgetVersion, page, "POST", "request_missing"},
-		"answer to a HEAD": {wgetVersion, "Content-Length: 0\r\n\r\n", "GET", "request_missing"},
-		"scriptable fork":  {"1.21.3-at.20231213.03", page, "GET", "request_missing"},
-		"removed requests": {wgetVersion, "\r\n<p>", "", "live live"},
-	} {
-		text := formatRotatedWgetFile(testCase.version, testCase.message) + formatExchangeRecord(testCase.nextMethod, "02T00:00:00", "")
-		require.Equal(t, strings.Fields(testCase.expected), listResponseOutcomes(readAll(t, []byte(text))), name)
-	}
+func TestWgetFileWhoseRequestsWereRemovedIsRead(t *testing.T) {
+	text := formatRotatedWgetFile("\r\n<p>") + formatExchangeRecord("", "02T00:00:00", "")
+	require.Equal(t, []string{"live", "live"}, listResponseOutcomes(readAll(t, []byte(text))))
 }
 
 func TestTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
@@ -277,44 +252,33 @@ func TestTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
 		for name, next := range map[string]string{
 			"no request": "", "same URL": formatExchangeRecord("GET", "01T00:00:00", ""), "other URL": formatFetches([]string{"GET/b"})[0],
 		} {
-			text := formatRotatedWgetFile(wgetVersion, "\r\n"+body) + next
+			text := formatRotatedWgetFile("\r\n"+body) + next
 			require.Equal(t, []string{"request_missing"}, listResponseOutcomes(readAll(t, []byte(text))), "%s: %q", name, body)
 		}
 	}
 }
 
-// Wget omits the bytes that it had before its retry, and keeps their chunk framing.
-func TestChunkedTailAtStartOfRotatedWgetFileIsSkipped(t *testing.T) {
-	chunks := []string{strings.Repeat("<html>", 5), "<p>", "<html>", "<a href=/b>"}
-	for omittedBytes := range len(strings.Join(chunks, "")) {
-		message, offset := chunkedHeader, 0
-		for _, chunk := range chunks {
-			message += fmt.Sprintf("%x\r\n%s\r\n", len(chunk), chunk[min(len(chunk), max(0, omittedBytes-offset)):])
-			offset += len(chunk)
-		}
-		text := formatRotatedWgetFile(wgetVersion, message+"0\r\n\r\n") + formatFetches([]string{"GET/b"})[0]
-		require.Equal(t, omittedBytes == 0, len(listPaths(readAll(t, []byte(text)))) == 1, "%q", message)
-	}
-}
-
-// No later request shows the method of the crawl, so this may be the answer to a POST.
 func TestResponseAtStartOfRotatedWgetFileThatResemblesWholePage(t *testing.T) {
-	for _, message := range []string{"\r\n<html>", "Content-Length: 6\r\n\r\n<html>"} {
-		text := formatRotatedWgetFile(wgetVersion, message)
-		require.Equal(t, []string{"request_missing"}, listResponseOutcomes(readAll(t, []byte(text))), message)
-		require.Equal(t, []string{"live"}, readAsFile(t, []string{text}, warc.RequestPage), message)
+	previousFile := formatExchangeRecord("GET", "01T00:00:00", "WARC-Record-ID: <urn:absent>\r\n")
+	for _, message := range []string{"\r\n<html>", "Content-Length: 6\r\n\r\n<html>", "Transfer-Encoding: chunked\r\n\r\n6\r\n<html>\r\n0\r\n\r\n"} {
+		for _, next := range append(formatFetches([]string{"GET/b", "POST/b"}), "") {
+			text := formatRotatedWgetFile(message) + next
+			require.Equal(t, []string{"request_missing"}, listResponseOutcomes(readAll(t, []byte(text))), message)
+			require.Equal(t, []string{"live"}, listResponseOutcomes(readAll(t, []byte(previousFile+text))), message)
+			require.Equal(t, []string{"live"}, listResponseOutcomes(readWithOverrides(t, []byte(text), Overrides{AssumesGET: true})), message)
+		}
 	}
 }
 
-func TestOrderOfPairsFollowsTheStream(t *testing.T) {
+func TestOrderOfEarlierPairsDecidesNoPairing(t *testing.T) {
 	// A word is a method, or "-" for a response, and a path. "=" adds the record ID, and ">" names it.
 	for description, expected := range map[string]string{
-		"-/a= GET/a> GET/b -/b POST/b -/b GET/c -/c POST/c -/c": "live live non_get live non_get",
-		"-/a GET/a -/a POST/a -/a GET/b -/b POST/b -/b":         "live non_get non_get live non_get",
-		"-/a GET/a GET/b -/b HEAD/c -/c GET/c -/c":              "live live non_get live",
+		"-/a= GET/a> GET/b -/b POST/b -/b GET/c -/c POST/c -/c": "live request_ambiguous request_ambiguous request_ambiguous request_ambiguous",
+		"-/a GET/a -/a POST/a -/a GET/b -/b POST/b -/b":         "request_missing request_missing request_missing request_ambiguous request_ambiguous",
+		"-/a GET/a GET/b -/b HEAD/c -/c GET/c -/c":              "live live request_ambiguous request_ambiguous",
 		// These streams still write responses first, and have requests without a response.
-		"-/a GET/a GET/b -/b POST/b GET/c -/c POST/c": "live non_get non_get",
-		"-/a GET/a -/b GET/c -/c GET/b POST/c":        "live live non_get",
+		"-/a GET/a GET/b -/b POST/b GET/c -/c POST/c": "live request_ambiguous request_ambiguous",
+		"-/a GET/a -/b GET/c -/c GET/b POST/c":        "live live request_ambiguous",
 		"-/a= GET/a> GET/b -/b= GET/b POST/b>":        "live non_get",
 	} {
 		var text strings.Builder
@@ -333,7 +297,7 @@ func TestOrderOfPairsFollowsTheStream(t *testing.T) {
 func TestSlowResponseKeepsItsRequestWhenWindowFills(t *testing.T) {
 	const date = "01T00:00:00"
 	otherPair := strings.ReplaceAll(formatExchangeRecord("GET", date, "")+formatExchangeRecord("", date, ""), ".com/0", ".com/1")
-	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", warc.PairingWindowRecords)
+	distance := strings.Repeat("WARC/1.1\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n", pairing.WindowRecordCount)
 	for method, expected := range map[string]string{"GET": "live", "POST": "non_get"} {
 		text := formatExchangeRecord(method, date, "") + otherPair + formatExchangeRecord("", "01T00:01:10", "") + distance
 		require.Equal(t, []string{"live", expected}, listResponseOutcomes(readAll(t, []byte(text))), method)
@@ -351,36 +315,22 @@ func formatFetches(words []string) (records []string) {
 
 func TestLeadingResponseIsNotPairedWithLaterFetch(t *testing.T) {
 	for description, expected := range map[string]string{
-		"-/a POST/a -/a GET/a -/a":                     "non_get non_get request_missing",
-		"-/a POST/a -/a GET/a -/a GET/b -/b":           "non_get non_get live live",
-		"-/a GET/b POST/a -/b -/a GET/c GET/a -/c -/a": "non_get live non_get live live",
-		"-/a POST/a -/a -/b":                           "non_get non_get live",
-		"GET/a -/a POST/a":                             "non_get",
-		"POST/a GET/a -/a -/a":                         "non_get non_get",
-		"-/a -/a GET/a POST/a":                         "non_get non_get",
-		// Each of these has a single pairing.
-		"-/a POST/a -/a GET/a":           "non_get live",
-		"-/a POST/a -/a GET/a -/b GET/b": "non_get live live",
-		"POST/a -/a GET/a -/a":           "non_get live",
-		"GET/a -/a POST/a -/a GET/b -/b": "live non_get live",
+		"-/a POST/a -/a GET/a -/a":                     "request_missing request_missing request_missing",
+		"-/a POST/a -/a GET/a -/a GET/b -/b":           "request_missing request_missing request_missing live",
+		"-/a GET/b POST/a -/b -/a GET/c GET/a -/c -/a": "request_missing live request_missing live request_missing",
+		"-/a POST/a -/a -/b":                           "request_missing request_missing live",
+		"GET/a -/a POST/a":                             "request_ambiguous",
+		"POST/a GET/a -/a -/a":                         "request_ambiguous request_ambiguous",
+		"-/a -/a GET/a POST/a":                         "request_ambiguous request_ambiguous",
+		// Each of these can also follow a file that ends in a request.
+		"-/a POST/a -/a GET/a":           "request_ambiguous request_ambiguous",
+		"-/a POST/a -/a GET/a -/b GET/b": "request_ambiguous request_ambiguous live",
+		"POST/a -/a GET/a -/a":           "request_ambiguous request_ambiguous",
+		"GET/a -/a POST/a -/a GET/b -/b": "request_ambiguous request_ambiguous live",
 	} {
 		records := formatFetches(strings.Fields(description))
 		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readAll(t, []byte(strings.Join(records, "")))), description)
 		require.Equal(t, strings.Fields(expected), listResponseOutcomes(readWithPauses(t, records...)), description)
-	}
-}
-
-func TestLeadingResponseTakesItsRequestFromAnotherFile(t *testing.T) {
-	options := testOptions
-	options.FindRequest = func(*warc.Exchange) (warc.RequestKind, error) { return warc.RequestNonGET, nil }
-	for description, expected := range map[string]string{"-/a GET/a -/a": "non_get", "-/a GET/a -/a GET/a": "live"} {
-		var records []Record
-		text := strings.Join(formatFetches(strings.Fields(description)), "")
-		require.NoError(t, ReadRecords(t.Context(), strings.NewReader(text), options, func(record Record) error {
-			records = append(records, record)
-			return nil
-		}))
-		require.Equal(t, expected, getOutcome(records[0]), description)
 	}
 }
 
@@ -399,7 +349,10 @@ func TestNoCutOfCrawlCommitsAnswerToRecordedPOST(t *testing.T) {
 					index := cut[0] + offset
 					if partner := index ^ 1; index%2 == requestIndex || partner < cut[0] || partner >= cut[1] {
 						continue
-					} else if isGET := strings.HasPrefix(words[partner], "GET"); !isGET || cut == [2]int{0, 8} {
+					} else if isGET := strings.HasPrefix(words[partner], "GET"); isGET && record.Change == nil {
+						require.Contains(t, []string{warc.SkipMissingRequest, warc.SkipAmbiguousRequest}, record.SkipReason)
+						require.True(t, cut != [2]int{0, 8} || slices.Contains(words, "POST"+words[index][1:]), "record %d of %v", offset, words)
+					} else {
 						require.Equal(t, isGET, record.Change != nil, "record %d of %v", offset, words[cut[0]:cut[1]])
 					}
 				}

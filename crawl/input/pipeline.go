@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/internal/pairing"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
@@ -66,8 +67,9 @@ type pipeline struct {
 	now                      func() time.Time
 	keepsLines, ignoresLines bool
 	hasTrustedFraming        bool
+	overrides                Overrides
 	visitWARC                func(*warc.Record)
-	findRequest              func(*warc.Exchange) (warc.RequestKind, error)
+	findRequest              func(*warc.Exchange) (warc.RequestKinds, error)
 	onWait                   func()
 	// handleInline, unless nil, receives each record from addTask, and no batch is formed.
 	handleInline func(Record) error
@@ -82,11 +84,11 @@ type pipeline struct {
 }
 
 func newPipeline(options Options) *pipeline {
-	contextCount := min(options.SkipCount, warc.PairingWindowRecords)
+	contextCount := min(options.SkipCount, pairing.WindowRecordCount)
 	return &pipeline{
 		Budget: options.Budget, now: options.Now, keepsLines: options.KeepLines, ignoresLines: options.ignoresLines, visitWARC: options.VisitWARC,
 		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
-		findRequest: options.FindRequest, onWait: options.OnWait, hasTrustedFraming: options.HasTrustedFraming,
+		findRequest: options.FindRequest, onWait: options.OnWait, hasTrustedFraming: options.HasTrustedFraming, overrides: options.Overrides,
 	}
 }
 
@@ -180,8 +182,12 @@ func countLinkBytes(change *crawl.Change) (byteCount int) {
 
 // deliverRecords calls handle for every record until p.batches is closed.
 func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error) error {
-	output := &delivery{handle: handle, findRequest: p.findRequest, onWait: p.onWait, discardCount: p.contextCount}
-	output.pairer.HasOtherInputs = p.findRequest != nil
+	output := &delivery{handle: handle, findRequest: p.findRequest, onWait: p.onWait, discardCount: p.contextCount, assumesGET: p.overrides.AssumesGET}
+	if p.findRequest == nil {
+		output.index = pairing.NewIndex()
+		defer output.index.Close()
+		output.window.VisitUnlinked = output.index.AddUnlinked
+	}
 	defer output.deferred.spool.Close()
 	for {
 		select {

@@ -41,8 +41,8 @@ type Record struct {
 	Err error
 	// Revisit is the record itself if SkipReason is warc.SkipUnresolvedRevisit.
 	Revisit *warc.Record
-	// Request is the kind of the request of Revisit.
-	Request warc.RequestKind
+	// Request has the kinds of request that Revisit may answer.
+	Request warc.RequestKinds
 	// LinkStats counts the links that were left out of Change.
 	LinkStats crawl.LinkStats
 	// AppendOriginal appends the line or WARC record itself to a buffer, as a complete
@@ -52,8 +52,6 @@ type Record struct {
 
 	// exchange is set only on the way from a parser to a delivery.
 	exchange *warc.Exchange
-	// isDamagedRequest is set for the rejection of a range that starts with a request record.
-	isDamagedRequest bool
 	// isDiscarded is set for a record within Options.SkipCount.
 	isDiscarded bool
 }

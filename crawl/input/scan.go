@@ -10,16 +10,18 @@ import (
 )
 
 // ScanWARC calls visit with each intact WARC record of reader, and parses no page. It
-// ignores invalid input and JSON Lines. Its errors are those of ReadRecords, and
-// hasTrustedFraming is Options.HasTrustedFraming.
-func ScanWARC(ctx context.Context, reader io.Reader, hasTrustedFraming bool, visit func(*warc.Record) error) error {
+// ignores invalid input and JSON Lines. Its errors are those of ReadRecords.
+func ScanWARC(ctx context.Context, reader io.Reader, options Options, visit func(*warc.Record) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	options := Options{SkipCount: math.MaxInt64, ignoresLines: true, HasTrustedFraming: hasTrustedFraming, VisitWARC: func(record *warc.Record) {
-		if err := visit(record); err != nil {
+	options.SkipCount, options.ignoresLines = math.MaxInt64, true
+	options.VisitWARC = func(record *warc.Record) {
+		if ctx.Err() != nil {
+			return
+		} else if err := visit(record); err != nil {
 			cancel(err)
 		}
-	}}
+	}
 	err := ReadRecords(ctx, reader, options, func(Record) error { return nil })
 	return cmp.Or(context.Cause(ctx), err)
 }

@@ -3,6 +3,8 @@ package input
 import (
 	"errors"
 	"io"
+
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 )
 
 // maxBufferedBytes is how much of a member is held in memory until it is verified,
@@ -11,7 +13,7 @@ const maxBufferedBytes = 4 << 20
 
 // ErrTemporaryFile marks a failure of the file that holds back part of a stream. It is
 // no fault of the input.
-var ErrTemporaryFile = errors.New("buffer input in a temporary file (TMPDIR sets the directory)")
+var ErrTemporaryFile = tempfile.ErrStorage
 
 // source is input that can be read more than once.
 type source interface {

@@ -17,7 +17,12 @@ import (
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
-const readBufferBytes = 128 << 10
+const (
+	readBufferBytes = 128 << 10
+	// maxMemberPaddingBytes is less than a compressed WARC header. More zeros between two members
+	// can have overwritten one, so that the second member is payload.
+	maxMemberPaddingBytes = 32
+)
 
 var errTruncatedRecord = crawl.NewRejection(crawl.ReasonTruncatedInput, "input ends before the end of the record")
 
@@ -215,9 +220,14 @@ func (s *splitter) skipLineMembers(ctx context.Context, damage *memberDamage) er
 
 func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage *memberDamage) error {
 	s.startWARCReader(stream)
+	if s.damage == nil && damage.isPadding && (damage.endOffset-damage.startOffset <= maxMemberPaddingBytes || s.pipeline.overrides.IgnoresDigests) {
+		s.records.SkipWholeRecords(nil)
+		return nil
+	}
 	// A cut member whose decoder has run on into appended ones contains their magic.
-	if s.damage == nil && damage.hasKnownExtent && len(damage.content) < maxBufferedBytes &&
-		!bytes.Contains(damage.content, []byte(s.members.codec.magic)) && warc.HasOnlyWholeRecords(damage.content) {
+	hasWholeRecords := damage.hasKnownExtent && len(damage.content) < maxBufferedBytes &&
+		!bytes.Contains(damage.content, []byte(s.members.codec.magic)) && warc.HasOnlyWholeRecords(damage.content)
+	if s.damage == nil && (hasWholeRecords || damage.endsInHeader) {
 		s.records.SkipWholeRecords(damage.content)
 		s.recordCount++
 		return s.addWARCRejection(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), s.records.IsDamagedRequest())
@@ -263,7 +273,8 @@ func (s *splitter) splitContent(ctx context.Context, stream *bufio.Reader) (err 
 func (s *splitter) startWARCReader(stream io.Reader) {
 	if s.records == nil {
 		s.records = warc.NewReader(stream)
-		s.records.HasTrustedFraming = s.pipeline.hasTrustedFraming
+		s.records.HasTrustedFraming, s.records.IgnoresDigests = s.pipeline.hasTrustedFraming, s.pipeline.overrides.IgnoresDigests
+		s.records.LacksChecksum = s.members == nil && len(s.entryNames) == 0 && !s.pipeline.hasTrustedFraming
 		if s.members != nil {
 			s.records.IsCompressed, s.records.IsPreviousMember = true, s.members.isPreviousMember
 		}
@@ -285,6 +296,14 @@ func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
 			}
 		case !crawl.IsRejection(err) && !errors.Is(err, io.ErrUnexpectedEOF):
 			return err
+		case errors.Is(err, warc.ErrKnownExtent):
+			if err := s.reportWARCDamage(ctx, false); err != nil {
+				return err
+			}
+			s.recordCount++
+			if err := s.addWARCRejection(ctx, s.getPosition(), err, s.records.IsDamagedRequest()); err != nil {
+				return err
+			}
 		case s.damage == nil:
 			s.damage = &warcDamage{offset: s.offset, framingErr: err, isRequest: s.records.IsDamagedRequest()}
 		}
@@ -296,7 +315,7 @@ func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error
 	position := s.getPosition()
 	if s.members != nil && s.members.codec.lacksChecksum() && record.HasWrongDigest() {
 		return s.addWARCRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
-			"record does not match its digest, and the %s data has no checksum; pipe the input through %[1]s -dc to read it unverified", s.members.codec.name), record.IsRequest())
+			"record does not match its digest, and the %s data has no checksum; --ignore-digests accepts it", s.members.codec.name), record.IsRequest())
 	}
 	if s.pipeline.visitWARC != nil {
 		s.pipeline.visitWARC(record)

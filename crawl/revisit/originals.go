@@ -31,13 +31,13 @@ func (r *Resolver) addCandidate(record *warc.Record, _ *warc.Exchange) (rank str
 	description := warc.DescribeOriginal(record)
 	var referencedKeys []string
 	for _, key := range description.Keys {
-		if _, found, err := r.table.getValue(referencePrefix + key); err != nil {
+		if _, found, err := r.table.GetValue(referencePrefix + key); err != nil {
 			return "", err
 		} else if found {
 			referencedKeys = append(referencedKeys, key)
 		}
 	}
-	if len(referencedKeys) == 0 {
+	if len(referencedKeys) == 0 || record.IsCorrupt() {
 		return "", nil
 	}
 	// A file then gives what the spool of a stream does.
@@ -60,12 +60,12 @@ func (r *Resolver) storeOriginal(keys []string, rank string, encoded []byte) err
 	if !isNeeded {
 		return nil
 	}
-	return r.table.setValue(originalPrefix+rank, encoded)
+	return r.table.SetValue(originalPrefix+rank, encoded)
 }
 
 // addRank keeps only the best rank of a key that determines the payload, and all of another.
 func (r *Resolver) addRank(key, rank string) (isStored bool, err error) {
-	value, _, err := r.table.getValue(referencePrefix + key)
+	value, _, err := r.table.GetValue(referencePrefix + key)
 	if err != nil {
 		return false, err
 	}
@@ -73,11 +73,11 @@ func (r *Resolver) addRank(key, rank string) (isStored bool, err error) {
 		if rank <= string(value) {
 			return false, nil
 		}
-		return true, r.table.setValue(referencePrefix+key, []byte(rank))
+		return true, r.table.SetValue(referencePrefix+key, []byte(rank))
 	}
 	rankCount := parseRankCount(value)
-	return true, cmp.Or(r.table.setValue(formatCandidateKey(key, rankCount), []byte(rank)),
-		r.table.setValue(referencePrefix+key, strconv.AppendInt(nil, int64(rankCount)+1, 10)))
+	return true, cmp.Or(r.table.SetValue(formatCandidateKey(key, rankCount), []byte(rank)),
+		r.table.SetValue(referencePrefix+key, strconv.AppendInt(nil, int64(rankCount)+1, 10)))
 }
 
 func parseRankCount(value []byte) int {
@@ -92,14 +92,14 @@ func formatCandidateKey(key string, index int) string {
 // listRanks returns the ranks of the originals with key, the best first. If key does not
 // determine the payload, only fetches up to latestDate count.
 func (r *Resolver) listRanks(key string, latestDate time.Time) (ranks []string, err error) {
-	value, _, err := r.table.getValue(referencePrefix + key)
+	value, _, err := r.table.GetValue(referencePrefix + key)
 	if len(value) == 0 {
 		return nil, err
 	} else if warc.DeterminesPayload(key) {
 		return []string{string(value)}, nil
 	}
 	for index := range parseRankCount(value) {
-		rank, _, err := r.table.getValue(formatCandidateKey(key, index))
+		rank, _, err := r.table.GetValue(formatCandidateKey(key, index))
 		if err != nil {
 			return nil, err
 		} else if !isRankAfter(string(rank), latestDate) {
@@ -128,9 +128,9 @@ func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
 			if err != nil {
 				return nil, err
 			}
-			// The answer to the same kind of request is voided as the revisit's own.
-			isVoid := request != stored.Request && isVoidedBy(request, original)
-			if resolved, ok := warc.ResolveRevisit(revisit, original, isVoid); ok {
+			// A response to the same kind of request is invalidated as the revisit's own.
+			isInvalidated := request != stored.Request && isInvalidatedBy(request, original)
+			if resolved, ok := warc.ResolveRevisit(revisit, original, isInvalidated); ok {
 				return resolved, nil
 			}
 		}
@@ -140,8 +140,8 @@ func (r *Resolver) resolveRevisit(stored storedRevisit) (*warc.Record, error) {
 
 var converter = warc.NewConverter()
 
-func isVoidedBy(request warc.RequestKind, original *warc.Record) bool {
-	if request == warc.RequestUnrecorded || request == warc.RequestPage {
+func isInvalidatedBy(request warc.RequestKinds, original *warc.Record) bool {
+	if request == warc.RequestPage {
 		return false
 	}
 	result, _ := converter.ConvertRecord(original, time.Now()) // Exchange is valid beside an error.
@@ -149,25 +149,21 @@ func isVoidedBy(request warc.RequestKind, original *warc.Record) bool {
 	return result.SkipReason == warc.SkipAmbiguousURL || result.Exchange != nil && result.Exchange.ClassifyResponse(request) != ""
 }
 
-func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request warc.RequestKind, err error) {
-	encoded, _, err := r.table.getValue(originalPrefix + rank)
+func (r *Resolver) loadOriginal(rank string) (original *warc.Record, request warc.RequestKinds, err error) {
+	encoded, _, err := r.table.GetValue(originalPrefix + rank)
 	if err == nil {
 		original, err = warc.DecodeRecord(encoded)
 	}
-	if err == nil {
-		request, err = r.loadRequestKind(originalRequestPrefix + rank)
-	}
-	if err != nil || request.IsKnown() {
-		return original, request, err
+	if err != nil {
+		return nil, 0, err
 	}
 	exchange := warc.DescribeExchange(original)
 	if exchange == nil {
-		return original, request, nil
+		return original, warc.RequestPage, nil
 	}
-	found, err := r.FindRequest(exchange)
-	if err != nil {
-		return nil, request, err
+	if err := r.loadPairing(rank, exchange); err != nil || exchange.Request != 0 {
+		return original, exchange.Request, err
 	}
-	candidate, err := r.loadRequestKind(voidingCandidatePrefix + rank)
-	return original, warc.Pairing{Request: request, VoidingCandidate: candidate}.ApplyFoundRequest(found), err
+	request, err = r.originalRequests.FindRequest(exchange, r.overrides.AssumesGET)
+	return original, request, err
 }

@@ -1,11 +1,13 @@
 package revisit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/internal/pairing"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
@@ -15,83 +17,84 @@ const maxRecordsBeforeRequest = 100
 
 var errNoRequests = errors.New("input has no request records")
 
-// IndexRequests reads an input for the requests that are not next to their responses, so
-// that FindRequest knows them. Unless isExhaustive, it stops if the input starts without requests.
-func (r *Resolver) IndexRequests(ctx context.Context, reader io.Reader, isExhaustive bool) error {
+// IndexRequests reads an input for FindRequest. Unless isExhaustive, it adds nothing and reports
+// false if the input starts without requests. No input may be indexed twice.
+func (r *Resolver) IndexRequests(ctx context.Context, reader io.Reader, isExhaustive bool) (isIndexed bool, err error) {
 	recordCount := 0
-	err := r.scanInput(ctx, reader, false, func(_ *warc.Record, exchange *warc.Exchange) (string, error) {
-		isExhaustive = isExhaustive || exchange != nil && exchange.GetRequestKind().IsKnown()
+	err = r.scanInput(ctx, reader, input.Options{Overrides: r.overrides}, r.requests, func(_ *warc.Record, exchange *warc.Exchange) (string, error) {
+		isExhaustive = isExhaustive || exchange != nil && exchange.Role == warc.RoleRequest
 		if recordCount++; !isExhaustive && recordCount >= maxRecordsBeforeRequest {
 			return "", errNoRequests
 		}
 		return "", nil
 	})
 	if errors.Is(err, errNoRequests) {
-		return nil
+		return false, nil
 	}
-	return err
+	return err == nil, err
 }
 
 // FindRequest is the input.Options.FindRequest for the inputs that IndexRequests has read.
-func (r *Resolver) FindRequest(response *warc.Exchange) (warc.RequestKind, error) {
-	for _, key := range response.ListIndexKeys() {
-		if kind, err := r.loadRequestKind(requestPrefix + key); kind.IsKnown() || err != nil {
-			return kind, err
-		}
-	}
-	return warc.RequestUnrecorded, nil
+func (r *Resolver) FindRequest(response *warc.Exchange) (warc.RequestKinds, error) {
+	return r.requests.FindRequest(response, r.overrides.AssumesGET)
 }
 
-// scanInput calls visit with each record of reader, and indexes the distant requests. If
-// visit returns a rank, the kind of the record's request is stored for it.
-func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, hasTrustedFraming bool, visit func(*warc.Record, *warc.Exchange) (rank string, err error)) error {
-	// The table keeps its first error, which storeKinds returns.
-	pairer := warc.Pairer[string]{HasOtherInputs: true, VisitDistant: func(request *warc.Exchange) {
-		for _, key := range request.ListIndexKeys() {
-			_ = r.storeRequestKind(requestPrefix+key, request.GetRequestKind())
-		}
-	}}
-	storeKinds := func() error {
-		for rank, pairing, ok := pairer.PopItem(); ok; rank, pairing, ok = pairer.PopItem() {
-			if rank != "" && pairing.Request >= warc.RequestMissing {
-				_ = r.storeRequestKind(originalRequestPrefix+rank, pairing.Request)
-			}
-			if rank != "" && pairing.VoidingCandidate.IsKnown() {
-				_ = r.storeRequestKind(voidingCandidatePrefix+rank, pairing.VoidingCandidate)
+// pairedOriginal is the item of a record in a pairing window. rank is empty unless it is an original.
+type pairedOriginal struct {
+	rank     string
+	exchange *warc.Exchange
+}
+
+// scanInput calls visit with each record of reader, and adds the unlinked ones to index. If
+// visit returns a rank, the result of the record's pairing is stored for it.
+func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, options input.Options, index *pairing.Index, visit func(*warc.Record, *warc.Exchange) (rank string, err error)) error {
+	window := pairing.Window[pairedOriginal]{VisitUnlinked: index.AddUnlinked, VisitNonAdjacent: index.AddRequestIDs}
+	storePairings := func() (err error) {
+		for original := range window.PopItems() {
+			if original.rank != "" && original.exchange != nil {
+				err = cmp.Or(err, r.storePairing(original))
 			}
 		}
-		return r.table.getError()
+		return err
 	}
-	err := input.ScanWARC(ctx, reader, hasTrustedFraming, func(record *warc.Record) error {
+	err := input.ScanWARC(ctx, reader, options, func(record *warc.Record) error {
 		exchange := warc.DescribeExchange(record)
 		rank, err := visit(record, exchange)
 		if err != nil {
 			return err
 		}
-		pairer.PushItem(rank, 0, exchange, rank != "")
-		return storeKinds()
+		window.PushItem(pairedOriginal{rank, exchange}, 0, exchange, rank != "")
+		return storePairings()
 	})
 	if err != nil {
 		return err
 	}
-	pairer.FinishStream(false)
-	return storeKinds()
+	window.FinishStream()
+	return storePairings()
 }
 
-// storeRequestKind keeps the greatest kind, so that the order of the inputs does not matter.
-func (r *Resolver) storeRequestKind(key string, kind warc.RequestKind) error {
+// storePairing combines the results for all copies of a record, so that the order of the inputs
+// does not matter.
+func (r *Resolver) storePairing(original pairedOriginal) error {
 	r.rankMutex.Lock()
 	defer r.rankMutex.Unlock()
-	if storedKind, err := r.loadRequestKind(key); err != nil || storedKind >= kind {
+	combined := *original.exchange
+	if err := r.loadPairing(original.rank, &combined); err != nil {
 		return err
 	}
-	return r.table.setValue(key, []byte{byte(kind)})
+	value := []byte{byte(combined.Request), 0}
+	if combined.ExpectsRequest {
+		value[1] = 1
+	}
+	return r.table.SetValue(pairingPrefix+original.rank, value)
 }
 
-func (r *Resolver) loadRequestKind(key string) (warc.RequestKind, error) {
-	value, found, err := r.table.getValue(key)
-	if !found {
-		return warc.RequestUnrecorded, err
+// loadPairing adds the result that storePairing has for rank to exchange.
+func (r *Resolver) loadPairing(rank string, exchange *warc.Exchange) error {
+	value, found, err := r.table.GetValue(pairingPrefix + rank)
+	if found {
+		exchange.Request |= warc.RequestKinds(value[0])
+		exchange.ExpectsRequest = exchange.ExpectsRequest || value[1] != 0
 	}
-	return warc.RequestKind(value[0]), nil
+	return err
 }

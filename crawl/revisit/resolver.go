@@ -2,8 +2,8 @@
 // their originals: the records whose content they repeat, wherever those are in the set.
 //
 // A first pass over the inputs ingests everything else and collects the revisits. Only if
-// there are any, a second pass picks out their originals. The same pass finds the requests
-// that are far from their responses. All state is in temporary files.
+// there are any, a second pass picks out their originals. The package also indexes the requests
+// of a set of files. State that grows with the input is in temporary files.
 package revisit
 
 import (
@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/internal/pairing"
 	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
@@ -29,12 +30,8 @@ const (
 	referencePrefix = "k"
 	// candidatePrefix, an index below that number and the key map to a rank.
 	candidatePrefix = "c"
-	// requestPrefix and a key of warc.Exchange.ListIndexKeys map to a warc.RequestKind.
-	requestPrefix = "q"
-	// originalRequestPrefix and a rank map to the warc.RequestKind of that original.
-	originalRequestPrefix = "m"
-	// voidingCandidatePrefix and a rank map to the warc.Pairing.VoidingCandidate of that original.
-	voidingCandidatePrefix = "v"
+	// pairingPrefix and a rank map to the Request and ExpectsRequest of that original's warc.Exchange.
+	pairingPrefix = "m"
 	// originalPrefix and a rank map to a WARC record.
 	originalPrefix = "o"
 )
@@ -43,11 +40,11 @@ type storedRevisit struct {
 	InputIndex int
 	Position   input.Position
 	Record     []byte
-	Request    warc.RequestKind
+	Request    warc.RequestKinds
 }
 
-// Resolver resolves the revisits of one set of inputs. The zero value is ready for use,
-// and creates no file until it needs one. Its phases are in this order:
+// Resolver resolves the revisits of one set of inputs. It creates no
+// file until it needs one. Its phases are in this order:
 //
 //  1. AddRevisit, RetainRecord, IndexRequests and FindRequest, concurrently.
 //  2. FindOriginals for each input that can be read again, concurrently.
@@ -56,19 +53,27 @@ type storedRevisit struct {
 // Close may be called at any time, and makes the calls in progress fail. A failure of a
 // temporary file wraps input.ErrTemporaryFile.
 type Resolver struct {
-	table        table
-	spool        tempfile.Spool
-	revisitCount atomic.Int64
+	overrides input.Overrides
+	// requests is filled in phase 1, and originalRequests in the later ones.
+	requests, originalRequests *pairing.Index
+	table                      tempfile.Table
+	spool                      tempfile.Spool
+	revisitCount               atomic.Int64
 	// rankMutex makes the comparison and replacement of a rank or a request kind atomic.
 	rankMutex sync.Mutex
 }
 
+// NewResolver returns a Resolver for inputs that are read with overrides.
+func NewResolver(overrides input.Overrides) *Resolver {
+	return &Resolver{overrides: overrides, requests: pairing.NewIndex(), originalRequests: pairing.NewIndex()}
+}
+
 // ReadStream is input.ReadRecords for a set of one input. It delivers the revisits of
 // pages after all other records.
-func ReadStream(ctx context.Context, reader io.Reader, budget *input.Budget, handle func(input.Record) error) error {
-	var resolver Resolver
+func ReadStream(ctx context.Context, reader io.Reader, budget *input.Budget, overrides input.Overrides, handle func(input.Record) error) error {
+	resolver := NewResolver(overrides)
 	defer resolver.Close()
-	err := input.ReadRecords(ctx, reader, input.Options{Budget: budget, VisitWARC: resolver.RetainRecord}, func(record input.Record) error {
+	err := input.ReadRecords(ctx, reader, input.Options{Budget: budget, Overrides: overrides, VisitWARC: resolver.RetainRecord}, func(record input.Record) error {
 		if record.Revisit != nil {
 			return resolver.AddRevisit(0, record)
 		}
@@ -83,7 +88,7 @@ func ReadStream(ctx context.Context, reader io.Reader, budget *input.Budget, han
 // AddRevisit defers record, whose Revisit is set. inputIndex is the caller's name for its input.
 func (r *Resolver) AddRevisit(inputIndex int, record input.Record) error {
 	for _, key := range warc.ListRevisitKeys(record.Revisit) {
-		if err := r.table.setValue(referencePrefix+key, nil); err != nil {
+		if err := r.table.SetValue(referencePrefix+key, nil); err != nil {
 			return err
 		}
 	}
@@ -91,14 +96,14 @@ func (r *Resolver) AddRevisit(inputIndex int, record input.Record) error {
 	if err != nil {
 		return err
 	}
-	return r.table.setValue(formatRevisitKey(r.revisitCount.Add(1)-1), value)
+	return r.table.SetValue(formatRevisitKey(r.revisitCount.Add(1)-1), value)
 }
 
 // HasRevisits reports whether AddRevisit was called. If not, the later phases are needless.
 func (r *Resolver) HasRevisits() bool { return r.revisitCount.Load() > 0 }
 
 // GetError returns the failure of a temporary file after which no revisit can be resolved.
-func (r *Resolver) GetError() error { return r.table.getError() }
+func (r *Resolver) GetError() error { return r.table.GetError() }
 
 // RetainRecord is the input.Options.VisitWARC of an input that cannot be read again. A
 // failure to retain a record is reported by ReadRecords, and only if there are revisits.
@@ -110,7 +115,7 @@ func (r *Resolver) RetainRecord(record *warc.Record) {
 
 // FindOriginals reads an input for the records that the revisits refer to.
 func (r *Resolver) FindOriginals(ctx context.Context, reader io.Reader) error {
-	return r.scanInput(ctx, reader, false, r.addCandidate)
+	return r.scanInput(ctx, reader, input.Options{Overrides: r.overrides}, r.originalRequests, r.addCandidate)
 }
 
 // ReadRecords calls handle with the outcome of each revisit, at the position and in the
@@ -121,9 +126,9 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 	}
 	retained, err := r.spool.OpenReader()
 	if err != nil {
-		return wrapStorageError(err)
+		return fmt.Errorf("resolve revisit records: %w: %w", input.ErrTemporaryFile, err)
 	}
-	if err := r.scanInput(ctx, retained, true, r.addCandidate); err != nil {
+	if err := r.scanInput(ctx, retained, input.Options{HasTrustedFraming: true}, r.originalRequests, r.addCandidate); err != nil {
 		return err
 	}
 	// The resolved records form a WARC stream, so that they are parsed like any other.
@@ -132,7 +137,7 @@ func (r *Resolver) ReadRecords(ctx context.Context, budget *input.Budget, handle
 	go func() { writer.CloseWithError(r.writeResolved(writer)) }()
 	var sequenceNumber int64
 	// It is called just before the record is delivered.
-	findRequest := func(*warc.Exchange) (warc.RequestKind, error) {
+	findRequest := func(*warc.Exchange) (warc.RequestKinds, error) {
 		revisit, err := r.loadRevisit(sequenceNumber)
 		return revisit.Request, err
 	}
@@ -172,7 +177,7 @@ func (r *Resolver) writeResolved(writer io.Writer) error {
 }
 
 func (r *Resolver) loadRevisit(sequenceNumber int64) (revisit storedRevisit, err error) {
-	value, _, err := r.table.getValue(formatRevisitKey(sequenceNumber))
+	value, _, err := r.table.GetValue(formatRevisitKey(sequenceNumber))
 	if err == nil {
 		err = json.Unmarshal(value, &revisit)
 	}
@@ -181,17 +186,10 @@ func (r *Resolver) loadRevisit(sequenceNumber int64) (revisit storedRevisit, err
 
 // Close deletes the temporary files.
 func (r *Resolver) Close() {
-	r.table.close()
+	r.table.Close()
 	r.spool.Close()
 }
 
 func formatRevisitKey(sequenceNumber int64) string {
 	return fmt.Sprintf("%s%016x", revisitPrefix, sequenceNumber)
-}
-
-func wrapStorageError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return fmt.Errorf("resolve revisit records: %w: %w", input.ErrTemporaryFile, err)
 }

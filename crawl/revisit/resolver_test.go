@@ -56,7 +56,7 @@ func formatWAT(recordType, path, day, metadata string) string {
 func readOutcomes(t *testing.T, text string) (map[int64]string, error) {
 	t.Helper()
 	outcomes := map[int64]string{}
-	return outcomes, ReadStream(t.Context(), strings.NewReader(text), nil, func(record input.Record) error {
+	return outcomes, ReadStream(t.Context(), strings.NewReader(text), nil, input.Overrides{}, func(record input.Record) error {
 		outcome := record.SkipReason
 		if change := record.Change; change != nil {
 			outcome = []string{"", "deleted ", "redirect ", "live "}[change.Kind] + change.URL + change.FetchedAt.Format(" 01-02 ") + change.RedirectTo
@@ -176,9 +176,8 @@ func TestNotModifiedConfirmsNoResponseThatMayAnswerPOST(t *testing.T) {
 	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+notModifiedField+sameURLField+"WARC-Etag: 1\r\n", notModified) +
 		formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:revisit>\r\n", "GET /old/ HTTP/1.1\r\n\r\n")
 	earlier, original := formatOriginal("", htmlHeader), formatOriginal("", "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nETag: 1\r\n\r\n"+pageBody)
-	// The first GET is not next to a response, so the search outside the window finds it.
 	for method, expected := range map[string]string{"GET": "live /old/ 01-03 /old/link", "POST": unresolved} {
-		others := []string{earlier, formatOriginal("WARC-Target-URI: https://example.com/other\r\n", htmlHeader), formatRequest("GET"), earlier, formatRequest(method), original}
+		others := []string{earlier, formatOriginal("WARC-Target-URI: https://example.com/other\r\n", htmlHeader), formatRequest("GET"), earlier, formatRequest(method), original, formatRequest("GET")}
 		require.Equal(t, expected, readRevisitOutcome(t, revisit, others...), method)
 	}
 }
@@ -331,19 +330,16 @@ func TestOnlyRevisitsNeedTheTemporaryDirectory(t *testing.T) {
 	require.NoError(t, os.Remove(directory), "no file remains")
 }
 
-func TestTableKeepsValuesWhileItGrows(t *testing.T) {
-	const keyCount = 20 * bucketBytes / slotBytes
-	var values table
-	defer values.close()
-	for index := range 2 * keyCount {
-		require.NoError(t, values.setValue(fmt.Sprint(index/2), fmt.Append(nil, index)))
-	}
-	for index := range 2 * keyCount {
-		value, found, err := values.getValue(fmt.Sprint(index))
-		require.NoError(t, err)
-		require.Equal(t, index < keyCount, found)
-		if found {
-			require.Equal(t, fmt.Sprint(2*index+1), string(value))
-		}
+func TestCorruptRecordIsNoOriginal(t *testing.T) {
+	original := formatOriginal(fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256([]byte(htmlHeader+pageBody))), htmlHeader+pageBody)
+	for body, expectedCount := range map[string]int{pageBody: 2, strings.Replace(pageBody, "link", "linj", 1): 0} {
+		text, changeCount := formatRevisit(digestField, htmlHeader)+strings.Replace(original, pageBody, body, 1), 0
+		require.NoError(t, ReadStream(t.Context(), strings.NewReader(text), nil, input.Overrides{}, func(record input.Record) error {
+			if record.Change != nil {
+				changeCount++
+			}
+			return nil
+		}))
+		require.Equal(t, expectedCount, changeCount, body)
 	}
 }

@@ -117,6 +117,12 @@ func decodeChunks(body []byte) ([]byte, error) {
 // size 0. A body that does not start with a chunk size is visited whole: many crawlers
 // store the decoded body under the original header.
 func visitChunks(body []byte, visit func(data []byte)) error {
+	_, err := splitChunks(body, visit)
+	return err
+}
+
+// splitChunks is visitChunks that also returns the bytes after the last chunk.
+func splitChunks(body []byte, visit func(data []byte)) (trailer []byte, err error) {
 	rest := bytes.TrimLeft(body, "\r\n")
 	for isFirst := true; len(rest) > 0; isFirst = false {
 		line, afterLine, _ := bytes.Cut(rest, []byte("\n"))
@@ -124,17 +130,17 @@ func visitChunks(body []byte, visit func(data []byte)) error {
 		switch {
 		case err != nil && isFirst:
 			visit(body)
-			return nil
+			return nil, nil
 		case err != nil:
-			return fmt.Errorf("invalid chunk size %q", sizeText)
+			return nil, fmt.Errorf("invalid chunk size %q", sizeText)
 		case size == 0:
-			return nil
+			return afterLine, nil
 		}
 		size = min(size, uint64(len(afterLine)))
 		visit(afterLine[:size])
 		rest = bytes.TrimLeft(afterLine[size:], "\r\n")
 	}
-	return io.ErrUnexpectedEOF
+	return nil, io.ErrUnexpectedEOF
 }
 
 // parseChunkSize also returns the part of line that it has parsed.

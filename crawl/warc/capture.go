@@ -44,8 +44,7 @@ type capture struct {
 	// response is nil if skipReason is set, and for a revisit without an HTTP header.
 	response *response
 
-	isFromWget, isWAT bool
-	warcinfoCount     int
+	isWAT bool
 	// watPage is nil if the generator did not parse the body.
 	watPage *watPage
 }
@@ -53,7 +52,7 @@ type capture struct {
 // parseCapture returns a capture with a valid header even beside an error.
 func parseCapture(record *Record) (*capture, error) {
 	envelope, err := parseEnvelope(record)
-	result := &capture{header: record.header, isFromWget: record.isFromWget, warcinfoCount: record.warcinfoCount}
+	result := &capture{header: record.header}
 	if envelope != nil {
 		result.header = header(envelope.WARCHeader)
 	}
@@ -65,9 +64,14 @@ func parseCapture(record *Record) (*capture, error) {
 	case result.recordType == "":
 		return result, crawl.NewRejection(crawl.ReasonInvalidWARC, "record has no WARC-Type")
 	case envelope != nil:
-		return result, result.readEnvelope(envelope)
+		err = result.readEnvelope(envelope)
+	default:
+		err = result.readBlock(record)
 	}
-	return result, result.readBlock(record)
+	if result.response != nil {
+		result.response.normalizeCompleteRange()
+	}
+	return result, err
 }
 
 func (c *capture) classifyHeader() (skipReason string) {

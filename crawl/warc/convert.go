@@ -35,6 +35,7 @@ const (
 	SkipNonGET            = "non_get"
 	SkipScripted          = "script_request"
 	SkipMissingRequest    = "request_missing"
+	SkipAmbiguousRequest  = "request_ambiguous"
 	SkipUnparsedWATPage   = "wat_without_html_metadata"
 )
 
@@ -44,8 +45,8 @@ type Result struct {
 	SkipReason string
 	// LinkStats counts the links that were left out of Change.
 	LinkStats crawl.LinkStats
-	// Exchange is the input of a Pairer, which may overrule the other fields. It is nil
-	// for a record that is no part of an HTTP exchange.
+	// Exchange is the input of request pairing, which may overrule the other fields. It is nil
+	// for a record that has no Role.
 	Exchange *Exchange
 
 	isFragment bool
@@ -73,7 +74,7 @@ func NewConverter() *Converter {
 // error is a *crawl.RejectionError, beside which Result.Exchange is still valid.
 //
 // It sees one record, so it assumes that a response answers a GET, and reports the
-// revisit of a page as SkipUnresolvedRevisit. See Pairer and ResolveRevisit.
+// revisit of a page as SkipUnresolvedRevisit. See Exchange and ResolveRevisit.
 func (c *Converter) ConvertRecord(record *Record, now time.Time) (Result, error) {
 	capture, err := parseCapture(record)
 	var result Result
@@ -83,7 +84,13 @@ func (c *Converter) ConvertRecord(record *Record, now time.Time) (Result, error)
 	if result.Change != nil && result.Change.RedirectTo == result.Change.URL {
 		result = Result{SkipReason: SkipSelfRedirect}
 	}
-	result.Exchange = capture.getExchange(result)
+	// Hashing images and media would take longer than the rest of their conversion.
+	affectsPage := capture.recordType == typeRequest || capture.skipReason == "" && result.SkipReason != SkipNonHTML && result.SkipReason != SkipResource
+	if affectsPage && record.IsCorrupt() {
+		result, err = Result{}, crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q matches none of its digests, and the input has no checksum (%s)",
+			capture.header.getValue("WARC-Target-URI"), ignoreDigestsHint)
+	}
+	result.Exchange = capture.getExchange(record, result)
 	return result, err
 }
 
@@ -159,7 +166,7 @@ func newChange(warcHeader header, kind crawl.Kind, now time.Time) (*crawl.Change
 	if err != nil {
 		return nil, crawl.NewURLRejection("WARC-Target-URI", targetURI, err)
 	}
-	fetchedAt, err := parseDate(warcHeader.getValue("WARC-Date"))
+	fetchedAt, err := ParseDate(warcHeader.getValue("WARC-Date"))
 	if err != nil {
 		return nil, err
 	}
@@ -215,8 +222,8 @@ func (c *Converter) convertPage(change *crawl.Change, capture *capture) (Result,
 	return result, nil
 }
 
-// parseDate accepts every precision of WARC 1.1, and returns the start of the period.
-func parseDate(text string) (time.Time, error) {
+// ParseDate accepts every precision of WARC 1.1, and returns the start of the period.
+func ParseDate(text string) (time.Time, error) {
 	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", time.DateOnly, "2006-01", "2006"} {
 		if date, err := time.Parse(layout, text); err == nil {
 			return date.UTC(), nil

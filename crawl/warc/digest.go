@@ -1,7 +1,7 @@
 package warc
 
 import (
-	"cmp"
+	"bytes"
 	"crypto/md5"
 	"crypto/sha1"
 	"crypto/sha256"
@@ -10,6 +10,11 @@ import (
 	"hash"
 	"slices"
 	"strings"
+)
+
+const (
+	blockDigestField   = "WARC-Block-Digest"
+	payloadDigestField = "WARC-Payload-Digest"
 )
 
 // hashByAlgorithm has the algorithms of WARC digests, as normalizeDigest spells them.
@@ -42,63 +47,118 @@ func (v *digestVerifier) computeDigest() string {
 
 func (v *digestVerifier) isMatch() bool { return v.computeDigest() == v.expectedDigest }
 
-// startVerification returns a verifier that has consumed block, which may be only the start
-// of a record's block. It returns nil if fields have no digest of that block or its payload.
-func startVerification(fields header, block []byte) *digestVerifier {
-	recordType := strings.ToLower(fields.getValue("WARC-Type"))
-	if recordType == typeRevisit {
-		return nil // Its digests describe bytes that it omits.
-	}
-	if verifier := newDigestVerifier(fields.getValue("WARC-Block-Digest")); verifier != nil {
-		_, _ = verifier.Write(block)
-		return verifier
-	}
-	verifier := newDigestVerifier(fields.getValue("WARC-Payload-Digest"))
-	if verifier == nil || recordType != typeResponse || fields.getValue("WARC-Truncated") != "" {
+// newVerifier returns nil unless the field fieldName has a digest that applies to the stored bytes.
+func (r *Record) newVerifier(fieldName string) *digestVerifier {
+	if r.ignoresDigests || r.getType() == typeRevisit { // The digests of a revisit describe bytes that it omits.
 		return nil
 	}
-	response, err := parseResponse(block)
+	return newDigestVerifier(r.header.getValue(fieldName))
+}
+
+func (r *Record) getType() string { return strings.ToLower(r.header.getValue("WARC-Type")) }
+
+// hasPartialPayload reports whether the payload digest may cover bytes that the record omits.
+func (r *Record) hasPartialPayload() bool {
+	return r.header.getValue("WARC-Truncated") != "" || r.header.getValue("WARC-Segment-Number") != ""
+}
+
+// startVerification returns a verifier that has consumed blockStart, a prefix of the block. It
+// returns nil if the record has no digest of its block, or of the whole payload of a response.
+func (r *Record) startVerification(blockStart []byte) *digestVerifier {
+	if verifier := r.newVerifier(blockDigestField); verifier != nil {
+		_, _ = verifier.Write(blockStart)
+		return verifier
+	}
+	verifier := r.newVerifier(payloadDigestField)
+	if verifier == nil || r.getType() != typeResponse || r.hasPartialPayload() {
+		return nil
+	}
+	response, err := parseResponse(blockStart)
 	if err != nil {
 		return nil
 	}
 	_, _ = verifier.Write(response.body)
-	// Writers disagree on whether chunk framing is part of the payload.
-	if slices.Contains(response.listCodings(), "chunked") {
-		return cmp.Or(matchUnframed(verifier.expectedDigest, response.body), verifier)
-	}
 	return verifier
 }
 
-// matchUnframed returns a verifier that has consumed the chunks of body, or nil unless they
-// are complete and have digest.
-func matchUnframed(digest string, body []byte) *digestVerifier {
+// matchChunks reports whether the chunks of body are complete and have digest. It returns the bytes
+// after them, which the digest does not cover.
+func matchChunks(digest string, body []byte) (trailer []byte, isMatch bool) {
 	verifier := newDigestVerifier(digest)
-	if err := visitChunks(body, func(data []byte) { _, _ = verifier.Write(data) }); err != nil || !verifier.isMatch() {
-		return nil
-	}
-	return verifier
+	trailer, err := splitChunks(body, func(data []byte) { _, _ = verifier.Write(data) })
+	return trailer, err == nil && verifier.isMatch()
 }
 
-// HasWrongDigest reports whether the record states a digest that its block does not have.
+// matchesPayloadDigest accepts the payload of a response with or without its chunk framing,
+// since writers disagree on its definition.
+func (r *Record) matchesPayloadDigest() bool {
+	verifier := r.newVerifier(payloadDigestField)
+	if verifier == nil {
+		return false
+	}
+	matchesPayload := func(payload []byte) bool {
+		verifier.Reset()
+		_, _ = verifier.Write(payload)
+		return verifier.isMatch()
+	}
+	if r.IsRequest() {
+		_, body, hasHeaderEnd := bytes.Cut(r.block, []byte("\r\n\r\n"))
+		return hasHeaderEnd && matchesPayload(body)
+	}
+	response, err := parseResponse(r.block)
+	if err != nil || r.getType() != typeResponse {
+		return matchesPayload(r.block)
+	}
+	if isMatch := matchesPayload(response.body); isMatch || !slices.Contains(response.listCodings(), "chunked") {
+		return isMatch
+	}
+	trailer, isMatch := matchChunks(verifier.expectedDigest, response.body)
+	return isMatch && !containsVersionLine(trailer)
+}
+
+type digestResult uint32
+
+const (
+	digestAbsent digestResult = iota + 1
+	digestMatches
+	digestDiffers
+)
+
+// compareDigests returns digestMatches if either digest matches: a tool that serializes the HTTP
+// header again leaves a stale block digest. It must not be called for a block past the size limit.
+func (r *Record) compareDigests() digestResult {
+	if cached := r.cachedDigestResult.Load(); cached != 0 {
+		return digestResult(cached)
+	}
+	result := digestDiffers
+	if verifier := r.startVerification(r.block); verifier != nil && verifier.isMatch() || r.matchesPayloadDigest() {
+		result = digestMatches
+	} else if verifier == nil {
+		result = digestAbsent
+	}
+	r.cachedDigestResult.Store(uint32(result))
+	return result
+}
+
+// HasWrongDigest reports whether the record states digests, and matches none of them.
 // A block past the size limit is not checked.
 func (r *Record) HasWrongDigest() bool {
-	if r.blockLength > maxBlockBytes {
-		return false
-	}
-	verifier := startVerification(r.header, r.block)
-	return verifier != nil && !verifier.isMatch()
+	return r.blockLength <= maxBlockBytes && r.compareDigests() == digestDiffers
 }
 
-// hasDoubtfulEnd reports whether the record has a WARC-Block-Digest, and matches neither that
-// nor its payload digest. Its Content-Length may then end inside its payload.
-func (r *Record) hasDoubtfulEnd() bool {
-	if newDigestVerifier(r.header.getValue("WARC-Block-Digest")) == nil {
-		return false // Writers disagree on what a payload digest covers: see checkPreviousLength.
+// hasDigestMismatch reports whether the record has a WARC-Block-Digest, and matches neither that
+// nor its payload digest. A payload digest alone may be that of a coding which the writer removed.
+func (r *Record) hasDigestMismatch() bool {
+	if r.newVerifier(blockDigestField) == nil {
+		return false
 	} else if r.blockLength > maxBlockBytes {
 		return r.scannedVerifier != nil && !r.scannedVerifier.isMatch()
-	} else if !r.HasWrongDigest() {
-		return false
 	}
-	verifier := startVerification(r.header.selectFields("WARC-Type", "WARC-Payload-Digest"), r.block)
-	return verifier == nil || !verifier.isMatch()
+	return r.HasWrongDigest()
+}
+
+// IsCorrupt reports whether the record has a digest mismatch, and no checksum shows that it was
+// written that way.
+func (r *Record) IsCorrupt() bool {
+	return r.lacksChecksum && r.blockLength <= maxBlockBytes && r.hasDigestMismatch()
 }

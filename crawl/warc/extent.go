@@ -6,7 +6,6 @@ import (
 	"io"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -18,8 +17,8 @@ const (
 	lookaheadAllowanceBytes   = 2 * maxBlockBytes
 )
 
-// errSkippedPayload says that a Reader has skipped to the real end of a record, and needs no search.
-var errSkippedPayload = errors.New("the rest of its payload is not read as records")
+// ErrKnownExtent is wrapped by the rejection of a record whose true end a Reader has found.
+var ErrKnownExtent = errors.New("reading continues after its true end")
 
 func (r *Reader) mayLookAhead() bool {
 	return r.lookaheadBytes <= maxLookaheadAmplification*r.getOffset()+lookaheadAllowanceBytes
@@ -38,13 +37,21 @@ func (r *Reader) peekBytes(length int) []byte {
 // header that was just read. It may wait for up to maxBlockBytes of further input.
 func (r *Reader) checkPreviousLength(headerText []byte) error {
 	previous := r.previous
-	consumedLength := r.getOffset() - r.previousEndOffset
-	if consumedLength > int64(len(r.separator)+len(headerText)) || !r.mayLookAhead() {
+	evidence := previous.getLengthEvidence()
+	if evidence.verifier == nil && evidence.missingBytes == 0 || r.hasMiscountedLineBreaks() {
 		return nil
 	}
-	evidence := previous.getLengthEvidence()
-	if evidence.verifier == nil && evidence.missingBytes == 0 {
-		return nil
+	// A short body alone is also that of a valid record, whose fetch was interrupted.
+	rejectIncompleteSearch := func() error {
+		if evidence.verifier == nil || previous.hasPartialPayload() {
+			return nil
+		}
+		return r.rejectBoundary(headerText, "the preceding record, for %.120q, does not match its WARC-Payload-Digest, and its true end may lie past the lookahead limit",
+			previous.header.getValue("WARC-Target-URI"))
+	}
+	consumedLength := r.getOffset() - r.previousEndOffset
+	if consumedLength > int64(len(r.separator)+len(headerText)) || !r.mayLookAhead() {
+		return rejectIncompleteSearch()
 	}
 	lookaheadLength := maxBlockBytes
 	if evidence.verifier == nil {
@@ -56,6 +63,9 @@ func (r *Reader) checkPreviousLength(headerText []byte) error {
 	payloadLength, isTooShort := evidence.findRealEnd(rest)
 	if !isTooShort || payloadLength > 0 && int64(payloadLength) <= r.recordOffset-r.previousEndOffset {
 		_, _ = r.stream.Discard(int(consumedLength))
+		if !isTooShort && len(rest) == lookaheadLength {
+			return rejectIncompleteSearch()
+		}
 		return nil
 	}
 	rejection := crawl.NewRejection(crawl.ReasonInvalidWARC, "the preceding record, for %.120q, continues after its Content-Length of %d bytes, as its payload digest or HTTP header shows",
@@ -64,8 +74,8 @@ func (r *Reader) checkPreviousLength(headerText []byte) error {
 		return rejection
 	}
 	_, _ = r.stream.Discard(payloadLength)
-	r.previous, r.unauthenticatedCount = nil, 0
-	return crawl.NewRejection(crawl.ReasonInvalidWARC, "%w; %w", rejection, errSkippedPayload)
+	r.previous = nil
+	return crawl.NewRejection(crawl.ReasonInvalidWARC, "%w; %w", rejection, ErrKnownExtent)
 }
 
 // lengthEvidence is what suggests that a payload is longer than its record says.
@@ -75,15 +85,16 @@ type lengthEvidence struct {
 	// chunkedBody is the stored body if it has chunk framing.
 	chunkedBody []byte
 	// missingBytes is how much longer the HTTP header says that the body is.
-	missingBytes int
+	missingBytes   int
+	ignoresDigests bool
 }
 
 func (r *Record) getLengthEvidence() (evidence lengthEvidence) {
-	if newDigestVerifier(r.header.getValue("WARC-Block-Digest")) != nil {
+	if r.newVerifier(blockDigestField) != nil || r.blockLength <= maxBlockBytes && r.compareDigests() == digestMatches {
 		return evidence
 	}
-	verifier, payload := newDigestVerifier(r.header.getValue("WARC-Payload-Digest")), r.block
-	switch strings.ToLower(r.header.getValue("WARC-Type")) {
+	verifier, payload := r.newVerifier(payloadDigestField), r.block
+	switch r.getType() {
 	case typeResource:
 	case typeResponse:
 		response, err := parseResponse(r.block)
@@ -107,10 +118,10 @@ func (r *Record) getLengthEvidence() (evidence lengthEvidence) {
 	} else if verifier != nil {
 		_, _ = verifier.Write(payload)
 	}
-	if verifier != nil && (verifier.isMatch() || evidence.chunkedBody != nil && matchUnframed(verifier.expectedDigest, payload) != nil) {
+	if verifier != nil && verifier.isMatch() {
 		return lengthEvidence{}
 	}
-	evidence.verifier = verifier
+	evidence.verifier, evidence.ignoresDigests = verifier, r.ignoresDigests
 	return evidence
 }
 
@@ -131,8 +142,10 @@ func (e *lengthEvidence) findRealEnd(rest []byte) (payloadLength int, isTooShort
 				return offset, true
 			}
 		}
-		if e.chunkedBody != nil && matchUnframed(e.verifier.expectedDigest, slices.Concat(e.chunkedBody, rest)) != nil {
-			return 0, true
+		if e.chunkedBody != nil {
+			if _, isMatch := matchChunks(e.verifier.expectedDigest, slices.Concat(e.chunkedBody, rest)); isMatch {
+				return 0, true
+			}
 		}
 	}
 	if e.missingBytes == 0 || e.missingBytes > len(rest) || !isRecordEnd(rest[e.missingBytes:]) {
@@ -140,7 +153,7 @@ func (e *lengthEvidence) findRealEnd(rest []byte) (payloadLength int, isTooShort
 	}
 	// A site chooses this length, so reading may continue there only if it would get there anyway.
 	records := NewReader(bytes.NewReader(rest[:e.missingBytes+len(terminator)]))
-	records.lookaheadBytes = math.MaxInt64
+	records.lookaheadBytes, records.IgnoresDigests = math.MaxInt64, e.ignoresDigests
 	for {
 		switch _, err := records.ReadRecord(); {
 		case errors.Is(err, io.EOF):
@@ -149,10 +162,4 @@ func (e *lengthEvidence) findRealEnd(rest []byte) (payloadLength int, isTooShort
 			return 0, !errors.Is(err, io.ErrUnexpectedEOF)
 		}
 	}
-}
-
-// isRecordEnd reports whether text starts with a terminator, after which it ends or a record starts.
-func isRecordEnd(text []byte) bool {
-	next, isTerminated := bytes.CutPrefix(text, []byte(terminator))
-	return isTerminated && startsLikeVersionLine(next)
 }

@@ -110,6 +110,32 @@ func (r *response) wasCompressed() bool {
 	})
 }
 
+var completeRangePattern = regexp.MustCompile(`(?i)\Abytes[ =]+0-(\d{1,18})/(\d{1,18})\z`)
+
+// normalizeCompleteRange turns a 206 whose Content-Range covers the whole content into a 200.
+func (r *response) normalizeCompleteRange() {
+	if r.status != http.StatusPartialContent {
+		return
+	}
+	match := completeRangePattern.FindStringSubmatch(r.header.getValue("Content-Range"))
+	if match == nil {
+		return
+	}
+	if lastIndex, _ := strconv.ParseInt(match[1], 10, 64); strconv.FormatInt(lastIndex+1, 10) == match[2] && !r.hasFewerChunkedBytes(lastIndex+1) {
+		// The first of repeated fields counts, so the body must have the length of the range.
+		r.status, r.header = http.StatusOK, slices.Concat(header{{"Content-Length", match[2]}}, r.header)
+	}
+}
+
+// hasFewerChunkedBytes reports whether the body is chunked, uncompressed and shorter than length.
+func (r *response) hasFewerChunkedBytes(length int64) bool {
+	if len(r.body) == 0 || r.bodyLength > int64(len(r.body)) || r.wasCompressed() || !slices.Contains(r.listCodings(), "chunked") {
+		return false
+	}
+	err := visitChunks(r.body, func(data []byte) { length -= int64(len(data)) })
+	return err == nil && length > 0
+}
+
 // isPartialRange reports whether Content-Range omits part of the content. Some servers
 // answer a range request that way with status 200.
 func (r *response) isPartialRange() bool {

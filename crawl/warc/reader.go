@@ -1,8 +1,8 @@
 // Package warc turns the records of WARC and WAT files into page changes.
 //
 // A Reader frames the records of a decompressed stream, sequentially. A
-// Converter interprets them, concurrently. A Pairer then withdraws the responses to
-// methods other than GET. docs/input.md states the rules.
+// Converter interprets them, concurrently. The Exchange of each result lets the caller skip
+// the responses to methods other than GET. docs/input.md states the rules.
 package warc
 
 import (
@@ -15,7 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -29,11 +29,7 @@ const (
 	maxVersionLineBytes = len("WARC/0.17\r\n")
 )
 
-var (
-	versionLinePattern = regexp.MustCompile(`WARC/[01]\.\d\d?\r?\n`)
-	// wgetWarcinfoPattern leaves out the forks whose scripts choose a method for each URL.
-	wgetWarcinfoPattern = regexp.MustCompile(`\Asoftware: Wget/[\d.]+ \(`)
-)
+var versionLinePattern = regexp.MustCompile(`WARC/[01]\.\d\d?\r?\n`)
 
 // Record is one framed WARC record.
 type Record struct {
@@ -43,10 +39,10 @@ type Record struct {
 	blockLength int64
 	// scannedVerifier has consumed all of a block past the size limit, or is nil. Only the Reader uses it.
 	scannedVerifier *digestVerifier
-	// isFromWget reports that the latest warcinfo record names GNU Wget.
-	isFromWget bool
-	// warcinfoCount counts the warcinfo records so far. It distinguishes concatenated files.
-	warcinfoCount int
+	// lacksChecksum and ignoresDigests are those of the Reader.
+	lacksChecksum, ignoresDigests bool
+	// cachedDigestResult is the digestResult of compareDigests, or 0.
+	cachedDigestResult atomic.Uint32
 }
 
 // CountBytes returns about how much memory the record holds.
@@ -86,6 +82,10 @@ type Reader struct {
 	// HasTrustedFraming says that this process wrote the stream with Record.AppendTo. Each
 	// Content-Length is then right, whatever the digests and the content suggest.
 	HasTrustedFraming bool
+	// LacksChecksum says that only their digests protect the records against corruption.
+	LacksChecksum bool
+	// IgnoresDigests frames and verifies each record as if it stated no digest.
+	IgnoresDigests bool
 	// IsPreviousMember, unless nil, reports whether a range of the stream is exactly one compressed
 	// member before the one that is being read. startOffset never decreases.
 	IsPreviousMember func(startOffset, endOffset int64) bool
@@ -99,16 +99,19 @@ type Reader struct {
 	isResynchronizing    bool
 	authenticator        authenticator
 	unauthenticatedCount int
+	// unauthenticatedOffset is the start of the first record that unauthenticatedCount includes.
+	unauthenticatedOffset int64
 	// replayEndOffset is the end of the bytes that were last pushed back.
 	replayEndOffset int64
-	isFromWget      bool
-	warcinfoCount   int
 	// previous is the latest intact record, or nil.
 	previous *Record
 	// previousEndOffset is the end of its block.
 	previousOffset, previousEndOffset int64
 	// separator has the bytes that were read from there up to the end of the next version line.
-	separator []byte
+	separator          []byte
+	separatorZeroCount int64
+	// versionLine is that of the current header.
+	versionLine []byte
 	// lookaheadBytes counts what peekBytes has read.
 	lookaheadBytes int64
 }
@@ -132,17 +135,15 @@ func (r *Reader) GetPosition() (recordNumber, offset int64) { return r.recordNum
 func (r *Reader) ReadRecord() (*Record, error) {
 	r.recordNumber++
 	wasResynchronizing := r.isResynchronizing
+	if !wasResynchronizing {
+		r.unauthenticatedCount = 0
+	}
 	record, err := r.readFrame()
 	if err == nil {
 		r.authenticator.addIntactHeader(record.header)
 		r.isResynchronizing, r.previous, r.previousOffset, r.previousEndOffset = false, record, r.recordOffset, r.getOffset()
-		if strings.EqualFold(record.header.getValue("WARC-Type"), typeWarcinfo) {
-			r.isFromWget = wgetWarcinfoPattern.Match(record.block)
-			r.warcinfoCount++
-		}
-		record.isFromWget, record.warcinfoCount = r.isFromWget, r.warcinfoCount
-	} else if !wasResynchronizing && !errors.Is(err, io.EOF) && !errors.Is(err, errSkippedPayload) {
-		r.isResynchronizing, r.unauthenticatedCount = true, 0
+	} else if !wasResynchronizing && !errors.Is(err, io.EOF) && !errors.Is(err, ErrKnownExtent) {
+		r.isResynchronizing = true
 	}
 	return record, err
 }
@@ -152,20 +153,13 @@ func (r *Reader) readOwnHeader() (header, error) {
 	if r.isResynchronizing {
 		return r.findAuthenticHeader()
 	}
-	r.separator = r.separator[:0]
+	r.separator, r.separatorZeroCount = r.separator[:0], 0
 	if err := r.findVersionLine(); err != nil {
 		return nil, err
 	}
 	fields, text, err := r.readHeader()
-	if (err == nil || crawl.IsRejection(err) || errors.Is(err, io.ErrUnexpectedEOF)) && r.mayContinuePayload(fields) {
-		if r.previous.hasDoubtfulEnd() {
-			if err == nil {
-				r.pushBack(append([]byte("WARC/1.1\n"), text...)) // The search counts it.
-			}
-			return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "the preceding record, for %.120q, does not match its WARC-Block-Digest, so its Content-Length may be too short",
-				r.previous.header.getValue("WARC-Target-URI"))
-		}
-		if err := r.checkPreviousLength(text); err != nil {
+	if err == nil || crawl.IsRejection(err) || errors.Is(err, io.ErrUnexpectedEOF) {
+		if err := r.checkBoundary(fields, text); err != nil {
 			return nil, err
 		}
 	}
@@ -186,7 +180,7 @@ func (r *Reader) readFrame() (*Record, error) {
 	if err != nil || blockLength < 0 {
 		return nil, crawl.NewRejection(crawl.ReasonInvalidWARC, "record has Content-Length %.40q, expected a byte count", lengthText)
 	}
-	record := &Record{header: fields, blockLength: blockLength}
+	record := &Record{header: fields, blockLength: blockLength, lacksChecksum: r.LacksChecksum, ignoresDigests: r.IgnoresDigests}
 	if err := r.readBlock(record); err != nil {
 		return nil, err
 	}
@@ -198,6 +192,7 @@ func (r *Reader) getOffset() int64 { return r.source.offset - int64(r.stream.Buf
 // findVersionLine consumes input up to the end of the next version line.
 func (r *Reader) findVersionLine() error {
 	for {
+		r.skipZeros()
 		r.recordOffset = r.getOffset()
 		line, err := r.stream.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -212,12 +207,12 @@ func (r *Reader) findVersionLine() error {
 			r.retainSeparator(line)
 		}
 		start := findVersionLineSuffix(line)
-		junk := line
+		skippedBytes := line
 		if start >= 0 {
-			junk = line[:start]
+			skippedBytes = line[:start]
 		}
-		if !r.isResynchronizing && !isBlankLine(bytes.TrimPrefix(junk, []byte("\uFEFF"))) {
-			rejection := crawl.NewRejection(crawl.ReasonInvalidWARC, "expected a version line such as WARC/1.0, found %.40q", junk)
+		if !r.isResynchronizing && !isBlankLine(bytes.TrimPrefix(skippedBytes, []byte("\uFEFF"))) {
+			rejection := crawl.NewRejection(crawl.ReasonInvalidWARC, "expected a version line such as WARC/1.0, found %.40q", skippedBytes)
 			if start >= 0 {
 				r.pushBack(line[start:])
 			}
@@ -225,6 +220,7 @@ func (r *Reader) findVersionLine() error {
 		}
 		if start >= 0 {
 			r.recordOffset += int64(start)
+			r.versionLine = append(r.versionLine[:0], line[start:]...)
 			return nil
 		}
 	}
@@ -320,23 +316,32 @@ func (r *Reader) readBlock(record *Record) error {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	// A length that is too great swallows later records. They are read again, but
-	// no byte more than twice, which keeps the total time linear.
+	var cause error
+	switch {
+	case isTerminated && content.hasWrongDigest:
+		cause = fmt.Errorf("is truncated or edited: it contains another record, and does not match its digest (%s)", ignoreDigestsHint)
+	case isTerminated:
+		cause = errors.New("is truncated: it ends inside another record")
+	case err != nil:
+		cause = fmt.Errorf("has a Content-Length of %d bytes: %w", record.blockLength, io.ErrUnexpectedEOF)
+	default:
+		cause = fmt.Errorf("does not end after its Content-Length of %d bytes", record.blockLength)
+	}
+	rejection := crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q %w", record.header.getValue("WARC-Target-URI"), cause)
 	isBlockBuffered := r.getOffset() == blockOffset+int64(len(block))
+	if isBlockBuffered && err == nil && r.skipToTrueEnd(record, block) {
+		r.previous, r.isResynchronizing = nil, false
+		return crawl.NewRejection(crawl.ReasonInvalidWARC, "%w; %w", rejection, ErrKnownExtent)
+	}
+	// A length that is too great includes later records. They are read again, but
+	// no byte more than twice, which keeps the total time linear.
 	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || content.hasHeader) {
 		r.replayEndOffset = r.getOffset()
 		r.pushBack(block)
 	} else if err != nil {
 		return io.ErrUnexpectedEOF
 	}
-	targetURI := record.header.getValue("WARC-Target-URI")
-	switch {
-	case isTerminated:
-		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q seems to be cut: it ends inside another record, or contains one and does not match its digest", targetURI)
-	case err != nil:
-		return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q has a Content-Length of %d bytes: %w", targetURI, record.blockLength, io.ErrUnexpectedEOF)
-	}
-	return crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q does not end after its Content-Length of %d bytes", targetURI, record.blockLength)
+	return rejection
 }
 
 // peekTerminator reports whether a record can end here. Some writers leave a

@@ -16,12 +16,13 @@ import (
 // that an endless stream fails instead of being discarded silently.
 const maxUnauthenticatedCount = 10_000
 
-// ErrCannotResume says that a Reader has given up the search for a record of the crawler's
+// ErrCannotResume says that a Reader has aborted the search for a record of the crawler's
 // own after damage. The rest of the stream is not read.
 var ErrCannotResume = errors.New("no record after the damage is shown to be the crawler's own")
 
-// randomIDPattern matches a version 4 UUID, whose 122 random bits a crawled site cannot guess.
-var randomIDPattern = regexp.MustCompile(`(?i)\Aurn:uuid:[0-9a-f]{8}-[0-9a-f]{4}-4[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\z`)
+// randomIDPattern matches a UUID of version 4 or 7, whose 122 or up to 74 random bits a crawled site
+// cannot guess.
+var randomIDPattern = regexp.MustCompile(`(?i)\Aurn:uuid:[0-9a-f]{8}-[0-9a-f]{4}-[47][0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}\z`)
 
 // authenticator tells the crawler's own records from those in a payload, such as a
 // downloaded WARC file. A site chooses every byte of a payload, checksums included, but does
@@ -56,27 +57,31 @@ func (a *authenticator) listKnownIDs() []string {
 	return slices.Concat(listRandomIDs(a.warcinfo), listRandomIDs(a.intact), listRandomIDs(a.damaged))
 }
 
-func hasKnownID(fields header, knownIDs []string) bool {
-	return slices.ContainsFunc(listRandomIDs(fields), func(recordID string) bool { return slices.Contains(knownIDs, recordID) })
+// sharesID reports whether fields have one of listKnownIDs.
+func (a *authenticator) sharesID(fields header) bool {
+	for _, name := range idFields {
+		recordID := fields.getURI(name)
+		if recordID != "" && (hasID(a.intact, recordID) || hasID(a.warcinfo, recordID) || hasID(a.damaged, recordID)) && randomIDPattern.MatchString(recordID) {
+			return true
+		}
+	}
+	return false
 }
 
-// listRandomIDs leaves out WARC-Refers-To, since an earlier crawl may have been published.
+// idFields omits WARC-Refers-To, since an earlier crawl may have been published.
+var idFields = []string{"WARC-Warcinfo-ID", "WARC-Concurrent-To", "WARC-Record-ID"}
+
+func hasID(fields header, recordID string) bool {
+	return slices.ContainsFunc(idFields, func(name string) bool { return fields.getURI(name) == recordID })
+}
+
 func listRandomIDs(fields header) (recordIDs []string) {
-	for _, name := range []string{"WARC-Record-ID", "WARC-Warcinfo-ID", "WARC-Concurrent-To"} {
+	for _, name := range idFields {
 		if recordID := fields.getURI(name); randomIDPattern.MatchString(recordID) {
 			recordIDs = append(recordIDs, recordID)
 		}
 	}
 	return recordIDs
-}
-
-// mayContinuePayload reports whether the header that was just read may lie in the payload of the
-// previous record, if the Content-Length of that is too short.
-func (r *Reader) mayContinuePayload(fields header) bool {
-	if r.previous == nil || r.HasTrustedFraming || r.IsPreviousMember != nil && r.IsPreviousMember(r.previousOffset, r.recordOffset) {
-		return false
-	}
-	return !hasKnownID(fields, r.authenticator.listKnownIDs())
 }
 
 // findAuthenticHeader consumes input up to the end of the next header that has a known ID.
@@ -92,8 +97,11 @@ func (r *Reader) findAuthenticHeader() (header, error) {
 			return nil, io.EOF
 		case err != nil && !crawl.IsRejection(err):
 			return nil, err
-		case hasKnownID(fields, knownIDs), len(envelopeIDs) > 0 && r.peekEnvelopeID(fields, envelopeIDs):
+		case r.authenticator.sharesID(fields), len(envelopeIDs) > 0 && r.peekEnvelopeID(fields, envelopeIDs):
 			return fields, nil
+		}
+		if r.unauthenticatedCount == 0 {
+			r.unauthenticatedOffset = r.recordOffset
 		}
 		if r.unauthenticatedCount++; len(knownIDs)+len(envelopeIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount {
 			return nil, ErrCannotResume
@@ -138,6 +146,9 @@ func (r *Record) IsRequest() bool {
 // CountUnauthenticated returns the number of records that were passed over since the
 // last damage, because they may be part of a payload.
 func (r *Reader) CountUnauthenticated() int { return r.unauthenticatedCount }
+
+// GetUnauthenticatedOffset returns the offset of the first record that CountUnauthenticated includes.
+func (r *Reader) GetUnauthenticatedOffset() int64 { return r.unauthenticatedOffset }
 
 // SkipGap is called after io.EOF if the stream continues after bytes that are lost. The
 // gap counts as damage. gapStart has as much of its start as is known, and is not verified.

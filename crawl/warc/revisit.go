@@ -77,7 +77,7 @@ func (r *reference) listKeys() (keys []string) {
 	}
 	digest := normalizeDigest(r.payloadDigest)
 	var instant, second string
-	if date, err := parseDate(r.date); err == nil {
+	if date, err := ParseDate(r.date); err == nil {
 		// A crawler that deduplicates against a CDX index knows only whole seconds.
 		instant, second = date.Format(time.RFC3339Nano), date.Format(time.RFC3339)
 	}
@@ -158,7 +158,7 @@ func ListRevisitKeys(revisit *Record) []string {
 // been fetched.
 func GetLatestOriginalDate(revisit *Record) time.Time {
 	capture, _ := parseCapture(revisit)                        // The header is valid in any case.
-	date, _ := parseDate(capture.header.getValue("WARC-Date")) // A revisit with an invalid date is rejected.
+	date, _ := ParseDate(capture.header.getValue("WARC-Date")) // A revisit with an invalid date is rejected.
 	if date.Nanosecond() == 0 {
 		return date.Add(time.Second - time.Nanosecond) // The date may be cut to whole seconds.
 	}
@@ -186,7 +186,7 @@ func DescribeOriginal(record *Record) Original {
 		date: capture.header.getValue("WARC-Date"), payloadDigest: capture.payloadDigest,
 	}
 	original.entityTag, original.lastModified = capture.getValidators()
-	date, _ := parseDate(original.date) // An invalid date ranks last.
+	date, _ := ParseDate(original.date) // An invalid date ranks last.
 	return Original{Keys: original.listKeys(), HasWholeContent: capture.hasWholeContent(), Date: date}
 }
 
@@ -207,21 +207,19 @@ const omittedBodyField = "Cutwater-Omitted-Body"
 // that is nothing. It drops the body of a request, and that of an image or another binary
 // file. Text is kept whatever its type, which a server may correct later.
 func ReduceOriginal(record *Record) *Record {
-	if mayBeWAT(record) && record.blockLength <= crawl.MaxRecordBytes {
+	if mayBeWAT(record) && record.blockLength <= crawl.MaxRecordBytes && !record.IsCorrupt() {
 		return record // Parsing an envelope costs more than keeping it.
-	}
-	if recordType := strings.ToLower(record.header.getValue("WARC-Type")); recordType == typeRequest || recordType == typeRevisit {
-		// A Pairer needs these to find the request of each original.
-		fields, _, _ := bytes.Cut(record.block, []byte("\r\n\r\n"))
-		return newRecord(record.header.selectFields(exchangeFields...), fields)
 	}
 	capture := parseOriginal(record)
 	if capture == nil {
-		return nil
+		return reduceToExchange(record)
 	}
 	response := capture.response
 	if mediaType := getMediaType(response.getContentType()); mediaType == "" || isHTML(mediaType) ||
 		capture.isAborted() || !capture.isTruncated() && response.isIncomplete() || response.mayBeHTML() {
+		if record.IsCorrupt() {
+			return reduceToExchange(record)
+		}
 		return record
 	}
 	fields := append(capture.header.selectFields(exchangeFields...), capture.header.selectFields("WARC-Payload-Digest", "Content-Type")...)
@@ -232,19 +230,37 @@ func ReduceOriginal(record *Record) *Record {
 	return newRecord(fields, response.formatBlock())
 }
 
+// reduceToExchange returns as much of record as the pairing of originals with their requests needs.
+func reduceToExchange(record *Record) *Record {
+	var block []byte
+	switch record.getType() {
+	case typeResponse, typeRevisit:
+	case typeRequest:
+		if record.IsCorrupt() {
+			return nil
+		}
+		fallthrough
+	case typeWarcinfo:
+		block, _, _ = bytes.Cut(record.block, []byte("\r\n\r\n"))
+	default:
+		return nil
+	}
+	return newRecord(record.header.selectFields(exchangeFields...), block)
+}
+
 // directiveFields are the HTTP fields that say something about a page besides its body.
 var directiveFields = []string{"Refresh", "X-Robots-Tag", "Link"}
 
-// exchangeFields are those by which a Pairer matches records.
-var exchangeFields = []string{"WARC-Type", "WARC-Record-ID", "WARC-Concurrent-To", "WARC-Target-URI", "WARC-Date"}
+// exchangeFields are those of an Exchange.
+var exchangeFields = []string{"WARC-Type", "WARC-Record-ID", "WARC-Warcinfo-ID", "WARC-Concurrent-To", "WARC-Target-URI", "WARC-Date"}
 
 // ResolveRevisit returns the response record that the crawler would have written for
-// revisit without deduplication, given its original. isVoid says that the request of
-// original voids it. ok is false if the two do not determine that record.
-func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, ok bool) {
+// revisit without deduplication, given its original. isInvalidated says that the request of
+// original invalidates it. ok is false if the two do not determine that record.
+func ResolveRevisit(revisit, original *Record, isInvalidated bool) (resolved *Record, ok bool) {
 	later, err := parseCapture(revisit)
 	merged := parseOriginal(original)
-	if err != nil || merged == nil || !canHaveOriginal(later, merged, isVoid) {
+	if err != nil || merged == nil || !canHaveOriginal(later, merged, isInvalidated) {
 		return nil, false
 	}
 	if response := merged.response; later.hasOwnStatus() {
@@ -277,7 +293,7 @@ func ResolveRevisit(revisit, original *Record, isVoid bool) (resolved *Record, o
 
 // canHaveOriginal rules out a record that only happens to have a key of revisit, such as
 // the redirect that its URL answered with in the same second as the true original.
-func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
+func canHaveOriginal(revisit, candidate *capture, isInvalidated bool) bool {
 	recordID := revisit.header.getURI("WARC-Refers-To")
 	digest, candidateDigest := normalizeDigest(revisit.payloadDigest), normalizeDigest(candidate.payloadDigest)
 	if !revisit.hasOwnStatus() && isEmptyDigest(digest) {
@@ -286,7 +302,7 @@ func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
 	hasSamePayload := digest != "" && digest == candidateDigest
 	hasOtherPayload := digest != "" && len(digest) == len(candidateDigest) && !hasSamePayload // The algorithm is the same.
 	switch {
-	case isVoid && !hasSamePayload, !revisit.hasOwnStatus() && !canLendHeader(candidate, revisit):
+	case isInvalidated && !hasSamePayload, !revisit.hasOwnStatus() && !canReuseHeader(candidate, revisit):
 		return false
 	case revisit.isNotModified() && hasAmbiguousPath(candidate.header.getURI("WARC-Target-URI")):
 		return false
@@ -306,9 +322,9 @@ func canHaveOriginal(revisit, candidate *capture, isVoid bool) bool {
 	return !hasOtherPayload && hasContent(candidate.response.status)
 }
 
-// canLendHeader reports whether the HTTP header of candidate may stand for that of revisit.
+// canReuseHeader reports whether the HTTP header of candidate may stand for that of revisit.
 // Another site can serve the same payload with any header, so its header must add nothing.
-func canLendHeader(candidate, revisit *capture) bool {
+func canReuseHeader(candidate, revisit *capture) bool {
 	if getHost(candidate) == getHost(revisit) {
 		return true
 	}

@@ -35,7 +35,7 @@ func inspectBlock(record *Record, start []byte, stream io.Reader) (blockContent,
 		return blockContent{}, nil
 	}
 	block := io.Reader(rest)
-	verifier := startVerification(record.header, start)
+	verifier := record.startVerification(start)
 	if verifier != nil {
 		block = io.TeeReader(rest, verifier)
 	}
@@ -43,7 +43,8 @@ func inspectBlock(record *Record, start []byte, stream io.Reader) (blockContent,
 	if record.blockLength > maxBlockBytes {
 		record.scannedVerifier = verifier
 	}
-	content.hasWrongDigest = content.hasHeader && verifier != nil && !verifier.isMatch()
+	content.hasWrongDigest = content.hasHeader && verifier != nil && !verifier.isMatch() &&
+		(record.blockLength > maxBlockBytes || !record.withBlock(start).matchesPayloadDigest())
 	content.endsInsideRecord = content.endsInsideRecord && verifier == nil
 	if err == nil && rest.N > 0 {
 		err = io.EOF

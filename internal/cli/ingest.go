@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/loader"
@@ -34,6 +35,7 @@ type ingestOptions struct {
 	priority       api.Priority
 	partition      client.Partition
 	checkpointPath string
+	overrides      input.Overrides
 }
 
 func newIngestCommand() *cobra.Command {
@@ -71,6 +73,8 @@ ingest is always safe to repeat.`,
 	// The cluster stores no plan for these partitions, so client.MaxPartitionCount does not apply.
 	addPartitionFlag(command, &options.partition, math.MaxInt, "ingest only share I, from 1, of N, chosen by a hash of each file's base name")
 	command.Flags().StringVar(&options.checkpointPath, "checkpoint", "", "record progress in `FILE`, and resume from it")
+	command.Flags().BoolVar(&options.overrides.AssumesGET, "assume-get", false, "read a WARC response whose request is missing or ambiguous as a response to a GET")
+	command.Flags().BoolVar(&options.overrides.IgnoresDigests, "ignore-digests", false, "read WARC records that do not match their digests, or follow many zero bytes")
 	return command
 }
 
@@ -113,6 +117,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 		Paths:          arguments,
 		Stdin:          stdin,
 		Partition:      options.partition,
+		Overrides:      options.overrides,
 		Concurrency:    options.concurrency,
 		CheckpointPath: options.checkpointPath,
 		GetIndexID: func(ctx context.Context) (client.Timestamp, error) {
@@ -149,7 +154,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	}
 	if count := summary.SkippedByReason[warc.SkipMissingRequest]; count > 0 {
 		connection.stderr.printLine("%s: no request was found for %s of a crawl that records requests, so the method is unknown; "+
-			"ingest all files of the crawl in one command, as files and without the checkpoint", warc.SkipMissingRequest, formatCount(count, "response"))
+			"ingest all files of the crawl in one command, or pass --assume-get", warc.SkipMissingRequest, formatCount(count, "response"))
 	}
 
 	printErr := connection.printResult(summary, func(rows table) { addIngestRows(rows, summary) })

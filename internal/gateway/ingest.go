@@ -125,6 +125,10 @@ func (s *service) ingestBody(ctx context.Context, incoming *request, batcher *in
 // continues past a page on an unavailable shard, so that the other pages commit.
 func (s *service) submitRecords(ctx context.Context, incoming *request, submission *ingest.Submission) (*api.IngestResponse, error) {
 	defer s.ingestSlots.Release(1)
+	overrides, err := parseInputOverrides(incoming)
+	if err != nil {
+		return nil, err
+	}
 	limits := &s.limits
 	body := newBodyReader(incoming)
 	defer body.Close()
@@ -139,7 +143,7 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 		return s.submitVersion(ctx, held, isBlocked, submission, response)
 	}}
 	var submitErr error
-	err := readRecords(ctx, reader, body, incoming.ContentLength, limits.parseParallelism, func(record input.Record) error {
+	err = readRecords(ctx, reader, body, incoming.ContentLength, limits.parseParallelism, overrides, func(record input.Record) error {
 		if record.Line == nil {
 			submitErr = s.submitRecord(ctx, record, blocked, response)
 		} else {

@@ -43,6 +43,14 @@ paths:
             A `bulk` request is admitted only as fast as earlier ones are indexed, so that `live`
             ones stay fresh. It needs a Content-Length of at most 60 MiB.
           schema: {type: string, enum: [live, bulk], default: live}
+        - name: assume_get
+          in: query
+          description: Reads a WARC response whose request is missing or ambiguous as a response to a GET.
+          schema: {type: boolean, default: false}
+        - name: ignore_digests
+          in: query
+          description: Reads WARC records that do not match their digests, or follow many zero bytes.
+          schema: {type: boolean, default: false}
         - name: create_checkpoint
           in: query
           description: Adds `checkpoint` to the response, at the cost of a commit by the coordinators.

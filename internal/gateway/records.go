@@ -36,10 +36,17 @@ type sequentialParser struct {
 
 var sequentialParserPool = sync.Pool{New: func() any { return &sequentialParser{buffer: bufio.NewReaderSize(nil, 256<<10)} }}
 
+func parseInputOverrides(incoming *request) (overrides input.Overrides, err error) {
+	if overrides.AssumesGET, err = incoming.getBool("assume_get"); err == nil {
+		overrides.IgnoresDigests, err = incoming.getBool("ignore_digests")
+	}
+	return overrides, err
+}
+
 // readRecords is revisit.ReadStream for a request body, except that handle must not
 // keep a record's Change, and gets a line past maxUnreservedLinkBytes unparsed. Closing
 // body must interrupt a read of reader.
-func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, parallelism int, handle func(input.Record) error) error {
+func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, parallelism int, overrides input.Overrides, handle func(input.Record) error) error {
 	if contentLength > 0 && contentLength <= maxSequentialBodyBytes {
 		defer closeOnCancel(ctx, body)()
 		head := make([]byte, 1)
@@ -54,7 +61,7 @@ func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentL
 	}
 	budget := input.NewBudget(parallelism)
 	budget.MaxLinkBytes = maxUnreservedLinkBytes
-	err := revisit.ReadStream(ctx, reader, budget, handle)
+	err := revisit.ReadStream(ctx, reader, budget, overrides, handle)
 	if err != nil {
 		return err
 	}

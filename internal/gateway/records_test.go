@@ -24,7 +24,7 @@ func TestSequentialAndParallelParsingYieldTheSameRecords(t *testing.T) {
 		content := strings.Join(rapid.SliceOfN(anyLine, 2, 6).Draw(t, "lines"), "\n")
 		listRecords := func(contentLength int) (records []string) {
 			body := io.NopCloser(strings.NewReader(content))
-			require.NoError(t, readRecords(t.Context(), body, body, int64(contentLength), 2, func(record input.Record) error {
+			require.NoError(t, readRecords(t.Context(), body, body, int64(contentLength), 2, input.Overrides{}, func(record input.Record) error {
 				description := fmt.Append(nil, record.Position, record.Err, record.LinkStats)
 				if record.Change != nil {
 					description = jsonl.AppendLine(description, record.Change)
@@ -42,7 +42,7 @@ func TestCancellationInterruptsSequentialParsing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	body, writer := io.Pipe()
 	go func() { _, _ = io.WriteString(writer, "{}\n") }()
-	err := readRecords(ctx, body, body, 100, 1, func(input.Record) error {
+	err := readRecords(ctx, body, body, 100, 1, input.Overrides{}, func(input.Record) error {
 		cancel()
 		return nil
 	})

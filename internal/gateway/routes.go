@@ -50,7 +50,7 @@ func listRoutes() []route {
 	}
 	return []route{
 		{get, "/v1/ready", public, (*service).handleReady, nil, 0, nil},
-		{post, "/v1/ingest", write, (*service).handleIngest, []string{"priority", "create_checkpoint"}, 0, nil},
+		{post, "/v1/ingest", write, (*service).handleIngest, []string{"priority", "create_checkpoint", "assume_get", "ignore_digests"}, 0, nil},
 		{post, "/v1/check-ingest", write, (*service).handleIngestCheck, []string{"checkpoint"}, 0, nil},
 		{post, "/v1/wait", read, (*service).handleWait, []string{"through", "index_id"}, 0, waits},
 		{get, "/v1/count", read, (*service).handleCount, reading("url", followRedirectsParameter), queryTimeout, queries},

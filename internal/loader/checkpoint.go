@@ -25,7 +25,7 @@ const checkpointInterval = 5 * time.Second
 
 // readerVersion changes whenever the records of a file are counted or interpreted differently.
 // An entry of another version is ignored, since its count would skip other records.
-const readerVersion = 2
+const readerVersion = 3
 
 // checkpointHeader is the first line of a checkpoint file.
 type checkpointHeader struct {
@@ -37,6 +37,8 @@ type fileVersion struct {
 	Path         string `json:"path"`
 	Size         int64  `json:"size"`
 	ModifiedTime int64  `json:"modified_unix_ns"`
+	// IgnoresDigests is that of input.Overrides, which changes how the content divides into records.
+	IgnoresDigests bool `json:"ignores_digests,omitempty"`
 }
 
 // fileProgress covers a prefix of a file whose valid records are all committed.
@@ -149,7 +151,7 @@ func (c *checkpoint) writeHeader(indexID client.Timestamp) error {
 
 // restoreProgress sets the progress of files, and returns them without the checkpoint
 // file itself, which may lie in an input directory.
-func (c *checkpoint) restoreProgress(files []*inputFile) ([]*inputFile, error) {
+func (c *checkpoint) restoreProgress(files []*inputFile, ignoresDigests bool) ([]*inputFile, error) {
 	checkpointInfo, err := c.file.Stat()
 	if err != nil {
 		return nil, err
@@ -170,7 +172,7 @@ func (c *checkpoint) restoreProgress(files []*inputFile) ([]*inputFile, error) {
 			// JSON holds only valid UTF-8.
 			absolutePath = strconv.Quote(absolutePath)
 		}
-		file.version = fileVersion{absolutePath, file.info.Size(), file.info.ModTime().UnixNano()}
+		file.version = fileVersion{absolutePath, file.info.Size(), file.info.ModTime().UnixNano(), ignoresDigests}
 		file.progress = c.progress[file.version]
 		file.resumedRecordCount, file.hasPendingRevisits = file.progress.RecordCount, file.progress.PendingRevisitCount > 0
 	}
@@ -203,7 +205,7 @@ func (c *checkpoint) recordProgress(file *inputFile) error {
 
 func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
-	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() || file.hasMissingRequest.Load() })
+	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() || file.hasUnknownMethod.Load() })
 	for file := range c.unsaved {
 		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress, readerVersion, c.clusterCheckpoint}); err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)

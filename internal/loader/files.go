@@ -39,8 +39,10 @@ type inputFile struct {
 	version fileVersion
 	// isModified reports that the file was read in another version.
 	isModified atomic.Bool
-	// hasMissingRequest reports a skipped response whose request a later run may find in a new file.
-	hasMissingRequest atomic.Bool
+	// hasUnknownMethod reports a skipped response that a later run may commit, given a new file or AssumesGET.
+	hasUnknownMethod atomic.Bool
+	// hasIndexedRequests reports that the resolver has the requests of the file.
+	hasIndexedRequests bool
 	// resumedRecordCount is the number of leading records that earlier runs have settled.
 	resumedRecordCount int64
 	// hasPendingRevisits reports that earlier runs left revisits among them unresolved.

@@ -16,7 +16,6 @@ import (
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/revisit"
-	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 const (
@@ -28,10 +27,11 @@ const (
 
 // inputReader adds the records of files to a pipeline.
 type inputReader struct {
-	pipeline *pipeline
-	stdin    io.Reader
-	budget   *input.Budget
-	resolver revisit.Resolver
+	pipeline  *pipeline
+	stdin     io.Reader
+	budget    *input.Budget
+	overrides input.Overrides
+	resolver  *revisit.Resolver
 	// allFiles has the files of every partition and of earlier runs.
 	allFiles     []*inputFile
 	indexAllOnce sync.Once
@@ -103,14 +103,14 @@ func (r *inputReader) visitFile(file *inputFile, read func(*inputFile, io.Reader
 // parses other records on all cores, and adds their changes as JSON lines.
 func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io.Reader) error {
 	options := input.Options{
-		Budget: r.budget, SkipCount: file.resumedRecordCount, KeepLines: true,
+		Overrides: r.overrides, Budget: r.budget, SkipCount: file.resumedRecordCount, KeepLines: true,
 		OnConsumed: func(byteCount int64) { r.pipeline.readBytes.Add(byteCount) },
 	}
 	if file.info == nil {
 		options.VisitWARC = r.resolver.RetainRecord
 		options.OnWait = func() {
-			r.pipeline.reportMessage(file.getName() + ": WARC responses without a request record wait for the end of the input; " +
-				"to commit them while it runs, write a request record for each")
+			r.pipeline.reportMessage(file.getName() + ": WARC responses that are not linked to a request wait for the end of the input; " +
+				"to commit them while it runs, write a request record for each, and link the two with WARC-Concurrent-To")
 		}
 	} else {
 		options.FindRequest = r.newRequestFinder(ctx, file)
@@ -123,8 +123,8 @@ func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io
 	var line []byte
 	return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
 		settledCount--
-		if record.SkipReason == warc.SkipMissingRequest {
-			file.hasMissingRequest.Store(true)
+		if hasUnknownMethod(record) {
+			file.hasUnknownMethod.Store(true)
 		}
 		if isSettled := settledCount >= 0; record.Revisit != nil {
 			return r.deferRevisit(ctx, file, record, isSettled)
@@ -143,6 +143,7 @@ func (r *inputReader) addRecord(ctx context.Context, source recordSource, record
 	case record.Line != nil:
 		return r.pipeline.addLine(ctx, source, record.Line, 0)
 	case record.Change == nil:
+		r.reportUnknownMethod(source, record.SkipReason)
 		return r.pipeline.addSkip(ctx, source, record.SkipReason)
 	}
 	*line = jsonl.AppendLine((*line)[:0], record.Change)

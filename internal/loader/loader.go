@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/revisit"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -22,6 +23,8 @@ type Config struct {
 	Stdin io.Reader
 	// Partition selects among the files of Paths.
 	Partition client.Partition
+	// Overrides accept ambiguous WARC input.
+	Overrides input.Overrides
 	// Concurrency is the number of requests in flight. It must be positive.
 	Concurrency int
 	// CheckpointPath is empty if no progress is recorded.
@@ -34,8 +37,9 @@ type Config struct {
 	// Send commits one request body, with retries. Calls are concurrent. If attemptCount
 	// is 1, body is reused after the call.
 	Send func(ctx context.Context, body []byte) (response *api.IngestResponse, attemptCount int, err error)
-	// Report receives an unescaped message for each rejected record, for each unreadable or
-	// ignored file, and for a stream whose responses wait for its end. Calls are sequential.
+	// Report receives an unescaped message for each rejected record, for each response whose method is
+	// unknown, for each unreadable or ignored file, and for a stream whose responses wait for its end.
+	// Calls are sequential.
 	Report func(message string)
 }
 
@@ -123,7 +127,7 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
 		return err
 	}
 	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, l.indexID); err == nil {
-		l.files, err = l.checkpoint.restoreProgress(l.files)
+		l.files, err = l.checkpoint.restoreProgress(l.files, l.config.Overrides.IgnoresDigests)
 	}
 	if err == nil && l.checkpoint.clusterCheckpoint != 0 {
 		err = l.config.CheckCommits(ctx, l.checkpoint.clusterCheckpoint)
@@ -141,7 +145,10 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
 // Run sends the records of all files. It fails if a request or the checkpoint does, or
 // if ctx ends; invalid input is only counted. The summary is valid in every case.
 func (l *Loader) Run(ctx context.Context) (*Summary, error) {
-	reader := &inputReader{pipeline: l.pipeline, stdin: l.config.Stdin, budget: input.NewBudget(0), allFiles: l.allFiles}
+	reader := &inputReader{
+		pipeline: l.pipeline, stdin: l.config.Stdin, budget: input.NewBudget(0), allFiles: l.allFiles,
+		overrides: l.config.Overrides, resolver: revisit.NewResolver(l.config.Overrides),
+	}
 	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, l.files) })
 	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = l.ignoredCount, l.resumed.RecordCount, l.resumed.RejectedCount
 	summary.Complete = err == nil && summary.UnreadableFiles == 0

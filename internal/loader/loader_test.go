@@ -22,6 +22,9 @@ import (
 
 const testIndexID = 7
 
+// windowRecordCount is the size of the pairing window.
+const windowRecordCount = 16 << 10
+
 // testLoad is a Config whose gateway records the lines that it gets.
 type testLoad struct {
 	Config
@@ -163,7 +166,7 @@ func TestLoadContinuesWithoutTemporaryDirectory(t *testing.T) {
 
 func TestRequestIsFoundAtAnyDistanceAndInAnyFile(t *testing.T) {
 	const page = "HTTP/1.1 200 OK\r\nContent-Type: text/html\r\n\r\n"
-	distance := strings.Repeat(formatWARCRecord("WARC-Type: metadata\r\n", ""), warc.PairingWindowRecords)
+	distance := strings.Repeat(formatWARCRecord("WARC-Type: metadata\r\n", ""), windowRecordCount)
 	for method, expectedCount := range map[string]int64{"GET": 1, "HEAD": 0} {
 		for _, fields := range [][2]string{
 			{"WARC-Record-ID: <urn:a>\r\n", "WARC-Concurrent-To: <urn:a>\r\n"},

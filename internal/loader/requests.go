@@ -2,24 +2,29 @@ package loader
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
 
 // newRequestFinder returns the input.Options.FindRequest of a regular file. Its first call
-// reads the input again, so a crawl whose requests are all near their responses pays nothing.
-func (r *inputReader) newRequestFinder(ctx context.Context, file *inputFile) func(*warc.Exchange) (warc.RequestKind, error) {
+// reads the input again, so a crawl whose requests are all linked to their responses pays nothing.
+func (r *inputReader) newRequestFinder(ctx context.Context, file *inputFile) func(*warc.Exchange) (warc.RequestKinds, error) {
 	indexRequests := sync.OnceValue(func() error {
 		r.indexAllOnce.Do(func() { r.indexAllRequests(ctx) })
+		if file.hasIndexedRequests {
+			return nil
+		}
 		return r.indexFileRequests(ctx, file, true)
 	})
-	return func(response *warc.Exchange) (warc.RequestKind, error) {
+	return func(response *warc.Exchange) (warc.RequestKinds, error) {
 		if err := indexRequests(); err != nil {
-			return warc.RequestUnrecorded, err
+			return 0, err
 		}
 		return r.resolver.FindRequest(response)
 	}
@@ -43,5 +48,22 @@ func (r *inputReader) indexFileRequests(ctx context.Context, file *inputFile, is
 		return err
 	}
 	defer stream.Close()
-	return r.resolver.IndexRequests(ctx, stream, isExhaustive)
+	file.hasIndexedRequests, err = r.resolver.IndexRequests(ctx, stream, isExhaustive)
+	return err
+}
+
+// unknownMethodCauses explains each skip reason of a response that may be a page.
+var unknownMethodCauses = map[string]string{
+	warc.SkipMissingRequest:   "the request of this response is not in the input",
+	warc.SkipAmbiguousRequest: "no ID links this response to one of the differing requests for its URL",
+}
+
+func hasUnknownMethod(record input.Record) bool {
+	return record.SkipReason != "" && unknownMethodCauses[record.SkipReason] != ""
+}
+
+func (r *inputReader) reportUnknownMethod(source recordSource, skipReason string) {
+	if cause := unknownMethodCauses[skipReason]; cause != "" {
+		r.pipeline.reportMessage(fmt.Sprintf("%s: %s: skipped, since %s; --assume-get accepts it (%s)", source.file.getName(), source.position, cause, skipReason))
+	}
 }

@@ -40,7 +40,7 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	var line []byte
 	needsRetry := make([]bool, len(files))
 	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
-		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil || record.SkipReason == warc.SkipMissingRequest
+		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil || hasUnknownMethod(record)
 		source := recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}
 		if sighting := warc.NewSighting(record.Revisit, time.Now()); sighting != nil {
 			if err := r.addRecord(ctx, source, input.Record{Change: sighting}, &line); err != nil {

@@ -6,6 +6,9 @@ import (
 	"os"
 )
 
+// ErrStorage marks a failure of a temporary file.
+var ErrStorage = errors.New("buffer input in a temporary file (TMPDIR sets the directory)")
+
 // Create returns a file in os.TempDir that has no name, so that closing it or a crash frees it.
 func Create() (*os.File, error) {
 	file, err := os.CreateTemp("", "cutwater-input-")

@@ -1,13 +1,12 @@
-package revisit
+package tempfile
 
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
-
-	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 )
 
 const (
@@ -19,17 +18,22 @@ const (
 	bucketBytes = 4096
 )
 
-// table is a hash table in two unlinked temporary files, which the first setValue creates.
-// It has no cache but that of the operating system, and is safe for concurrent use. A key
-// is represented by its 128-bit hash.
+// Table is a hash table in two unlinked temporary files. It has no cache but that of the operating
+// system, and is safe for concurrent use. A key is represented by its 128-bit hash. The zero value
+// is empty. Each error wraps ErrStorage, and all later calls repeat it.
 //
 // An embedded database needs named files, which a killed process would leave behind.
-type table struct {
+type Table struct {
+	// MaxMemoryBytes is the size up to which the content stays in memory, and no file is created.
+	MaxMemoryBytes int
+
 	mutex           sync.RWMutex
+	valueByHash     map[keyHash][]byte
+	memoryBytes     int
 	buckets, values *os.File
 	// bucketCount is a power of two, or zero before the files exist.
 	bucketCount, valueBytes int64
-	// err is the first failure of a write, after which the content is undefined.
+	// err is the first failure, after which the content is undefined.
 	err error
 }
 
@@ -58,16 +62,30 @@ func hashKey(key string) keyHash {
 	return keyHash(digest[:])
 }
 
-func (t *table) getValue(key string) (value []byte, found bool, err error) {
+// GetValue returns a value that the caller must not modify.
+func (t *Table) GetValue(key string) (value []byte, found bool, err error) {
+	if value, found, err = t.readValue(key); err != nil {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.err = err
+	}
+	return value, found, wrapStorageError(err)
+}
+
+func (t *Table) readValue(key string) (value []byte, found bool, err error) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if t.err != nil || t.bucketCount == 0 {
-		return nil, false, wrapStorageError(t.err)
+	if t.err != nil || t.bucketCount == 0 && len(t.valueByHash) == 0 {
+		return nil, false, t.err
+	}
+	hash := hashKey(key)
+	if t.bucketCount == 0 {
+		value, found = t.valueByHash[hash]
+		return value, found, nil
 	}
 	var current bucket
-	hash := hashKey(key)
 	if _, err := t.buckets.ReadAt(current[:], hash.getBucketIndex(t.bucketCount)*bucketBytes); err != nil {
-		return nil, false, wrapStorageError(err)
+		return nil, false, err
 	}
 	slot, found := current.findSlot(hash)
 	if !found {
@@ -75,42 +93,72 @@ func (t *table) getValue(key string) (value []byte, found bool, err error) {
 	}
 	value = make([]byte, binary.LittleEndian.Uint64(slot[hashBytes+8:]))
 	if _, err := t.values.ReadAt(value, int64(binary.LittleEndian.Uint64(slot[hashBytes:]))); err != nil {
-		return nil, false, wrapStorageError(err)
+		return nil, false, err
 	}
 	return value, true, nil
 }
 
-func (t *table) getError() error {
+// GetError returns the first failure of any call.
+func (t *Table) GetError() error {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return wrapStorageError(t.err)
 }
 
-// setValue does not reclaim the space of the value that it replaces.
-func (t *table) setValue(key string, value []byte) error {
+// SetValue may retain value. It does not reclaim the space of the value that it replaces.
+func (t *Table) SetValue(key string, value []byte) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.err == nil && t.bucketCount == 0 {
-		t.err = t.createFiles()
-	}
-	if t.err == nil {
+	switch {
+	case t.err != nil:
+	case t.bucketCount > 0:
 		t.err = t.writeValue(hashKey(key), value)
+	default:
+		t.err = t.bufferValue(hashKey(key), value)
 	}
 	return wrapStorageError(t.err)
 }
 
-func (t *table) createFiles() (err error) {
-	if t.buckets, err = tempfile.Create(); err != nil {
+func (t *Table) bufferValue(hash keyHash, value []byte) error {
+	const mapEntryBytes = 64
+	if t.valueByHash == nil {
+		t.valueByHash = map[keyHash][]byte{}
+	}
+	t.valueByHash[hash] = value
+	if t.memoryBytes += mapEntryBytes + len(value); t.memoryBytes <= t.MaxMemoryBytes {
+		return nil
+	}
+	if err := t.createFiles(); err != nil {
 		return err
 	}
-	if t.values, err = tempfile.Create(); err != nil {
+	for hash, value := range t.valueByHash {
+		if err := t.writeValue(hash, value); err != nil {
+			return err
+		}
+	}
+	t.valueByHash = nil
+	return nil
+}
+
+func wrapStorageError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrStorage, err)
+}
+
+func (t *Table) createFiles() (err error) {
+	if t.buckets, err = Create(); err != nil {
+		return err
+	}
+	if t.values, err = Create(); err != nil {
 		return err
 	}
 	t.bucketCount = 1
 	return t.buckets.Truncate(bucketBytes)
 }
 
-func (t *table) writeValue(hash keyHash, value []byte) error {
+func (t *Table) writeValue(hash keyHash, value []byte) error {
 	var current bucket
 	offset := hash.getBucketIndex(t.bucketCount) * bucketBytes
 	if _, err := t.buckets.ReadAt(current[:], offset); err != nil {
@@ -135,7 +183,7 @@ func (t *table) writeValue(hash keyHash, value []byte) error {
 }
 
 // doubleBuckets splits each bucket between its index and that index plus t.bucketCount.
-func (t *table) doubleBuckets() error {
+func (t *Table) doubleBuckets() error {
 	for index := range t.bucketCount {
 		var current bucket
 		if _, err := t.buckets.ReadAt(current[:], index*bucketBytes); err != nil {
@@ -158,9 +206,11 @@ func (t *table) doubleBuckets() error {
 	return nil
 }
 
-func (t *table) close() {
+// Close frees the content.
+func (t *Table) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	// The content is not needed, and closing a nil file is harmless.
 	_, _, t.err = t.buckets.Close(), t.values.Close(), os.ErrClosed
+	t.valueByHash = nil
 }

@@ -1,0 +1,84 @@
+package input
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Each test in this file builds one input from two histories that require different results.
+// journal/warc-ambiguous-input.md has the arguments.
+
+// Without a digest or an HTTP Content-Length, these bytes are also a valid file of two records.
+func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {
+	forged := string(formatForgedRecord())
+	miscounted := formatMiscountedDownload("", "", "start", "\r\n\r\n"+strings.TrimSuffix(forged, "\r\n\r\n"))
+	require.Equal(t, formatMiscountedDownload("", "", "start", "")+forged, miscounted)
+	require.Equal(t, []string{"non_html", "live"}, listResponseOutcomes(readAll(t, []byte(miscounted))))
+}
+
+func TestFlippedBitInLineOfZstdFrameWithoutChecksum(t *testing.T) {
+	frame := storeZstd(t, []byte(formatLine(0)))
+	frame[bytes.Index(frame, []byte("com/0"))+len("com/")] ^= 1
+	require.Equal(t, storeZstd(t, []byte(strings.Replace(formatLine(0), "com/0", "com/1", 1))), frame, "the intact frame of another line")
+	require.Equal(t, []string{"/1"}, listPaths(readAll(t, frame)))
+}
+
+func TestOverwrittenMemberHasBytesOfCutDownload(t *testing.T) {
+	first, last := compressGzip(t, []byte(formatWARCRecord(0))), compressGzip(t, formatForgedRecord())
+	overwriteStart := func(members []byte, byteCount int) []byte {
+		return slices.Concat(first, bytes.Repeat([]byte{0xFF}, byteCount), members[byteCount:])
+	}
+	download := storeGzip(t, formatDownload("", slices.Concat(make([]byte, 500), last)))
+	damagedBytes := bytes.Index(download, last)
+	forgedFile := overwriteStart(download[:damagedBytes+len(last)], damagedBytes)
+
+	// In this file the crawler has written last, after a member of damagedBytes.
+	overheadBytes := len(storeGzip(t, formatDownload("", make([]byte, 500)))) - 500
+	ownMember := storeGzip(t, formatDownload("", make([]byte, damagedBytes-overheadBytes)))
+	require.Equal(t, overwriteStart(slices.Concat(ownMember, last), len(ownMember)), forgedFile)
+
+	records := readFromFileAndPipe(t, forgedFile)
+	require.Equal(t, []string{"/0"}, listPaths(records))
+	require.ErrorContains(t, records[1].Err, fmt.Sprint("starts at byte ", len(first)+damagedBytes))
+}
+
+func TestFlippedBitInPlainInputHasBytesOfIntactFile(t *testing.T) {
+	for name, formatRecord := range map[string]func(int) string{"jsonl": formatLine, "WARC header": formatDigestedRecord} {
+		damaged := []byte(formatRecord(0))
+		damaged[bytes.Index(damaged, []byte("com/0"))+len("com/")] ^= 1
+		require.Equal(t, formatRecord(1), string(damaged), name)
+		require.Equal(t, []string{"/1"}, listPaths(readAll(t, damaged)), name)
+	}
+}
+
+func TestInputWithoutPOSTRecordHasBytesOfCrawlOfGETs(t *testing.T) {
+	formatCrawl := func(description string, lostIndex int) string {
+		return strings.Join(slices.Delete(formatFetches(strings.Fields(description)), lostIndex, lostIndex+1), "")
+	}
+	// A tool has removed the requests.
+	withoutRequests := formatCrawl("POST/a -/a", 0)
+	require.Equal(t, formatCrawl("GET/a -/a", 0), withoutRequests)
+	require.Equal(t, []string{"/a"}, listPaths(readAll(t, []byte(withoutRequests))))
+
+	// The POST is in a file that is not given, and a GET has failed during it.
+	rotated := formatCrawl("POST/a GET/a -/a", 0)
+	require.Equal(t, strings.Join(formatFetches([]string{"GET/a", "-/a"}), ""), rotated)
+	require.Equal(t, []string{"/a"}, listPaths(readAll(t, []byte(rotated))))
+}
+
+func TestForgeryWithCrawlersIDHasBytesOfRestartedCrawl(t *testing.T) {
+	record, head := []byte(formatIdentifiedRecord(1)), []byte("start")
+	formatKilledDownload := func(payload []byte, writtenBytes int) []byte {
+		download := []byte(formatMiscountedDownload(warcinfoField, "", string(payload)+strings.Repeat("x", 1000-len(payload)), ""))
+		return download[:bytes.Index(download, head)+writtenBytes]
+	}
+	forged := formatKilledDownload(slices.Concat(head, record), len(head)+len(record))
+	restarted := slices.Concat(formatKilledDownload(head, len(head)), record)
+	require.Equal(t, restarted, forged)
+	require.Equal(t, []string{"invalid_warc", "live"}, listResponseOutcomes(readAll(t, restarted)))
+}

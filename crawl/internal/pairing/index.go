@@ -1,0 +1,175 @@
+package pairing
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/crawl/internal/tempfile"
+	"github.com/cutwater/cutwater/crawl/warc"
+)
+
+const (
+	// An unlinked response may answer each unlinked request for its URI in the same or an adjacent
+	// interval of intervalDuration. That exceeds the timeouts of crawlers, and separates recrawls.
+	intervalDuration = 10 * time.Minute
+	// maxIndexMemoryBytes is the size at which an Index moves to temporary files.
+	maxIndexMemoryBytes = 16 << 20
+)
+
+// Index has the unlinked records of a whole input. Its results do not depend on the order in which
+// they are added. It is safe for concurrent use.
+type Index struct {
+	// mutex makes each update of a summary atomic.
+	mutex sync.Mutex
+	table tempfile.Table
+}
+
+// NewIndex returns an empty Index. Close frees its temporary files.
+func NewIndex() *Index { return &Index{table: tempfile.Table{MaxMemoryBytes: maxIndexMemoryBytes}} }
+
+// Close makes later calls of FindRequest fail.
+func (x *Index) Close() { x.table.Close() }
+
+// summary describes the records that have one key.
+type summary struct {
+	// surplusCount is the number of requests less the number of responses.
+	surplusCount int64
+	kinds        warc.RequestKinds
+	// firstDates has the earliest date, in Unix microseconds, for each bit of kinds.
+	firstDates [8]int64
+}
+
+func (s *summary) addSummary(other summary) {
+	for index, date := range other.firstDates {
+		if kind := warc.RequestKinds(1 << index); other.kinds&kind != 0 && (s.kinds&kind == 0 || date < s.firstDates[index]) {
+			s.firstDates[index] = date
+		}
+	}
+	s.surplusCount += other.surplusCount
+	s.kinds |= other.kinds
+}
+
+// getKindsThrough omits the kinds that only requests after date have.
+func (s *summary) getKindsThrough(date int64) warc.RequestKinds {
+	kinds := s.kinds
+	for index, firstDate := range s.firstDates {
+		if firstDate > date {
+			kinds &^= 1 << index
+		}
+	}
+	return kinds
+}
+
+// AddUnlinked is a Window.VisitUnlinked. FindRequest reports its failure.
+func (x *Index) AddUnlinked(exchange *warc.Exchange) {
+	if exchange.Role == warc.RoleResponse {
+		x.addSummary(formatIntervalKey(exchange, parseDate(exchange), 0), summary{surplusCount: -1})
+		return
+	}
+	x.AddRequestIDs(exchange)
+	date, request := parseDate(exchange), summary{surplusCount: 1, kinds: exchange.Request}
+	request.firstDates[bits.TrailingZeros8(uint8(exchange.Request))] = date
+	x.addSummary(formatIntervalKey(exchange, date, 0), request)
+	x.addSummary(formatDateKey(exchange, date), request)
+	if exchange.Request != warc.RequestPage {
+		x.addSummary(formatURIKey(exchange), request)
+	}
+}
+
+// AddRequestIDs is a Window.VisitNonAdjacent. FindRequest reports its failure.
+func (x *Index) AddRequestIDs(request *warc.Exchange) {
+	for _, key := range listIDKeys(request) {
+		x.addSummary(key, summary{kinds: request.Request})
+	}
+}
+
+// FindRequest returns the kinds of all requests that an unlinked response may answer. If
+// assumesGET is set, it returns the one that invalidates least, preferring those with its date.
+func (x *Index) FindRequest(response *warc.Exchange, assumesGET bool) (warc.RequestKinds, error) {
+	kinds := x.loadSummary(listIDKeys(response)...).kinds
+	var sameDateKinds warc.RequestKinds
+	isAbsent, hasTooFewRequests := false, false
+	if kinds == 0 {
+		date := parseDate(response)
+		candidates := x.loadSummary(formatIntervalKey(response, date, -1), formatIntervalKey(response, date, 0), formatIntervalKey(response, date, 1))
+		kinds, sameDateKinds = candidates.kinds, x.loadSummary(formatDateKey(response, date)).kinds
+		if sameDateKinds != 0 {
+			kinds = candidates.getKindsThrough(date)
+		}
+		isAbsent, hasTooFewRequests = kinds == 0 || len(response.ConcurrentIDs) > 0, kinds != 0 && candidates.surplusCount < 0
+		if kinds == 0 && !assumesGET {
+			kinds = x.loadSummary(formatURIKey(response)).kinds // The fetch may have outlasted the intervals.
+		}
+	}
+	switch {
+	case assumesGET:
+		kinds = cmp.Or(sameDateKinds, kinds, warc.RequestPage)
+		kinds &= -kinds
+	case hasTooFewRequests, isAbsent && response.ExpectsRequest:
+		kinds |= warc.RequestMissing
+	case isAbsent:
+		kinds |= warc.RequestPage
+	}
+	return kinds, x.table.GetError()
+}
+
+func (x *Index) addSummary(key string, added summary) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	added.addSummary(x.loadSummary(key))
+	value := binary.AppendVarint([]byte{byte(added.kinds)}, added.surplusCount)
+	for _, date := range added.firstDates {
+		value = binary.AppendVarint(value, date)
+	}
+	_ = x.table.SetValue(key, value) // The table keeps its first error.
+}
+
+// loadSummary returns the sum of the summaries of keys. The table keeps its first error.
+func (x *Index) loadSummary(keys ...string) (total summary) {
+	for _, key := range keys {
+		value, found, _ := x.table.GetValue(key)
+		if !found {
+			continue
+		}
+		stored, rest := summary{kinds: warc.RequestKinds(value[0])}, value[1:]
+		readVarint := func() int64 {
+			number, length := binary.Varint(rest)
+			rest = rest[length:]
+			return number
+		}
+		stored.surplusCount = readVarint()
+		for index := range stored.firstDates {
+			stored.firstDates[index] = readVarint()
+		}
+		total.addSummary(stored)
+	}
+	return total
+}
+
+func parseDate(exchange *warc.Exchange) (unixMicroseconds int64) {
+	date, _ := warc.ParseDate(exchange.Date) // All invalid dates are equal.
+	return date.UnixMicro()
+}
+
+// listIDKeys includes the URI, which distinguishes records with a duplicate ID.
+func listIDKeys(exchange *warc.Exchange) (keys []string) {
+	for _, id := range listLinkIDs(exchange) {
+		keys = append(keys, "id "+strconv.FormatBool(id.isOfRequest)+" "+id.recordID+" "+exchange.TargetURI)
+	}
+	return keys
+}
+
+// formatURIKey is that of the requests of any date whose kind is not RequestPage.
+func formatURIKey(exchange *warc.Exchange) string { return "uri " + exchange.TargetURI }
+
+func formatDateKey(exchange *warc.Exchange, date int64) string {
+	return "date " + strconv.FormatInt(date, 10) + " " + exchange.TargetURI
+}
+
+func formatIntervalKey(exchange *warc.Exchange, date, intervalOffset int64) string {
+	return "interval " + strconv.FormatInt(date/intervalDuration.Microseconds()+intervalOffset, 10) + " " + exchange.TargetURI
+}

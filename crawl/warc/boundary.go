@@ -1,0 +1,117 @@
+package warc
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+const (
+	// maxPaddingBytes is less than the mandatory fields of a record with a payload. More zeros
+	// can have overwritten such a header, so that the bytes after them are payload.
+	maxPaddingBytes = 128
+	// maxLengthErrorBytes bounds the distance between the declared and the true end of a block.
+	// No record that changes a page fits in it.
+	maxLengthErrorBytes = 64
+
+	ignoreDigestsHint = "--ignore-digests accepts it"
+)
+
+// skipZeros consumes the zero bytes at the current offset.
+func (r *Reader) skipZeros() {
+	for {
+		if next, err := r.stream.Peek(1); err != nil || next[0] != 0 {
+			return // The stream repeats its error.
+		}
+		buffered, _ := r.stream.Peek(r.stream.Buffered())
+		zeroCount := len(buffered) - len(trimLeadingZeros(buffered))
+		r.retainSeparator(buffered[:zeroCount])
+		r.separatorZeroCount += int64(zeroCount)
+		_, _ = r.stream.Discard(zeroCount)
+	}
+}
+
+func trimLeadingZeros(data []byte) []byte { return bytes.TrimLeft(data, "\x00") }
+
+func (r *Reader) isWholeMember(startOffset, endOffset int64) bool {
+	return r.IsPreviousMember != nil && r.IsPreviousMember(startOffset, endOffset)
+}
+
+// checkBoundary returns a rejection if the header that was just read may lie in a payload.
+// headerText has its bytes after the version line.
+func (r *Reader) checkBoundary(fields header, headerText []byte) error {
+	if r.HasTrustedFraming || r.previous != nil && r.isWholeMember(r.previousOffset, r.recordOffset) {
+		return nil
+	}
+	if r.separatorZeroCount > maxPaddingBytes && !r.IgnoresDigests {
+		return r.rejectBoundary(headerText, "%d zero bytes precede the record, and may have overwritten others", r.separatorZeroCount)
+	}
+	if r.previous == nil || r.authenticator.sharesID(fields) {
+		return nil
+	}
+	if r.previous.hasDigestMismatch() && !r.hasMiscountedLineBreaks() {
+		return r.rejectBoundary(headerText, "the preceding record, for %.120q, does not match its WARC-Block-Digest, so its Content-Length may be too short",
+			r.previous.header.getValue("WARC-Target-URI"))
+	}
+	return r.checkPreviousLength(headerText)
+}
+
+// rejectBoundary pushes the current header back, so that resynchronization starts with it.
+func (r *Reader) rejectBoundary(headerText []byte, format string, arguments ...any) error {
+	r.pushBack(slices.Concat(r.versionLine, headerText))
+	return crawl.NewRejection(crawl.ReasonInvalidWARC, format+" ("+ignoreDigestsHint+")", arguments...)
+}
+
+// hasMiscountedLineBreaks reports whether the previous record matches its digest if it ends at the
+// terminator before the current header. A length that is off by line breaks passes peekTerminator.
+func (r *Reader) hasMiscountedLineBreaks() bool {
+	separator, isComplete := bytes.CutSuffix(r.separator, r.versionLine)
+	if !isComplete || r.previous.blockLength > maxBlockBytes || string(separator) == terminator {
+		return false
+	}
+	block, isTerminated := bytes.CutSuffix(slices.Concat(r.previous.block, bytes.TrimRight(separator, "\x00")), []byte(terminator))
+	return isTerminated && r.previous.withBlock(block).compareDigests() == digestMatches
+}
+
+// skipToTrueEnd is called if record does not end after block, which was just read. It advances to
+// a record end within maxLengthErrorBytes that a member, a digest or the HTTP header confirms.
+func (r *Reader) skipToTrueEnd(record *Record, block []byte) (found bool) {
+	blockOffset := r.getOffset() - int64(len(block))
+	following, _ := r.stream.Peek(maxLengthErrorBytes + len(terminator) + maxPaddingBytes + maxVersionLineBytes) // The stream repeats its error.
+	data := slices.Concat(block, following)
+	for length := max(0, len(block)-maxLengthErrorBytes); length <= min(len(data), len(block)+maxLengthErrorBytes); length++ {
+		if !isRecordEnd(data[length:]) {
+			continue
+		}
+		nextOffset := blockOffset + int64(len(data)-len(trimLeadingZeros(data[length+len(terminator):])))
+		if r.isWholeMember(r.recordOffset, nextOffset) || record.withBlock(data[:length]).hasConfirmedLength() {
+			r.pushBack(block[min(length, len(block)):])
+			_, _ = r.stream.Discard(max(0, length-len(block)))
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Record) withBlock(block []byte) *Record {
+	return &Record{header: r.header, block: block, blockLength: int64(len(block)), ignoresDigests: r.ignoresDigests}
+}
+
+// hasConfirmedLength reports whether the block matches a digest or, without one, its HTTP Content-Length.
+func (r *Record) hasConfirmedLength() bool {
+	if result := r.compareDigests(); result != digestAbsent {
+		return result == digestMatches
+	}
+	// A block with a version line may be a truncated record, followed by the start of another.
+	response, err := parseResponse(r.block)
+	return err == nil && response.header.getValue("Content-Length") == strconv.Itoa(len(response.body)) && !containsVersionLine(r.block)
+}
+
+// isRecordEnd reports whether text starts with a terminator and optional zeros, after which it ends or
+// a record starts.
+func isRecordEnd(text []byte) bool {
+	next, isTerminated := bytes.CutPrefix(text, []byte(terminator))
+	return isTerminated && startsLikeVersionLine(trimLeadingZeros(next))
+}
