@@ -1,4 +1,4 @@
-package lsm
+package lsm_test
 
 import (
 	"fmt"
@@ -8,19 +8,22 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
 // BenchmarkMergeMemoryRuns reads 100 transactions of links, as a flush does.
 func BenchmarkMergeMemoryRuns(b *testing.B) {
 	random := rand.New(rand.NewPCG(1, 0))
-	tree := openFixture(b, vfs.NewMem()).directory.NewTree(nil)
+	tree := lsmtest.OpenFixture(b, vfs.NewMem()).Directory.NewTree(nil)
 	for timestamp := range 100 {
 		var keys []string
 		for range 100 {
 			host := fmt.Sprintf("dln:com.site-%d.www", random.IntN(2000))
 			for range 20 {
 				target := fmt.Sprintf("ssection-%d/a-page-with-a-long-name-%d", random.IntN(5), random.IntN(200))
-				keys = append(keys, encodeKey(host, target, timestamp), encodeKey(host, target+"|the-source-of-the-link", timestamp))
+				keys = append(keys, lsmtest.EncodeKey(host, target, timestamp), lsmtest.EncodeKey(host, target+"|the-source-of-the-link", timestamp))
 			}
 		}
 		for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
@@ -31,7 +34,7 @@ func BenchmarkMergeMemoryRuns(b *testing.B) {
 	view, keyCount := tree.OpenView(), 0
 	defer view.Close()
 	for b.Loop() {
-		require.NoError(b, view.Visit(IteratorOptions{}, func([]byte, []byte) error {
+		require.NoError(b, view.Visit(lsm.IteratorOptions{}, func([]byte, []byte) error {
 			keyCount++
 			return nil
 		}))

@@ -1,4 +1,4 @@
-package lsm
+package lsm_test
 
 import (
 	"fmt"
@@ -7,19 +7,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
 const historyLength, keysPerTimestamp = 20, 400
 
 // addHistory writes keys all over the key space at each timestamp in turn, and flushes
 // after flushTimestamp. It returns them in order.
-func addHistory(f *fixture, tree *Tree, flushTimestamp int) (keys []string) {
+func addHistory(f *lsmtest.Fixture, tree *lsm.Tree, flushTimestamp int) (keys []string) {
 	tree.ExpectReads(true)
 	for timestamp := 1; timestamp <= historyLength; timestamp++ {
-		batch := listNumberedKeys(keysPerTimestamp, timestamp)
-		addKeys(tree, batch...)
+		batch := lsmtest.ListNumberedKeys(keysPerTimestamp, timestamp)
+		lsmtest.AddKeys(tree, batch...)
 		if keys = append(keys, batch...); timestamp == flushTimestamp {
-			f.flush(tree)
+			f.FlushTree(tree)
 		}
 	}
 	slices.Sort(keys)
@@ -27,19 +31,19 @@ func addHistory(f *fixture, tree *Tree, flushTimestamp int) (keys []string) {
 }
 
 // countDescribedKeys makes view count the keys whose timestamp a scan reads.
-func countDescribedKeys(view *View) *int {
+func countDescribedKeys(view *lsm.View) *int {
 	keyCount := new(int)
-	view.schema = &Schema{GetGroupLength: testSchema.GetGroupLength, Describe: func(key []byte) (uint64, bool) {
+	view.Schema = &kv.Schema{GetGroupLength: lsmtest.Schema.GetGroupLength, Describe: func(key []byte) (uint64, bool) {
 		*keyCount++
-		return testSchema.Describe(key)
+		return lsmtest.Schema.Describe(key)
 	}}
 	return keyCount
 }
 
 func TestIntervalScanOfMemtableReadsFewOtherKeys(t *testing.T) {
 	t.Parallel()
-	f := openFixture(t, vfs.NewMem())
-	tree := f.directory.NewTree(nil)
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	tree := f.Directory.NewTree(nil)
 	allKeys := addHistory(f, tree, 0)
 	view := tree.OpenView()
 	defer view.Close()
@@ -47,9 +51,11 @@ func TestIntervalScanOfMemtableReadsFewOtherKeys(t *testing.T) {
 	for after := range uint64(historyLength) {
 		for maximum := after + 1; maximum <= historyLength; maximum++ {
 			*describedCount = 0
-			keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: after, MaxTimestamp: maximum})
+			keys, err := lsmtest.ReadAllKeys(t, view, lsm.IteratorOptions{AfterTimestamp: after, MaxTimestamp: maximum})
 			require.NoError(t, err)
-			expected := slices.DeleteFunc(slices.Clone(allKeys), func(key string) bool { return getTimestamp(key) <= after || getTimestamp(key) > maximum })
+			expected := slices.DeleteFunc(slices.Clone(allKeys), func(key string) bool {
+				return lsmtest.GetTimestamp(key) <= after || lsmtest.GetTimestamp(key) > maximum
+			})
 			require.True(t, slices.Equal(expected, keys), "interval (%d, %d]", after, maximum)
 			// The chunk at each end of the interval has up to a fifth of the memtable.
 			require.Less(t, *describedCount, len(keys)+2*len(allKeys)/5, "interval (%d, %d]", after, maximum)
@@ -59,20 +65,20 @@ func TestIntervalScanOfMemtableReadsFewOtherKeys(t *testing.T) {
 
 func TestSeekReadsOnlyStartOfFileAboveInterval(t *testing.T) {
 	t.Parallel()
-	f := openFixture(t, vfs.NewMem())
-	tree := f.directory.NewTree(nil)
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	tree := f.Directory.NewTree(nil)
 	for timestamp := 1; timestamp <= 2; timestamp++ {
-		addKeys(tree, listNumberedKeys(1000, timestamp)...)
-		f.flush(tree)
+		lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(1000, timestamp)...)
+		f.FlushTree(tree)
 	}
 	view := tree.OpenView()
 	defer view.Close()
 	describedCount := countDescribedKeys(view)
-	it := view.NewIterator(IteratorOptions{MaxTimestamp: 1})
+	it := view.NewIterator(lsm.IteratorOptions{MaxTimestamp: 1})
 	it.Seek(nil)
-	require.Equal(t, listNumberedKeys(10, 1), readKeys(t, it, 10))
-	require.Less(t, *describedCount, 2*maxSkippedKeys)
-	require.Equal(t, listNumberedKeys(1000, 1)[10:], readKeys(t, it, 1000))
+	require.Equal(t, lsmtest.ListNumberedKeys(10, 1), lsmtest.ReadKeys(t, it, 10))
+	require.Less(t, *describedCount, 2*lsm.MaxSkippedKeys)
+	require.Equal(t, lsmtest.ListNumberedKeys(1000, 1)[10:], lsmtest.ReadKeys(t, it, 1000))
 	require.NoError(t, it.Close())
 }
 
@@ -81,13 +87,13 @@ func TestSplitKeysCutEvenParts(t *testing.T) {
 	const partKeyCount = 800
 	for _, flushTimestamp := range []int{0, historyLength / 2, historyLength} {
 		t.Run(fmt.Sprint("flushed through ", flushTimestamp), func(t *testing.T) {
-			f := openFixture(t, vfs.NewMem())
-			tree := f.directory.NewTree(nil)
+			f := lsmtest.OpenFixture(t, vfs.NewMem())
+			tree := f.Directory.NewTree(nil)
 			keys := addHistory(f, tree, flushTimestamp)
 			view := tree.OpenView()
 			defer view.Close()
 			start, end := 1000, 7000
-			it := view.NewIterator(IteratorOptions{Upper: []byte(keys[end])})
+			it := view.NewIterator(lsm.IteratorOptions{Upper: []byte(keys[end])})
 			require.True(t, it.Seek([]byte(keys[start])))
 			splitKeys := it.ListSplitKeys(partKeyCount, 100)
 			require.Equal(t, splitKeys[:3], it.ListSplitKeys(partKeyCount, 3))

@@ -1,4 +1,4 @@
-package lsm
+package lsm_test
 
 import (
 	"flag"

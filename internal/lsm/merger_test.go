@@ -1,4 +1,4 @@
-package lsm
+package lsm_test
 
 import (
 	"slices"
@@ -8,6 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/memtable"
+	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
 // The keys have two letters and long common prefixes. They repeat, and are prefixes of each other.
@@ -15,20 +19,20 @@ func TestMergeOfSimilarKeysEqualsSort(t *testing.T) {
 	t.Parallel()
 	keyGenerator := rapid.StringMatching(`[ab]/(aaaaaaaaaaaaaaaaaaaa)?[ab]{2,6}`)
 	rapid.Check(t, func(t *rapid.T) {
-		f := openFixture(t, vfs.NewMem())
-		tree := f.directory.NewTree(nil)
+		f := lsmtest.OpenFixture(t, vfs.NewMem())
+		tree := f.Directory.NewTree(nil)
 		tree.ExpectReads(true)
 		var allKeys []string
 		for _, keys := range rapid.SliceOfN(rapid.SliceOfN(keyGenerator, 1, 60), 1, 40).Draw(t, "batches") {
-			addKeys(tree, slices.Sorted(slices.Values(keys))...)
+			lsmtest.AddKeys(tree, slices.Sorted(slices.Values(keys))...)
 			if allKeys = append(allKeys, keys...); rapid.IntRange(0, 15).Draw(t, "flush") == 15 {
-				f.flush(tree)
+				f.FlushTree(tree)
 			}
 		}
 		view := tree.OpenView()
 		defer view.Close()
 		lower, upper := keyGenerator.Draw(t, "lower"), keyGenerator.Draw(t, "upper")
-		keys, err := readAllKeys(t, view, IteratorOptions{Lower: []byte(lower), Upper: []byte(upper)})
+		keys, err := lsmtest.ReadAllKeys(t, view, lsm.IteratorOptions{Lower: []byte(lower), Upper: []byte(upper)})
 		require.NoError(t, err)
 		slices.Sort(allKeys)
 		require.Equal(t, slices.DeleteFunc(slices.Compact(allKeys), func(key string) bool { return key < lower || key >= upper }), keys)
@@ -40,14 +44,14 @@ func TestMergeOfSimilarKeysEqualsSort(t *testing.T) {
 func TestIntervalScanDecodesKeyAfterRepeatedKey(t *testing.T) {
 	t.Parallel()
 	column := strings.Repeat("c", 100)
-	repeatedKey, newKey := encodeKey("row", column, 1), encodeKey("row", column, 2)
-	for sequenceCount := range readFanIn {
-		tree := openFixture(t, vfs.NewMem()).directory.NewTree(nil)
+	repeatedKey, newKey := lsmtest.EncodeKey("row", column, 1), lsmtest.EncodeKey("row", column, 2)
+	for sequenceCount := range memtable.ReadFanIn {
+		tree := lsmtest.OpenFixture(t, vfs.NewMem()).Directory.NewTree(nil)
 		otherCopies := slices.Repeat([]string{repeatedKey}, sequenceCount)
-		filler := slices.Repeat(listNumberedKeys(minSequenceLength-3, 1), 2)
-		addKeys(tree, slices.Concat(otherCopies, filler, []string{repeatedKey, repeatedKey, newKey})...)
+		filler := slices.Repeat(lsmtest.ListNumberedKeys(memtable.MinSequenceLength-3, 1), 2)
+		lsmtest.AddKeys(tree, slices.Concat(otherCopies, filler, []string{repeatedKey, repeatedKey, newKey})...)
 		view := tree.OpenView()
-		keys, err := readAllKeys(t, view, IteratorOptions{AfterTimestamp: 1})
+		keys, err := lsmtest.ReadAllKeys(t, view, lsm.IteratorOptions{AfterTimestamp: 1})
 		view.Close()
 		require.NoError(t, err)
 		require.Equal(t, []string{newKey}, keys)

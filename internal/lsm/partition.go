@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
 // Partition is the runs of one key range of a tree, which ends at the next partition.
@@ -12,18 +15,18 @@ type Partition struct {
 	// Lower is the start of the range. The first partition has all lower keys too.
 	Lower []byte
 	// Runs is not empty, and the bounds of each run are within the range.
-	Runs Runs
+	Runs table.Runs
 
-	// estimate is nil until the garbage has been sampled or collected.
-	estimate *garbageEstimate
-	// unsplittableBytes is the size at which a split last found no row boundary.
-	unsplittableBytes int64
+	// Estimate is nil until the garbage has been sampled or collected.
+	Estimate *GarbageEstimate
+	// UnsplittableBytes is the size at which a split last found no row boundary.
+	UnsplittableBytes int64
 }
 
 // PartitionDescriptor is the stored form of a Partition.
 type PartitionDescriptor struct {
 	Lower []byte
-	Runs  []RunDescriptor
+	Runs  []table.RunDescriptor
 }
 
 // Partitions is the part of a tree that is on disk, in key order. It is immutable.
@@ -58,15 +61,15 @@ func (p Partitions) Release() {
 }
 
 // ListRuns returns the runs of all partitions.
-func (p Partitions) ListRuns() (runs Runs) {
+func (p Partitions) ListRuns() (runs table.Runs) {
 	for _, partition := range p {
 		runs = append(runs, partition.Runs...)
 	}
 	return runs
 }
 
-// findPartition returns the index of the partition of key, or zero if there is none.
-func (p Partitions) findPartition(key []byte) int {
+// FindPartition returns the index of the partition of key, or zero if there is none.
+func (p Partitions) FindPartition(key []byte) int {
 	return sort.Search(len(p)-1, func(index int) bool { return bytes.Compare(p[index+1].Lower, key) > 0 })
 }
 
@@ -78,13 +81,13 @@ func (p Partitions) getUpper(index int) []byte {
 	return p[index+1].Lower
 }
 
-// addRuns returns a copy of p with runs, each of which must be within one partition.
-func (p Partitions) addRuns(runs Runs) Partitions {
+// AddRuns returns a copy of p with runs, each of which must be within one partition.
+func (p Partitions) AddRuns(runs table.Runs) Partitions {
 	if p = slices.Clone(p); len(p) == 0 && len(runs) > 0 {
 		p = Partitions{{Lower: runs[0].Lower}}
 	}
 	for _, run := range runs {
-		partition := &p[p.findPartition(run.Lower)]
+		partition := &p[p.FindPartition(run.Lower)]
 		partition.Runs = append(slices.Clip(partition.Runs), run)
 	}
 	return p
@@ -96,8 +99,8 @@ func (p Partitions) Split(boundary []byte) (left, right Partitions, err error) {
 	if len(p) == 0 {
 		return nil, nil, nil
 	}
-	index := p.findPartition(boundary)
-	below, above, err := p[index].Runs.split(boundary)
+	index := p.FindPartition(boundary)
+	below, above, err := p[index].Runs.Split(boundary)
 	switch {
 	case err != nil:
 		return nil, nil, err
@@ -121,19 +124,27 @@ func (p Partitions) Join(boundary []byte, right Partitions) Partitions {
 	return joined
 }
 
-// joinSmallNeighbors drops the partitions that have no runs, and joins neighbors that
+// JoinSmallNeighbors drops the partitions that have no runs, and joins neighbors that
 // together have at most maxBytes.
-func (p Partitions) joinSmallNeighbors(maxBytes int64) (joined Partitions) {
+func (p Partitions) JoinSmallNeighbors(maxBytes int64) (joined Partitions) {
 	var lastBytes int64
 	for _, partition := range p {
-		switch byteCount := partition.Runs.summarize().Total.ByteCount; {
+		switch byteCount := partition.Runs.Summarize().Total.ByteCount; {
 		case len(partition.Runs) == 0:
 		case len(joined) > 0 && lastBytes+byteCount <= maxBytes:
 			last := &joined[len(joined)-1]
-			*last, lastBytes = Partition{Lower: last.Lower, Runs: last.Runs.join(partition.Runs)}, lastBytes+byteCount
+			*last, lastBytes = Partition{Lower: last.Lower, Runs: last.Runs.Join(partition.Runs)}, lastBytes+byteCount
 		default:
 			joined, lastBytes = append(joined, partition), byteCount
 		}
 	}
 	return joined
+}
+
+// GarbageEstimate has the shares of a partition that a collection at Timestamp would drop.
+type GarbageEstimate struct {
+	Timestamp uint64
+	// Progress lets package compaction tell how much has changed since the estimate.
+	Progress            kv.Usage
+	KeyShare, ByteShare float64
 }

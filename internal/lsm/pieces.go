@@ -3,6 +3,8 @@ package lsm
 import (
 	"bytes"
 	"slices"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 // Piece estimates the keys and values from Lower to the next piece. Lower may be only a
@@ -20,14 +22,10 @@ func (p Partitions) CutPieces(lower, upper []byte, minBytes, maxCount int64) []P
 	for _, partition := range p {
 		firstIndex := len(sections)
 		for _, run := range partition.Runs {
-			start, end := getMaxKey(run.Lower, lower), getMinKey(run.Upper, upper)
-			for index := run.file.findSection(start); index < len(run.file.sections); index++ {
-				s := &run.file.sections[index]
-				section := Piece{getMaxKey(s.separator, start), min(s.usage.ByteCount, run.Summary.Total.ByteCount)}
-				if bytes.Compare(section.Lower, end) >= 0 {
-					break
+			for section := range run.DescribeSections(lower, upper) {
+				if start := kv.GetMaxKey(section.Lower, lower); bytes.Compare(start, kv.GetMinKey(run.Upper, upper)) < 0 {
+					sections, totalBytes = append(sections, Piece{start, section.Usage.ByteCount}), totalBytes+section.Usage.ByteCount
 				}
-				sections, totalBytes = append(sections, section), totalBytes+section.ByteCount
 			}
 		}
 		slices.SortFunc(sections[firstIndex:], func(first, second Piece) int { return bytes.Compare(first.Lower, second.Lower) })

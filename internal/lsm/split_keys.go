@@ -3,10 +3,9 @@ package lsm
 import (
 	"bytes"
 	"slices"
-)
 
-// samplesPerPart is how many keys are sampled for each part of a range that is to be cut.
-const samplesPerPart = 16
+	"github.com/cutwater/cutwater/internal/lsm/table"
+)
 
 // keySample stands for keyCount keys from key on.
 type keySample struct {
@@ -20,15 +19,11 @@ type keySample struct {
 // a Seek. The result is valid until the view is closed.
 func (it *Iterator) ListSplitKeys(partKeyCount, maxCount int) (keys [][]byte) {
 	var samples []keySample
-	lower, stride, maxRunKeyCount := it.GetKey(), max(partKeyCount/samplesPerPart, 1), partKeyCount*(maxCount+1)
+	lower, stride, maxRunKeyCount := it.GetKey(), max(partKeyCount/table.SamplesPerPart, 1), partKeyCount*(maxCount+1)
 	for index := range it.memoryCursors {
-		c := &it.memoryCursors[index]
-		for index, keyCount := c.index+stride/2, 0; index < len(c.locations) && keyCount < maxRunKeyCount; index += stride {
-			if !c.hasChunk(c.locations[index]) {
-				continue
-			}
-			key := c.table.getRestartKey(c.locations[findRestart(c.locations, index)])
-			if it.upper != nil && bytes.Compare(key, it.upper) >= 0 {
+		keyCount := 0
+		for key := range it.memoryCursors[index].SampleKeys(stride) {
+			if keyCount >= maxRunKeyCount || (it.upper != nil && bytes.Compare(key, it.upper) >= 0) {
 				break
 			}
 			samples, keyCount = append(samples, keySample{key, stride}), keyCount+stride
@@ -54,20 +49,17 @@ func (it *Iterator) ListSplitKeys(partKeyCount, maxCount int) (keys [][]byte) {
 
 // sampleSections returns the sections of run that the iterator has yet to read, until they
 // have maxKeyCount keys.
-func (it *Iterator) sampleSections(run *Run, maxKeyCount int) (samples []keySample) {
-	lower, upper := getMaxKey(it.GetKey(), run.Lower), run.Upper
-	if it.upper != nil {
-		upper = getMinKey(upper, it.upper)
+func (it *Iterator) sampleSections(run *table.Run, maxKeyCount int) (samples []keySample) {
+	upper := it.upper
+	if upper == nil {
+		upper = run.Upper
 	}
-	sections := run.file.sections
-	for index := run.file.findSection(lower); index < len(sections) && maxKeyCount > 0; index++ {
-		s := &sections[index]
-		key, keyCount := getMaxKey(s.separator, run.Lower), int(min(s.usage.KeyCount, run.Summary.Total.KeyCount))
-		if bytes.Compare(key, upper) >= 0 {
+	for section := range run.DescribeSections(it.GetKey(), upper) {
+		if maxKeyCount <= 0 {
 			break
 		}
-		if s.maxTimestamp > it.options.AfterTimestamp {
-			samples, maxKeyCount = append(samples, keySample{key, keyCount}), maxKeyCount-keyCount
+		if keyCount := int(section.Usage.KeyCount); section.MaxTimestamp > it.options.AfterTimestamp {
+			samples, maxKeyCount = append(samples, keySample{section.Lower, keyCount}), maxKeyCount-keyCount
 		}
 	}
 	return samples

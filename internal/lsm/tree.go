@@ -1,24 +1,39 @@
+// Package lsm stores the versions of one shard as a set of sorted runs.
+//
+// It is a log-structured merge tree for keys that are written once. A key has the
+// same value wherever it occurs and is never deleted on its own, so a tree is the
+// union of its runs. There are no sequence numbers, tombstones or levels, and any
+// runs can be merged. Keys disappear only when package compaction rewrites
+// runs through a filter.
+//
+// A tree of any size has one memtable, and on disk it has key ranges of bounded size, its
+// [Partitions]. A run is a key range of a file, so one flush file serves all partitions.
+//
+// The package makes files durable, but does not record which of them form a tree.
+// Its user stores the Partitions of each tree, atomically with its own state.
 package lsm
 
 import (
-	"context"
 	"slices"
 	"sync"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/memtable"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
 // Tree is the entries of one shard.
 //
-// Add, Publish, ExpectReads and Freeze need one caller at a time, and so do Flush,
-// HasFlushed, Replace and Close. Everything else may run concurrently.
+// Add, Publish, ExpectReads and Freeze need one caller at a time, and so do the flush
+// methods, Install, Replace and Close. Everything else may run concurrently.
 type Tree struct {
-	directory *Directory
-	builder   memtableBuilder
+	Directory *Directory
+
+	builder memtable.Builder
 
 	mutex sync.Mutex
 	// memtables has the frozen memtables, oldest first, and then the active one.
-	memtables []*memtable
+	memtables []*memtable.Table
 	// flushedCount is the number of memtables that have been flushed.
 	flushedCount int
 	version      *version
@@ -31,48 +46,53 @@ func (d *Directory) NewTree(partitions Partitions) *Tree {
 	defer d.changeCount.Add(1)
 	first := newVersion(partitions)
 	d.treeBytes.Add(first.status.DiskBytes)
-	return &Tree{directory: d, memtables: []*memtable{{}}, builder: memtableBuilder{fanIn: unreadFanIn}, version: first}
+	return &Tree{Directory: d, memtables: []*memtable.Table{{}}, version: first}
 }
 
 // Close releases the tree's memory and runs. Its later views are empty.
 func (t *Tree) Close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.setMemtables([]*memtable{{}})
+	t.setMemtables([]*memtable.Table{{}})
 	t.setVersion(newVersion(nil))
 }
 
 // setVersion must be called with the mutex held.
 func (t *Tree) setVersion(next *version) {
-	t.directory.treeBytes.Add(next.status.DiskBytes - t.version.status.DiskBytes)
+	t.Directory.treeBytes.Add(next.status.DiskBytes - t.version.status.DiskBytes)
 	t.version.retire()
 	t.version = next
-	t.directory.changeCount.Add(1)
+	t.Directory.changeCount.Add(1)
 }
 
 // setMemtables must be called with the mutex held.
-func (t *Tree) setMemtables(memtables []*memtable) {
-	t.directory.heapBytes.Add(sumHeapBytes(memtables) - sumHeapBytes(t.memtables))
+func (t *Tree) setMemtables(memtables []*memtable.Table) {
+	t.Directory.heapBytes.Add(sumHeapBytes(memtables) - sumHeapBytes(t.memtables))
 	t.memtables = memtables
 }
 
-func sumHeapBytes(memtables []*memtable) (byteCount int64) {
-	for _, table := range memtables {
-		byteCount += table.heapBytes
+func sumHeapBytes(memtables []*memtable.Table) (byteCount int64) {
+	for _, unflushed := range memtables {
+		byteCount += unflushed.HeapBytes
 	}
 	return byteCount
 }
 
 // Add copies an entry, which no view sees until Publish. It is fastest for keys in
 // ascending order.
-func (t *Tree) Add(key, value []byte) { t.builder.add(&t.directory.options.Schema, key, value) }
+func (t *Tree) Add(key, value []byte) { t.builder.Add(&t.Directory.Options.Schema, key, value) }
+
+// AddNext is the faster Add of memtable.Builder.
+func (t *Tree) AddNext(key []byte, sharedLength int, value []byte) {
+	t.builder.AddNext(&t.Directory.Options.Schema, key, sharedLength, value)
+}
 
 // Publish makes all added entries visible at once.
 func (t *Tree) Publish() {
-	if len(t.builder.sequence) == 0 {
+	if !t.builder.HasNewEntries() {
 		return
 	}
-	active := t.builder.build()
+	active := t.builder.Build()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.setMemtables(append(slices.Clip(t.memtables[:len(t.memtables)-1]), active))
@@ -83,14 +103,18 @@ func (t *Tree) ExpectReads(isExpected bool) {
 	if isExpected == t.expectsReads {
 		return
 	}
-	t.builder.fanIn = unreadFanIn
-	if isExpected {
-		t.builder.fanIn = readFanIn
-	}
+	t.builder.ExpectsReads = isExpected
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.expectsReads = isExpected
-	t.directory.changeCount.Add(1)
+	t.Directory.changeCount.Add(1)
+}
+
+// IsReadExpected returns the argument of the last ExpectReads.
+func (t *Tree) IsReadExpected() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.expectsReads
 }
 
 // Mark is a point in the sequence of a tree's entries. A later one is greater.
@@ -98,10 +122,10 @@ type Mark int
 
 // Freeze marks the present end of the entries, all of which must be published.
 func (t *Tree) Freeze() Mark {
-	t.builder = memtableBuilder{fanIn: t.builder.fanIn}
+	t.builder = memtable.Builder{ExpectsReads: t.builder.ExpectsReads}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.setMemtables(append(slices.Clip(t.memtables), &memtable{}))
+	t.setMemtables(append(slices.Clip(t.memtables), &memtable.Table{}))
 	return Mark(t.flushedCount + len(t.memtables) - 1)
 }
 
@@ -109,14 +133,28 @@ func (t *Tree) Freeze() Mark {
 func (t *Tree) OpenView() *View {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return &View{schema: &t.directory.options.Schema, memtables: t.memtables, version: t.version.retain(), Partitions: t.version.partitions}
+	return &View{Schema: &t.Directory.Options.Schema, memtables: t.memtables, version: t.version.retain(), Partitions: t.version.partitions}
+}
+
+// OpenFlushedView returns the entries on disk. It keeps no memtable in memory.
+func (t *Tree) OpenFlushedView() *View {
+	view := t.OpenView()
+	view.memtables = nil
+	return view
+}
+
+// GetPartitions returns the part of the tree that is on disk, without retaining its files.
+func (t *Tree) GetPartitions() Partitions {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.version.partitions
 }
 
 // Status describes a tree. Its usages count a key once for each run that has it.
 type Status struct {
-	Summary
+	kv.Summary
 	// Unflushed is the part of Uncollected that is in memory.
-	Unflushed Usage
+	Unflushed kv.Usage
 	// ActiveBytes is the memory of the entries since the last Freeze.
 	ActiveBytes int64
 	// DiskBytes is the runs' share of their files.
@@ -130,9 +168,9 @@ func (t *Tree) GetStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	status := t.version.status
-	status.ActiveBytes = t.memtables[len(t.memtables)-1].heapBytes
-	for _, table := range t.memtables {
-		status.Summary, status.Unflushed = status.add(table.summary), status.Unflushed.Add(table.summary.Uncollected)
+	status.ActiveBytes = t.memtables[len(t.memtables)-1].HeapBytes
+	for _, unflushed := range t.memtables {
+		status.Summary, status.Unflushed = status.Add(unflushed.Summary), status.Unflushed.Add(unflushed.Summary.Uncollected)
 	}
 	return status
 }
@@ -140,31 +178,15 @@ func (t *Tree) GetStatus() Status {
 // Commit stores the next partitions of a tree. The tree switches to them if it succeeds.
 type Commit func(partitions Partitions) error
 
-// HasFlushed reports whether the entries up to mark are on disk.
-func (t *Tree) HasFlushed(mark Mark) bool { return int(mark) <= t.flushedCount }
-
-// Flush writes the entries up to mark, for which HasFlushed must be false, to one file.
-// The tree's keys are within [lower, upper).
-func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit Commit) error {
-	view := t.OpenView()
-	defer view.Close()
-	count := int(mark) - t.flushedCount
-	frozen := View{schema: view.schema, memtables: view.memtables[:count]}
-	writer := t.directory.newFlushWriter(ctx, diskspace.Flush, view.Partitions, lower)
-	if err := keepAll(&frozen, writer.addEntry); err != nil {
-		writer.Abort()
-		return err
-	}
-	flushed, err := writer.finishFlush(upper)
-	if err != nil {
-		return err
-	}
-	return t.switchPartitions(view.Partitions.addRuns(flushed), flushed, count, commit)
+// Install is Replace once commit has stored partitions. It takes over a reference to each of their
+// added runs.
+func (t *Tree) Install(partitions Partitions, added table.Runs, commit Commit) error {
+	return t.switchPartitions(partitions, added, 0, commit)
 }
 
 // switchPartitions releases the added runs. If commit fails, they may have been stored
 // all the same, and so stay on disk.
-func (t *Tree) switchPartitions(partitions Partitions, added Runs, flushedCount int, commit Commit) error {
+func (t *Tree) switchPartitions(partitions Partitions, added table.Runs, flushedCount int, commit Commit) error {
 	if err := commit(partitions); err != nil {
 		return err
 	}

@@ -1,6 +1,8 @@
 package lsm
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+)
 
 // version is the partitions of a tree between two changes. One reference to it stands
 // for one to each file, so a view and a status cost the same in a tree of any size.
@@ -14,8 +16,8 @@ type version struct {
 func newVersion(partitions Partitions) *version {
 	v := &version{partitions: partitions.Retain(), status: Status{PartitionCount: len(partitions)}}
 	for _, partition := range partitions {
-		v.status.Summary = v.status.add(partition.Runs.summarize())
-		v.status.DiskBytes += partition.Runs.countDiskBytes()
+		v.status.Summary = v.status.Add(partition.Runs.Summarize())
+		v.status.DiskBytes += partition.Runs.CountDiskBytes()
 		v.status.RunCount = max(v.status.RunCount, len(partition.Runs))
 	}
 	v.addLiveBytes(1)
@@ -25,7 +27,7 @@ func newVersion(partitions Partitions) *version {
 func (v *version) addLiveBytes(sign int64) {
 	for _, partition := range v.partitions {
 		for _, run := range partition.Runs {
-			run.file.liveBytes.Add(sign * run.Summary.Total.ByteCount)
+			run.File.LiveBytes.Add(sign * run.Summary.Total.ByteCount)
 		}
 	}
 }

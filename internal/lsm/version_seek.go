@@ -3,6 +3,8 @@ package lsm
 import (
 	"bytes"
 	"slices"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 // SeekVersion is SeekInGroup, except that the iterator ends with the keys that start with
@@ -14,16 +16,16 @@ import (
 func (it *Iterator) SeekVersion(key []byte, prefixLength int) bool {
 	it.versionKey = append(it.versionKey[:0], key...)
 	target := it.newPrefixTarget(it.versionKey, prefixLength)
-	target.defersOlderRuns = !it.options.hasInterval()
+	target.DefersOlderRuns = !it.options.hasInterval()
 	return it.seek(target)
 }
 
 // advanceToOlderVersion is Next while some runs are deferred.
 func (it *Iterator) advanceToOlderVersion() {
 	// The least key above the current one is a base for every input. The group stays in place.
-	it.versionKey = append(append(it.versionKey[:0], it.merger.key...), 0)
-	it.target.key = it.versionKey
-	if it.merger.advance(); it.mayPrecedeEntry(it.deferredTimestamp) {
+	it.versionKey = append(append(it.versionKey[:0], it.merger.Key...), 0)
+	it.target.Key = it.versionKey
+	if it.merger.Advance(); it.mayPrecedeEntry(it.deferredTimestamp) {
 		it.seekDeferredRuns()
 	}
 }
@@ -31,11 +33,11 @@ func (it *Iterator) advanceToOlderVersion() {
 // mayPrecedeEntry reports whether a run whose greatest timestamp is maxTimestamp may have a
 // key between the target and the current entry.
 func (it *Iterator) mayPrecedeEntry(maxTimestamp uint64) bool {
-	if !it.merger.hasEntry {
+	if !it.merger.HasEntry {
 		return true
 	}
-	timestamp, _ := it.schema.Describe(it.merger.key)
-	return maxTimestamp >= timestamp && !bytes.Equal(it.merger.key, it.target.key)
+	timestamp, _ := it.schema.Describe(it.merger.Key)
+	return maxTimestamp >= timestamp && !bytes.Equal(it.merger.Key, it.target.Key)
 }
 
 // seekDeferredRuns begins with the last runs, which are usually the newest. Each run that it
@@ -44,12 +46,12 @@ func (it *Iterator) seekDeferredRuns() {
 	it.hasDeferredRuns, it.deferredTimestamp = false, 0
 	for index := range slices.Backward(it.fileCursors) {
 		switch c := &it.fileCursors[index]; {
-		case !c.isDeferred:
-		case !it.mayPrecedeEntry(c.run.file.maxTimestamp):
-			it.hasDeferredRuns, it.deferredTimestamp = true, max(it.deferredTimestamp, c.run.file.maxTimestamp)
+		case !c.IsDeferred:
+		case !it.mayPrecedeEntry(c.Run.File.MaxTimestamp):
+			it.hasDeferredRuns, it.deferredTimestamp = true, max(it.deferredTimestamp, c.Run.File.MaxTimestamp)
 		default:
-			if c.isDeferred = false; c.seek(&it.target) {
-				it.merger.addInput(mergeInput{&c.entry, c}, &it.target)
+			if c.IsDeferred = false; c.Seek(&it.target) {
+				it.merger.AddInput(kv.MergeInput{Entry: &c.Entry, Cursor: c}, &it.target)
 			}
 		}
 	}

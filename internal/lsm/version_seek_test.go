@@ -1,4 +1,4 @@
-package lsm
+package lsm_test
 
 import (
 	"math"
@@ -10,10 +10,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
 // openVersionFixture returns a fixture for the keys of encodeVersion, and its number of file reads.
-func openVersionFixture(t require.TestingT) (f *fixture, readCount *int) {
+func openVersionFixture(t require.TestingT) (f *lsmtest.Fixture, readCount *int) {
 	readCount = new(int)
 	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
@@ -21,23 +25,23 @@ func openVersionFixture(t require.TestingT) (f *fixture, readCount *int) {
 		}
 		return nil
 	}))
-	schema := testSchema
-	schema.Describe = func(key []byte) (uint64, bool) { return math.MaxUint16 - getTimestamp(string(key)), false }
-	directory, err := OpenDirectory(Options{FS: fs, Path: testPath, Schema: schema, CacheBytes: 1 << 20, BlockBytes: 128, SectionBytes: 300})
+	schema := lsmtest.Schema
+	schema.Describe = func(key []byte) (uint64, bool) { return math.MaxUint16 - lsmtest.GetTimestamp(string(key)), false }
+	directory, err := lsm.OpenDirectory(table.Options{FS: fs, Path: lsmtest.Path, Schema: schema, CacheBytes: 1 << 20, BlockBytes: 128, SectionBytes: 300})
 	require.NoError(t, err)
-	return &fixture{t: t, fs: fs, directory: directory}, readCount
+	return &lsmtest.Fixture{T: t, FS: fs, Directory: directory}, readCount
 }
 
 func encodeVersion(column string, timestamp int) string {
-	return encodeKey("row", column, math.MaxUint16-timestamp)
+	return lsmtest.EncodeKey("row", column, math.MaxUint16-timestamp)
 }
 
-func readVersions(t require.TestingT, tree *Tree, start string, limit int) []string {
+func readVersions(t require.TestingT, tree *lsm.Tree, start string, limit int) []string {
 	view := tree.OpenView()
 	defer view.Close()
-	it := view.NewIterator(IteratorOptions{})
+	it := view.NewIterator(lsm.IteratorOptions{})
 	it.SeekVersion([]byte(start), len(start)-2)
-	keys := readKeys(t, it, limit-1)
+	keys := lsmtest.ReadKeys(t, it, limit-1)
 	if it.IsValid() {
 		keys = append(keys, string(it.GetKey()))
 	}
@@ -53,12 +57,12 @@ func TestSeekVersionReadsColumnInOrder(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		f, _ := openVersionFixture(t)
-		tree := f.directory.NewTree(nil)
+		tree := f.Directory.NewTree(nil)
 		var allKeys []string
 		for _, keys := range rapid.SliceOfN(rapid.SliceOfN(keyGenerator, 1, 8), 1, 12).Draw(t, "batches") {
-			addKeys(tree, keys...)
+			lsmtest.AddKeys(tree, keys...)
 			if rapid.IntRange(0, 3).Draw(t, "flush") < 3 {
-				f.flush(tree)
+				f.FlushTree(tree)
 			}
 			allKeys = slices.Compact(slices.Sorted(slices.Values(append(allKeys, keys...))))
 			start := keyGenerator.Draw(t, "start")
@@ -72,10 +76,10 @@ func TestNewestVersionIsReadFromOneRunAndThenFromCache(t *testing.T) {
 	t.Parallel()
 	const runCount = 10
 	f, readCount := openVersionFixture(t)
-	tree := f.directory.NewTree(nil)
+	tree := f.Directory.NewTree(nil)
 	for timestamp := 1; timestamp <= runCount; timestamp++ {
-		addKeys(tree, encodeVersion("a", timestamp))
-		f.flush(tree)
+		lsmtest.AddKeys(tree, encodeVersion("a", timestamp))
+		f.FlushTree(tree)
 	}
 	// The first read needs a section index and a data block.
 	for _, expectedReadCount := range []int{2, 0} {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 )
 
 // NewGarbageFilter returns a filter that keeps what reads at or above safePoint
@@ -16,7 +17,7 @@ import (
 //
 // The result does not depend on which earlier collections the view has been through,
 // so replicas that collect at different times can still be compared.
-func NewGarbageFilter(safePoint uint64) lsm.Filter {
+func NewGarbageFilter(safePoint uint64) compaction.Filter {
 	return func(view *lsm.View, emit lsm.Visitor) error {
 		c := &collector{safePoint: safePoint, emit: emit, referenced: map[string]struct{}{}}
 		if err := view.Visit(lsm.IteratorOptions{}, c.visitEntry); err != nil {
@@ -32,7 +33,7 @@ func IsOutcomeBelow(key []byte, timestamp uint64) bool {
 	return dataKey(key).getTimestamp() < timestamp && dataKey(key).getFamily() == familyOutcome
 }
 
-// IsPrunable implements lsm.Collector.IsPrunable. A tombstone must stay while the versions that
+// IsPrunable implements compaction.Collector.IsPrunable. A tombstone must stay while the versions that
 // it hides do, and a counter's entries can only be replaced together.
 func IsPrunable(key []byte) bool {
 	versionKind := dataKey(key).getKind()

@@ -9,16 +9,17 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 )
 
 // collectGarbage checks the answers afterwards.
 func (m *modelledEngine) collectGarbage(safePoint uint64, timestamps ...uint64) (droppedCount int64) {
 	m.flush()
-	compaction := m.tree.PlanCollection(lsm.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint)}, nil)
-	defer compaction.Close()
-	droppedCount, err := compaction.Write(context.Background())
+	planned := compaction.PlanCollection(m.tree, compaction.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint)}, nil)
+	defer planned.Close()
+	droppedCount, err := planned.Write(context.Background())
 	require.NoError(m.t, err)
-	require.NoError(m.t, compaction.Install(commitNothing))
+	require.NoError(m.t, planned.Install(commitNothing))
 	for _, timestamp := range append(timestamps, safePoint, m.lastTimestamp) {
 		m.requireModelAt(timestamp)
 	}

@@ -22,7 +22,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 // MaxRow is above every row key, because table names are ASCII.
@@ -78,7 +78,7 @@ const (
 // Schema describes the data keys to a tree. A key's group is its row key up to the
 // first byte 0 or 1. So a Bloom filter tells whether a run holds any key of a row,
 // and also serves scans of the rows that an application groups under such a separator.
-var Schema = lsm.Schema{
+var Schema = kv.Schema{
 	GetGroupLength: getGroupPrefixLength,
 	GetRowLength:   getRowPrefixLength,
 	Describe: func(key []byte) (uint64, bool) {

@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -55,7 +56,7 @@ func newModelledEngine(t testingT) *modelledEngine {
 		}
 		return nil
 	}))
-	directory, err := lsm.OpenDirectory(lsm.Options{FS: fs, Path: "runs", Schema: Schema, BlockBytes: 100, SectionBytes: 400})
+	directory, err := lsm.OpenDirectory(table.Options{FS: fs, Path: "runs", Schema: Schema, BlockBytes: 100, SectionBytes: 400})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
 	m.tree = directory.NewTree(nil)

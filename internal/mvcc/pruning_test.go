@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 )
 
 // A pruning rewrites only some files, so a hidden version can outlast the one that hid it.
@@ -23,11 +23,11 @@ func TestPruningChangesNoAnswerAndNoChecksum(t *testing.T) {
 			}
 			if action == "prune" {
 				safePoint = pruned.lastTimestamp - rapid.Uint64Range(0, pruned.lastTimestamp-safePoint).Draw(t, "safe point lag")
-				compaction := pruned.tree.PlanPruning(lsm.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint), IsPrunable: IsPrunable}, nil)
-				count, err := compaction.Write(context.Background())
+				planned := compaction.PlanPruning(pruned.tree, compaction.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint), IsPrunable: IsPrunable}, nil)
+				count, err := planned.Write(context.Background())
 				require.NoError(t, err)
-				require.NoError(t, compaction.Install(commitNothing))
-				compaction.Close()
+				require.NoError(t, planned.Install(commitNothing))
+				planned.Close()
 				droppedCount += count
 			}
 			pruned.applyAction(action, step)

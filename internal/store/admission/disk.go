@@ -4,7 +4,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -108,11 +108,11 @@ func GetDiskFlushBytes(disk *diskspace.Budget) int64 {
 // CheckCompactionGrowth refuses a written compaction that would keep the space of accepted
 // work. One frees less than it writes if other partitions have the same files. If it drops
 // most of its input it is installed all the same, since it is a step toward freeing those files.
-func CheckCompactionGrowth(disk *diskspace.Budget, compaction *lsm.Compaction) error {
+func CheckCompactionGrowth(disk *diskspace.Budget, planned *compaction.Compaction) error {
 	if disk.GetSpareBytes(diskspace.Snapshot) >= 0 {
 		return nil
 	}
-	if writtenBytes, inputBytes, freedBytes := compaction.MeasureFiles(); writtenBytes > max(freedBytes, inputBytes/2) {
+	if writtenBytes, inputBytes, freedBytes := planned.MeasureFiles(); writtenBytes > max(freedBytes, inputBytes/2) {
 		return disk.CheckSpace(diskspace.Snapshot, -freedBytes)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
@@ -34,7 +35,7 @@ type testShard struct {
 }
 
 func newTestShard(t *testing.T) *testShard {
-	directory, err := lsm.OpenDirectory(lsm.Options{FS: vfs.NewMem(), Path: "runs", Schema: mvcc.Schema})
+	directory, err := lsm.OpenDirectory(table.Options{FS: vfs.NewMem(), Path: "runs", Schema: mvcc.Schema})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, directory.Close()) })
 	s := &testShard{t: t, state: &pb.ShardState{ObservedColumns: []*pb.ObservedColumn{{Observer: testObserver}}}, writer: mvcc.NewWriter(directory.NewTree(nil), nil)}

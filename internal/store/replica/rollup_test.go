@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -15,7 +16,7 @@ import (
 // collection removed the whole counter because its sum had returned to zero, the
 // rollup would bring back an older sum. No request can delay a rollup that long.
 func TestRollupBelowSafePointIsNotApplied(t *testing.T) {
-	directory, err := lsm.OpenDirectory(lsm.Options{FS: vfs.NewMem(), Path: "runs", Schema: mvcc.Schema})
+	directory, err := lsm.OpenDirectory(table.Options{FS: vfs.NewMem(), Path: "runs", Schema: mvcc.Schema})
 	require.NoError(t, err)
 	tree := directory.NewTree(nil)
 	a := &applier{Replica: &Replica{writer: mvcc.NewWriter(tree, nil)}, state: &pb.ShardState{SafePoint: 200}}

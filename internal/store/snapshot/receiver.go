@@ -9,6 +9,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -50,7 +52,7 @@ func NewReceiver(ctx context.Context, config Config) *Receiver {
 }
 
 // LoadTransfers takes the result of storage.Engine.Open. It must precede ReceiveSnapshot.
-func (r *Receiver) LoadTransfers(transfers []*lsm.Receiver) { r.staged.addSuspended(transfers) }
+func (r *Receiver) LoadTransfers(transfers []*transfer.Receiver) { r.staged.addSuspended(transfers) }
 
 // SetSlowNodes records the stores that the coordinator counts as slow.
 func (r *Receiver) SetSlowNodes(nodeIDs []uint64) { r.staged.setSlowNodes(nodeIDs) }
@@ -95,12 +97,12 @@ func (r *Receiver) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.Snapsho
 }
 
 func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err error) {
-	origin := lsm.Origin{TreeID: sink.id.Group, NodeID: fromNodeID}
+	origin := table.Origin{TreeID: sink.id.Group, NodeID: fromNodeID}
 	canResume := func(nodeID uint64) bool {
 		return sink.checkpoint.State.Shard.Membership.FindNode(nodeID) != nil && !sink.IsLost(nodeID)
 	}
 	var missingBytes int64
-	if sink.staging, missingBytes, err = sink.staged.begin(origin, bulkBytes, sink.Engine.Directory.NewReceiver(sink.ctx), canResume); err != nil {
+	if sink.staging, missingBytes, err = sink.staged.begin(origin, bulkBytes, transfer.NewReceiver(sink.ctx, sink.Engine.Directory), canResume); err != nil {
 		return err
 	}
 	if err := sink.Engine.Disk.CheckSpace(diskspace.Snapshot, missingBytes); err != nil {
@@ -108,7 +110,7 @@ func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err 
 		sink.Target.FreeSpaceForSnapshot(sink.checkpoint.State.Shard, bulkBytes)
 		return err
 	}
-	return sink.useReceiver(0, func(receiver *lsm.Receiver) error {
+	return sink.useReceiver(0, func(receiver *transfer.Receiver) error {
 		sink.resumeToken = pb.MustMarshal(encodeInventory(receiver.BeginTransfer(origin)))
 		return nil
 	})
@@ -118,7 +120,7 @@ func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err 
 func (sink *transferSink) GetResumeToken() []byte { return sink.resumeToken }
 
 // useReceiver gives the space back at once if it has run out.
-func (sink *transferSink) useReceiver(byteCount int, use func(*lsm.Receiver) error) error {
+func (sink *transferSink) useReceiver(byteCount int, use func(*transfer.Receiver) error) error {
 	err := sink.staging.useReceiver(byteCount, use)
 	if errors.Is(err, diskspace.ErrNoSpace) {
 		sink.staging.discard()
@@ -132,7 +134,7 @@ func (sink *transferSink) WriteChunk(data []byte) error {
 	if err := chunk.UnmarshalVTUnsafe(data); err != nil {
 		return err
 	}
-	return sink.useReceiver(len(data), func(receiver *lsm.Receiver) (err error) {
+	return sink.useReceiver(len(data), func(receiver *transfer.Receiver) (err error) {
 		switch content := chunk.Content.(type) {
 		case nil:
 			sink.staging.recordProgress()
@@ -142,7 +144,7 @@ func (sink *transferSink) WriteChunk(data []byte) error {
 			sink.fileIndex = append(sink.fileIndex, content.FileIndex...)
 		case *pb.ShardChunk_FileStart:
 			start := content.FileStart
-			sink.fileIndex, err = nil, receiver.StartFile(lsm.FileHeader{Number: start.FileNumber, Sections: start.Sections, FileIndex: append(sink.fileIndex, start.FileIndex...)})
+			sink.fileIndex, err = nil, receiver.StartFile(table.FileHeader{Number: start.FileNumber, Sections: start.Sections, FileIndex: append(sink.fileIndex, start.FileIndex...)})
 		case *pb.ShardChunk_ResumedFile:
 			err = receiver.ResumeFile(content.ResumedFile.FileNumber, content.ResumedFile.Digest)
 		case *pb.ShardChunk_Sections:
@@ -163,7 +165,7 @@ func (sink *transferSink) WriteChunk(data []byte) error {
 	})
 }
 
-func (sink *transferSink) addEntries(receiver *lsm.Receiver, chunk []byte) error {
+func (sink *transferSink) addEntries(receiver *transfer.Receiver, chunk []byte) error {
 	for len(chunk) > 0 {
 		key, value, rest, err := cutEntry(chunk)
 		if err != nil {
@@ -195,7 +197,7 @@ func (sink *transferSink) Install() error {
 	return err
 }
 
-func (sink *transferSink) installPartitions(receiver *lsm.Receiver) error {
+func (sink *transferSink) installPartitions(receiver *transfer.Receiver) error {
 	_, upper := storage.GetDataSpan(sink.checkpoint.State.Shard)
 	runs, err := receiver.Finish(upper)
 	if err != nil {

@@ -3,18 +3,19 @@ package snapshot
 import (
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// sender sends a replica as pb.ShardChunks. It implements lsm.FileSink.
+// sender sends a replica as pb.ShardChunks. It implements transfer.FileSink.
 type sender struct {
 	engine   *storage.Engine
 	shard    *storage.Shard
 	openView func() (*View, error)
-	files    *lsm.Sender
+	files    *transfer.Sender
 	// view is nil until the bulk has been sent.
 	view *View
 	send func(chunk []byte) error
@@ -38,8 +39,8 @@ func (s *sender) writeBulk(resumeToken []byte, send func([]byte) error) (applied
 		return 0, err
 	}
 	defer s.shard.PauseCollections()()
-	s.send, s.files = send, s.shard.Tree.NewSender(decodeInventory(&held), s)
-	if err := s.checkError(s.files.SendBulk()); err != nil {
+	s.send, s.files = send, transfer.NewSender(decodeInventory(&held), s)
+	if err := s.checkError(s.files.SendBulk(s.shard.Tree)); err != nil {
 		return 0, err
 	}
 	if s.view, err = s.openView(); err != nil {
@@ -59,7 +60,7 @@ func (s *sender) writeView(send func([]byte) error) error {
 	}
 	checkpoint := &pb.TransferCheckpoint{State: s.view.State}
 	for _, step := range []func() error{
-		func() error { return s.files.SendView(s.view.View) },
+		func() error { return s.files.SendRuns(s.view.Partitions.ListRuns()) },
 		s.sendRunList,
 		func() error {
 			return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Checkpoint{Checkpoint: checkpoint}})
@@ -108,20 +109,20 @@ func (s *sender) sendChunk(chunk *pb.ShardChunk) error {
 	return s.sendError
 }
 
-// SelectFiles implements lsm.FileSink.
-func (s *sender) SelectFiles(needed lsm.SectionSet) error {
+// SelectFiles implements transfer.FileSink.
+func (s *sender) SelectFiles(needed transfer.SectionSet) error {
 	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_NeededFiles{NeededFiles: &pb.SectionSet{Sections: needed}}})
 }
 
-// ReportProgress implements lsm.FileSink.
+// ReportProgress implements transfer.FileSink.
 func (s *sender) ReportProgress() error { return s.sendChunk(&pb.ShardChunk{}) }
 
-// ResumeFile implements lsm.FileSink.
+// ResumeFile implements transfer.FileSink.
 func (s *sender) ResumeFile(number uint64, digest []byte) error {
 	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_ResumedFile{ResumedFile: &pb.ResumedFile{FileNumber: number, Digest: digest}}})
 }
 
-// WriteSections implements lsm.FileSink.
+// WriteSections implements transfer.FileSink.
 func (s *sender) WriteSections(data []byte) error {
 	for part := range slices.Chunk(data, multiraft.SnapshotChunkBytes) {
 		if err := s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_Sections{Sections: part}}); err != nil {
@@ -131,8 +132,8 @@ func (s *sender) WriteSections(data []byte) error {
 	return nil
 }
 
-// StartFile implements lsm.FileSink.
-func (s *sender) StartFile(header lsm.FileHeader) error {
+// StartFile implements transfer.FileSink.
+func (s *sender) StartFile(header table.FileHeader) error {
 	fileIndex := header.FileIndex
 	for ; len(fileIndex) > multiraft.SnapshotChunkBytes; fileIndex = fileIndex[multiraft.SnapshotChunkBytes:] {
 		part := fileIndex[:multiraft.SnapshotChunkBytes]
@@ -144,12 +145,12 @@ func (s *sender) StartFile(header lsm.FileHeader) error {
 	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileStart{FileStart: start}})
 }
 
-// FinishFile implements lsm.FileSink.
+// FinishFile implements transfer.FileSink.
 func (s *sender) FinishFile(digest []byte) error {
 	return s.sendChunk(&pb.ShardChunk{Content: &pb.ShardChunk_FileEnd{FileEnd: &pb.FileEnd{Digest: digest}}})
 }
 
-func encodeInventory(inventory lsm.Inventory) *pb.FileInventory {
+func encodeInventory(inventory transfer.Inventory) *pb.FileInventory {
 	files := map[uint64]*pb.HeldFile{}
 	for number, held := range inventory {
 		files[number] = &pb.HeldFile{Sections: held.Sections, SectionCount: uint32(held.SectionCount), Digest: held.Digest, IsFinished: held.IsFinished}
@@ -157,10 +158,10 @@ func encodeInventory(inventory lsm.Inventory) *pb.FileInventory {
 	return &pb.FileInventory{Files: files}
 }
 
-func decodeInventory(encoded *pb.FileInventory) lsm.Inventory {
-	inventory := lsm.Inventory{}
+func decodeInventory(encoded *pb.FileInventory) transfer.Inventory {
+	inventory := transfer.Inventory{}
 	for number, held := range encoded.Files {
-		inventory[number] = lsm.HeldFile{Sections: held.GetSections(), SectionCount: int(held.GetSectionCount()), Digest: held.GetDigest(), IsFinished: held.GetIsFinished()}
+		inventory[number] = transfer.HeldFile{Sections: held.GetSections(), SectionCount: int(held.GetSectionCount()), Digest: held.GetDigest(), IsFinished: held.GetIsFinished()}
 	}
 	return inventory
 }

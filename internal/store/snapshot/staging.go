@@ -6,7 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/admission"
@@ -44,7 +45,7 @@ type stagingTable struct {
 type staging struct {
 	table    *stagingTable
 	shardID  uint64
-	receiver *lsm.Receiver
+	receiver *transfer.Receiver
 
 	// The mutex of the table guards these. idleTime is zero while the receiver is in use.
 	idleTime time.Time
@@ -82,7 +83,7 @@ func (p *sourceProgress) isAwaited(heldBytes int64) bool {
 }
 
 // addSuspended fills an empty table with the receivers of an earlier process.
-func (t *stagingTable) addSuspended(receivers []*lsm.Receiver) {
+func (t *stagingTable) addSuspended(receivers []*transfer.Receiver) {
 	t.byShard = map[uint64]*staging{}
 	for _, receiver := range receivers {
 		origin := receiver.GetOrigin()
@@ -111,7 +112,7 @@ func (s *staging) yieldsTo(nodeID uint64, bulkBytes int64) bool {
 // begin takes over the files of the shard's last transfer, or else uses emptyReceiver. It also
 // returns how many bytes all transfers have yet to write, if this one has bulkBytes. It fails with a
 // *multiraft.SourceRedirect while it waits for another source, for which canResume must hold.
-func (t *stagingTable) begin(origin lsm.Origin, bulkBytes int64, emptyReceiver *lsm.Receiver, canResume func(nodeID uint64) bool) (s *staging, missingBytes int64, err error) {
+func (t *stagingTable) begin(origin table.Origin, bulkBytes int64, emptyReceiver *transfer.Receiver, canResume func(nodeID uint64) bool) (s *staging, missingBytes int64, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s = &staging{table: t, shardID: origin.TreeID, receiver: emptyReceiver, idleTime: time.Now(), progress: sourceProgress{nodeID: origin.NodeID}}
@@ -137,7 +138,7 @@ func (t *stagingTable) begin(origin lsm.Origin, bulkBytes int64, emptyReceiver *
 }
 
 // useReceiver calls use, which writes about byteCount, unless another transfer has taken over.
-func (s *staging) useReceiver(byteCount int, use func(*lsm.Receiver) error) error {
+func (s *staging) useReceiver(byteCount int, use func(*transfer.Receiver) error) error {
 	if !s.update(func() {
 		s.idleTime, s.missingBytes, s.chunkBytes = time.Time{}, s.missingBytes-int64(byteCount), int64(byteCount)
 	}) {
@@ -171,7 +172,7 @@ func (s *staging) update(change func()) (isValid bool) {
 
 // suspend keeps the files for the next transfer, which may begin at once.
 func (s *staging) suspend() {
-	_ = s.useReceiver(0, func(receiver *lsm.Receiver) error {
+	_ = s.useReceiver(0, func(receiver *transfer.Receiver) error {
 		receiver.Suspend()
 		return nil
 	})
@@ -180,7 +181,7 @@ func (s *staging) suspend() {
 
 // discardIdle deletes the files of the transfers that have received nothing for lifetime.
 func (t *stagingTable) discardIdle(lifetime time.Duration) {
-	var expired []*lsm.Receiver
+	var expired []*transfer.Receiver
 	t.mutex.Lock()
 	for shardID, s := range t.byShard {
 		if !s.idleTime.IsZero() && time.Since(s.idleTime) >= lifetime {

@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/multiraft"
 )
 
@@ -30,7 +31,7 @@ func runWithSource(t *testing.T, bulkBytes int64, test func(*testing.T, *rateFix
 }
 
 func (f *rateFixture) offerFrom(nodeID uint64) error {
-	s, _, err := f.table.begin(lsm.Origin{TreeID: 1, NodeID: nodeID}, f.bulkBytes, &lsm.Receiver{}, func(uint64) bool { return true })
+	s, _, err := f.table.begin(table.Origin{TreeID: 1, NodeID: nodeID}, f.bulkBytes, &transfer.Receiver{}, func(uint64) bool { return true })
 	if err == nil {
 		f.current = s
 	}
@@ -40,7 +41,7 @@ func (f *rateFixture) offerFrom(nodeID uint64) error {
 func (f *rateFixture) receiveChunks(chunkCount, chunkBytes int, chunkDuration time.Duration) {
 	for range chunkCount {
 		time.Sleep(chunkDuration)
-		require.NoError(f.t, f.current.useReceiver(chunkBytes, func(*lsm.Receiver) error { return nil }))
+		require.NoError(f.t, f.current.useReceiver(chunkBytes, func(*transfer.Receiver) error { return nil }))
 		f.current.recordProgress()
 	}
 }
@@ -115,7 +116,7 @@ func TestSlowSourceYieldsToAnotherSender(t *testing.T) {
 func TestSecondTransferReplacesOnlyAnIdleOne(t *testing.T) {
 	runWithSource(t, 1<<20, func(t *testing.T, f *rateFixture) {
 		first := &transferSink{staging: f.current}
-		require.ErrorIs(t, first.useReceiver(0, func(*lsm.Receiver) error {
+		require.ErrorIs(t, first.useReceiver(0, func(*transfer.Receiver) error {
 			time.Sleep(senderIdleTimeout)
 			return f.offerFrom(1)
 		}), errTransferReplaced, "during a write")

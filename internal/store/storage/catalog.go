@@ -12,6 +12,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -197,9 +199,9 @@ func DecodeRuns(list *pb.RunList) (partitions []lsm.PartitionDescriptor) {
 			lower, upper = run.Lower, run.Upper
 		}
 		last := &partitions[len(partitions)-1]
-		last.Runs = append(last.Runs, lsm.RunDescriptor{FileNumber: run.FileNumber, Lower: lower, Upper: upper, Summary: lsm.Summary{
-			Total:       lsm.Usage{KeyCount: run.KeyCount, ByteCount: run.ByteCount},
-			Uncollected: lsm.Usage{KeyCount: run.UncollectedKeyCount, ByteCount: run.UncollectedByteCount},
+		last.Runs = append(last.Runs, table.RunDescriptor{FileNumber: run.FileNumber, Lower: lower, Upper: upper, Summary: kv.Summary{
+			Total:       kv.Usage{KeyCount: run.KeyCount, ByteCount: run.ByteCount},
+			Uncollected: kv.Usage{KeyCount: run.UncollectedKeyCount, ByteCount: run.UncollectedByteCount},
 		}})
 	}
 	return partitions

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -44,8 +46,8 @@ func isSafePointCaughtUp(state *pb.ShardState) bool {
 }
 
 // newCollector returns the garbage of the runs that hold what was applied at stored.
-func newCollector(stored *pb.ShardState) lsm.Collector {
-	collector := lsm.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable, StaleTimestamp: stored.SafePoint}
+func newCollector(stored *pb.ShardState) compaction.Collector {
+	collector := compaction.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable, StaleTimestamp: stored.SafePoint}
 	if !isSafePointCaughtUp(stored) {
 		// In a shard that is being written, the safe point is a retention period behind.
 		collector.StaleTimestamp -= min(max(stored.MaxTimestamp-stored.SafePoint, minSmallChangeDelay), coldDelay, stored.SafePoint)
@@ -56,14 +58,14 @@ func newCollector(stored *pb.ShardState) lsm.Collector {
 // shardStats describes a replica's partitions at its stored safe point.
 type shardStats struct {
 	safePoint  uint64
-	partitions []lsm.PartitionStatus
+	partitions []compaction.PartitionStatus
 	// These summarize the partitions.
-	total, unexamined           lsm.Usage
+	total, unexamined           kv.Usage
 	maxTimestamp                uint64
 	needsInspection, needsMerge bool
 }
 
-func newShardStats(safePoint uint64, partitions []lsm.PartitionStatus) shardStats {
+func newShardStats(safePoint uint64, partitions []compaction.PartitionStatus) shardStats {
 	s := shardStats{safePoint: safePoint, partitions: partitions}
 	for _, p := range partitions {
 		s.total, s.unexamined, s.maxTimestamp = s.total.Add(p.Total), s.unexamined.Add(p.Unexamined), max(s.maxTimestamp, p.MaxTimestamp)
@@ -88,10 +90,10 @@ func (s *shardStats) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, ga
 // dueCollection is a partition of the shard at shardIndex.
 type dueCollection struct {
 	shardIndex int
-	*lsm.PartitionStatus
+	*compaction.PartitionStatus
 }
 
-func getGarbageShare(p *lsm.PartitionStatus) float64 {
+func getGarbageShare(p *compaction.PartitionStatus) float64 {
 	return float64(p.GarbageBytes) / float64(max(p.DiskBytes, 1))
 }
 
@@ -120,7 +122,7 @@ func selectCollections(shards []shardStats, garbageShare float64) (due []dueColl
 }
 
 // isDueByItself reports whether p, which has garbage, is due whatever other partitions hold.
-func (s *shardStats) isDueByItself(p *lsm.PartitionStatus) bool {
+func (s *shardStats) isDueByItself(p *compaction.PartitionStatus) bool {
 	share := max(getGarbageShare(p), p.GarbageKeyShare)
 	return share >= urgentGarbageShare || s.total.ByteCount <= SmallMemtableBytes || (share >= coldGarbageShare && s.safePoint >= p.MaxTimestamp+coldDelay)
 }

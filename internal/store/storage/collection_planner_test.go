@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,9 +26,9 @@ func TestCollectionsAreSelectedByGarbage(t *testing.T) {
 		"cold":                     {[]int64{2, 5, 10}, []int64{10, 5}, coldDelay, maxGarbageShare},
 		"low disk":                 {[]int64{10, 20, 5}, []int64{20}, 0, lowDiskGarbageShare},
 	} {
-		var partitions []lsm.PartitionStatus
+		var partitions []compaction.PartitionStatus
 		for _, percent := range test.garbagePercents {
-			partitions = append(partitions, lsm.PartitionStatus{Total: lsm.Usage{ByteCount: 100 * percentBytes}, DiskBytes: 100 * percentBytes, GarbageBytes: percent * percentBytes})
+			partitions = append(partitions, compaction.PartitionStatus{Total: kv.Usage{ByteCount: 100 * percentBytes}, DiskBytes: 100 * percentBytes, GarbageBytes: percent * percentBytes})
 		}
 		var actual []int64
 		for _, collection := range selectCollections([]shardStats{newShardStats(test.safePoint, partitions[:1]), newShardStats(test.safePoint, partitions[1:])}, test.garbageShare) {
@@ -52,7 +54,7 @@ func TestSafePointCausesCheckpointOnlyIfFlushesAreRare(t *testing.T) {
 		"last flush is not passed":       {15, 30, 50, false},
 		"slowly written for a long time": {10 + coldDelay/halfSecond, 15 + coldDelay/halfSecond, 1, true},
 	} {
-		tree := lsm.Status{Summary: lsm.Summary{Total: lsm.Usage{KeyCount: 100, ByteCount: 100}}, Unflushed: lsm.Usage{KeyCount: test.unflushedCount}}
+		tree := lsm.Status{Summary: kv.Summary{Total: kv.Usage{KeyCount: 100, ByteCount: 100}}, Unflushed: kv.Usage{KeyCount: test.unflushedCount}}
 		require.Equal(t, test.expected, stats.needsCheckpoint(&pb.ShardState{SafePoint: test.safePoint * halfSecond, MaxTimestamp: test.maxTimestamp * halfSecond}, tree, maxGarbageShare), name)
 	}
 }

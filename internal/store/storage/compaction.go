@@ -5,6 +5,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/events"
@@ -21,25 +22,27 @@ func (s *Shard) PauseCollections() (resume func()) {
 }
 
 func (s *Shard) inspectPartitions() error {
-	_, err := s.compact(s.Tree.PlanInspection)
+	_, err := s.compact(func(collector compaction.Collector) *compaction.Compaction {
+		return compaction.PlanInspection(s.Tree, collector)
+	})
 	return err
 }
 
 func (s *Shard) mergeRuns() error {
-	_, err := s.compact(func(lsm.Collector) *lsm.Compaction { return s.Tree.PlanMerge() })
+	_, err := s.compact(func(compaction.Collector) *compaction.Compaction { return compaction.PlanMerge(s.Tree) })
 	return err
 }
 
 // removeGarbage collects the first partitions of due, as many as one compaction takes. If their
 // output could take the space of accepted work, it prunes files of any of due instead, while
 // some can be pruned.
-func (s *Shard) removeGarbage(due []*lsm.PartitionStatus) error {
+func (s *Shard) removeGarbage(due []*compaction.PartitionStatus) error {
 	var keys [][]byte
 	var totalBytes, batchDiskBytes int64
 	batchCount := 0
 	for index, p := range due {
 		keys = append(keys, p.Key)
-		if totalBytes += p.Total.ByteCount; totalBytes <= lsm.MaxBatchBytes || index == 0 {
+		if totalBytes += p.Total.ByteCount; totalBytes <= compaction.MaxBatchBytes || index == 0 {
 			batchCount, batchDiskBytes = index+1, batchDiskBytes+p.DiskBytes
 		}
 	}
@@ -54,10 +57,12 @@ func (s *Shard) removeGarbage(due []*lsm.PartitionStatus) error {
 // pruneFiles rewrites some files of the partitions that have keys. It returns
 // diskspace.ErrNoSpace if none of those with garbage fits.
 func (s *Shard) pruneFiles(keys [][]byte) error {
-	plan := func(collector lsm.Collector) *lsm.Compaction { return s.Tree.PlanPruning(collector, keys...) }
+	plan := func(collector compaction.Collector) *compaction.Compaction {
+		return compaction.PlanPruning(s.Tree, collector, keys...)
+	}
 	// A pruning has checked the space for the files that it does not free.
-	_, err := s.runCompaction(plan, func(compaction *lsm.Compaction) error {
-		if !compaction.HasTasks() {
+	_, err := s.runCompaction(plan, func(planned *compaction.Compaction) error {
+		if !planned.HasTasks() {
 			return diskspace.ErrNoSpace
 		}
 		return nil
@@ -67,7 +72,9 @@ func (s *Shard) pruneFiles(keys [][]byte) error {
 
 // CollectPartitions rewrites some of the partitions that have keys, without their garbage.
 func (s *Shard) CollectPartitions(keys ...[]byte) error {
-	droppedCount, err := s.compact(func(collector lsm.Collector) *lsm.Compaction { return s.Tree.PlanCollection(collector, keys...) })
+	droppedCount, err := s.compact(func(collector compaction.Collector) *compaction.Compaction {
+		return compaction.PlanCollection(s.Tree, collector, keys...)
+	})
 	if err == nil && s.source.IsLeader() {
 		s.engine.Events.Record(events.CollectedKey, int(droppedCount))
 		s.engine.Events.Record(events.Collection, 1)
@@ -75,23 +82,23 @@ func (s *Shard) CollectPartitions(keys ...[]byte) error {
 	return err
 }
 
-func (s *Shard) compact(plan func(lsm.Collector) *lsm.Compaction) (droppedCount int64, err error) {
-	return s.runCompaction(plan, func(compaction *lsm.Compaction) error {
-		return admission.CheckCompactionGrowth(s.engine.Disk, compaction)
+func (s *Shard) compact(plan func(compaction.Collector) *compaction.Compaction) (droppedCount int64, err error) {
+	return s.runCompaction(plan, func(planned *compaction.Compaction) error {
+		return admission.CheckCompactionGrowth(s.engine.Disk, planned)
 	})
 }
 
 // runCompaction gives plan the safe point of the runs on disk. The applied one may be ahead of
 // them, and a restart would return to theirs. An error of checkOutput discards the compaction.
-func (s *Shard) runCompaction(plan func(lsm.Collector) *lsm.Compaction, checkOutput func(*lsm.Compaction) error) (droppedCount int64, err error) {
+func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compaction, checkOutput func(*compaction.Compaction) error) (droppedCount int64, err error) {
 	s.catalogMutex.Lock()
-	ctx, compaction := s.rangeContext, plan(newCollector(s.storedState.Load()))
+	ctx, planned := s.rangeContext, plan(newCollector(s.storedState.Load()))
 	s.catalogMutex.Unlock()
-	defer compaction.Close()
-	if droppedCount, err = compaction.Write(ctx); err != nil {
+	defer planned.Close()
+	if droppedCount, err = planned.Write(ctx); err != nil {
 		return 0, err
 	}
-	if err := checkOutput(compaction); err != nil {
+	if err := checkOutput(planned); err != nil {
 		return 0, err
 	}
 	s.catalogMutex.Lock()
@@ -99,7 +106,7 @@ func (s *Shard) runCompaction(plan func(lsm.Collector) *lsm.Compaction, checkOut
 	if ctx.Err() != nil {
 		return 0, multiraft.ErrStopped
 	}
-	return droppedCount, compaction.Install(func(runs lsm.Partitions) error {
+	return droppedCount, planned.Install(func(runs lsm.Partitions) error {
 		return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs))
 	})
 }

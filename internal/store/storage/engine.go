@@ -16,6 +16,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -74,14 +76,14 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 
 // Open reads the catalog, and deletes the files that nothing uses. It returns the snapshot
 // transfers that an earlier process has not finished.
-func (e *Engine) Open() (transfers []*lsm.Receiver, err error) {
+func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	path := e.FS.PathJoin(e.DataDirectory, engineDirectoryName)
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("open the data engine in %s: %w", path, err)
 		}
 	}()
-	options := lsm.Options{
+	options := table.Options{
 		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk,
 		CacheBytes: e.MemoryBytes / 4, PartitionBytes: e.SplitBytes,
 	}
@@ -95,8 +97,8 @@ func (e *Engine) Open() (transfers []*lsm.Receiver, err error) {
 	if err != nil {
 		return nil, errors.Join(err, e.Directory.Close())
 	}
-	transfers, err = e.Directory.OpenReceivers(e.ctx)
-	if err = errors.Join(err, e.Directory.RemoveUnusedFiles(transfers...), e.SyncDirectory(path), e.SyncDirectory(e.DataDirectory)); err != nil {
+	transfers, err = transfer.OpenReceivers(e.ctx, e.Directory)
+	if err = errors.Join(err, e.SyncDirectory(path), e.SyncDirectory(e.DataDirectory)); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
 	return transfers, nil
@@ -108,7 +110,7 @@ func (e *Engine) Close() error { return errors.Join(e.Catalog.close(), e.Directo
 // CheckError stops the node after a failed read or write of its disk. A
 // write that the disk budget refused has not failed, and can be repeated, as can a transfer.
 func (e *Engine) CheckError(err error) error {
-	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || errors.Is(err, lsm.ErrIncompleteTransfer) {
+	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || errors.Is(err, table.ErrIncompleteTransfer) {
 		return err
 	}
 	if !errors.Is(err, multiraft.ErrStopped) && !errors.Is(err, context.Canceled) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/events"
@@ -178,7 +179,7 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 	var totals compactionTotals
 	for index, shard := range shards {
 		collector := newCollector(shard.storedState.Load())
-		shard.stats = newShardStats(collector.Timestamp, shard.Tree.DescribePartitions(collector))
+		shard.stats = newShardStats(collector.Timestamp, compaction.DescribePartitions(shard.Tree, collector))
 		stats[index] = shard.stats
 		for _, p := range shard.stats.partitions {
 			totals.addPartition(p)
@@ -196,7 +197,7 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 // compactionTotals sums a survey, for the metrics.
 type compactionTotals struct{ partitionCount, diskBytes, garbageBytes, unexaminedBytes, pendingBytes int64 }
 
-func (t *compactionTotals) addPartition(p lsm.PartitionStatus) {
+func (t *compactionTotals) addPartition(p compaction.PartitionStatus) {
 	t.partitionCount++
 	t.diskBytes, t.garbageBytes, t.unexaminedBytes = t.diskBytes+p.DiskBytes, t.garbageBytes+p.GarbageBytes, t.unexaminedBytes+p.Unexamined.ByteCount
 	if p.NeedsInspection || p.NeedsMerge {
@@ -205,7 +206,7 @@ func (t *compactionTotals) addPartition(p lsm.PartitionStatus) {
 }
 
 // listDuePartitions returns the shard's due partitions, those with the most garbage first.
-func (s *Scheduler) listDuePartitions(shardIndex int) (due []*lsm.PartitionStatus) {
+func (s *Scheduler) listDuePartitions(shardIndex int) (due []*compaction.PartitionStatus) {
 	for _, collection := range s.due {
 		if collection.shardIndex == shardIndex {
 			due = append(due, collection.PartitionStatus)

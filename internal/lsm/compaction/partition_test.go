@@ -1,0 +1,111 @@
+package compaction_test
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/test/lsmtest"
+)
+
+// newVersionCollector keeps the first key of each row.
+func newVersionCollector(timestamp uint64) compaction.Collector {
+	return compaction.Collector{Timestamp: timestamp, Filter: func(view *lsm.View, emit lsm.Visitor) error {
+		var row []byte
+		return compaction.KeepAll(view, func(key, value []byte) error {
+			if row != nil && bytes.HasPrefix(key, row) {
+				return nil
+			}
+			row = bytes.Clone(key[:lsmtest.Schema.GetRowLength(key)])
+			return emit(key, value)
+		})
+	}}
+}
+
+func TestLargePartitionSplitsWithoutWritingAndFlushWritesOneFile(t *testing.T) {
+	t.Parallel()
+	f, tree := lsmtest.NewPartitionedTree(t)
+	require.Len(t, f.ListFiles(), 1)
+	for _, status := range compaction.DescribePartitions(tree, compaction.Collector{}) {
+		require.InEpsilon(t, lsmtest.PartitionBytes, status.Total.ByteCount, 0.5)
+	}
+	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(4000, 2)...)
+	f.FlushTree(tree)
+	require.Len(t, f.ListFiles(), 2)
+	require.Equal(t, 2, tree.GetStatus().RunCount)
+}
+
+func TestFewColdPartitionsDoNotKeepFlushFile(t *testing.T) {
+	t.Parallel()
+	f, tree := lsmtest.NewPartitionedTree(t)
+	flushFile, statuses := f.ListFiles()[0], compaction.DescribePartitions(tree, compaction.Collector{})
+	for index, status := range statuses[:len(statuses)-3] {
+		f.RunCompaction(compaction.PlanCollection(tree, newVersionCollector(1), status.Key))
+		require.False(t, index < len(statuses)/2 && lsmtest.NeedsMerge(tree), "a file that is half live is rewritten")
+	}
+	last := compaction.DescribePartitions(tree, compaction.Collector{})[tree.GetStatus().PartitionCount-1]
+	require.Greater(t, last.GarbageBytes, last.DiskBytes*3/4)
+	require.Contains(t, f.ListFiles(), flushFile)
+	f.RunCompaction(compaction.PlanMerge(tree))
+	require.NotContains(t, f.ListFiles(), flushFile)
+}
+
+func TestFileOfTwoTreesIsNotRewrittenWhileBothUseIt(t *testing.T) {
+	t.Parallel()
+	f, tree := lsmtest.NewPartitionedTree(t)
+	left, right, err := tree.GetPartitions().Split([]byte("0100/"))
+	require.NoError(t, err)
+	rightTree := f.Directory.NewTree(right)
+	tree.Replace(left)
+	require.False(t, lsmtest.NeedsMerge(tree))
+	rightTree.Close()
+	require.True(t, lsmtest.NeedsMerge(tree))
+}
+
+func TestEstimateFollowsRealGarbage(t *testing.T) {
+	t.Parallel()
+	f, tree := lsmtest.NewPartitionedTree(t)
+	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(2000, 2)...)
+	f.FlushTree(tree)
+	// No partition is to be split.
+	f.Directory.Options.PartitionBytes *= 2
+	collector := newVersionCollector(2)
+	f.RunCompaction(compaction.PlanInspection(tree, collector))
+	var garbageBytes int64
+	for _, status := range compaction.DescribePartitions(tree, collector) {
+		require.False(t, status.NeedsInspection)
+		if garbageBytes += status.GarbageBytes; string(status.Key) >= "2000/" {
+			require.Zero(t, status.GarbageBytes)
+		}
+	}
+	require.InEpsilon(t, tree.GetStatus().DiskBytes/3, garbageBytes, 0.2)
+}
+
+func TestPartitionsThatShrinkAreJoined(t *testing.T) {
+	t.Parallel()
+	f, tree := lsmtest.NewPartitionedTree(t)
+	lsmtest.AddKeys(tree, lsmtest.EncodeKey("0000", "", 2), lsmtest.EncodeKey("2000", "", 2), lsmtest.EncodeKey("3999", "", 2))
+	f.FlushTree(tree)
+	f.CollectAll(tree, lsmtest.NewDroppingCollector(1))
+	require.Equal(t, 1, tree.GetStatus().PartitionCount)
+	require.Len(t, f.ListFiles(), 1)
+}
+
+func TestPartitionOfOneRowIsNotInspectedForEver(t *testing.T) {
+	t.Parallel()
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	f.Directory.Options.PartitionBytes = 100
+	tree := f.Directory.NewTree(nil)
+	for timestamp := range 40 {
+		lsmtest.AddKeys(tree, lsmtest.EncodeKey("row", "", timestamp))
+	}
+	f.FlushTree(tree)
+	require.True(t, compaction.DescribePartitions(tree, compaction.Collector{})[0].NeedsInspection)
+	f.RunCompaction(compaction.PlanInspection(tree, compaction.Collector{}))
+	require.Len(t, compaction.DescribePartitions(tree, compaction.Collector{}), 1)
+	require.False(t, compaction.DescribePartitions(tree, compaction.Collector{})[0].NeedsInspection)
+}

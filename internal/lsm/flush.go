@@ -1,0 +1,74 @@
+package lsm
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+)
+
+// HasFlushed reports whether the entries up to mark are on disk.
+func (t *Tree) HasFlushed(mark Mark) bool { return int(mark) <= t.flushedCount }
+
+// Flush writes the entries up to mark, for which HasFlushed must be false, to one file.
+// The tree's keys are within [lower, upper).
+func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit Commit) error {
+	flushed, err := t.WriteFlush(ctx, mark, lower, upper)
+	if err != nil {
+		return err
+	}
+	return t.InstallFlush(mark, flushed, commit)
+}
+
+// WriteFlush is the first half of Flush, and does not change the tree.
+func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (table.Runs, error) {
+	view := t.OpenView()
+	defer view.Close()
+	frozen := View{Schema: view.Schema, memtables: view.memtables[:int(mark)-t.flushedCount]}
+	writer := t.Directory.NewFlushWriter(ctx, diskspace.Flush, view.Partitions, lower)
+	if err := frozen.Visit(IteratorOptions{}, writer.AddEntry); err != nil {
+		writer.Abort()
+		return nil, err
+	}
+	return writer.FinishFlush(upper)
+}
+
+// InstallFlush replaces the memtables up to mark by flushed, whose references it takes over. Those
+// runs must have the same entries, and each must be within one of the current partitions.
+func (t *Tree) InstallFlush(mark Mark, flushed table.Runs, commit Commit) error {
+	return t.switchPartitions(t.GetPartitions().AddRuns(flushed), flushed, int(mark)-t.flushedCount, commit)
+}
+
+// FlushWriter writes the entries of a memtable to one file, however many partitions they
+// span. Each partition that has some of them gets its range of that file as a run.
+type FlushWriter struct {
+	*table.RunWriter
+	Partitions Partitions
+	// lower is the start of the open run, and partitionUpper the end of its partition.
+	lower, partitionUpper []byte
+}
+
+// NewFlushWriter returns a writer for keys from lower on, in a tree that has partitions.
+func (d *Directory) NewFlushWriter(ctx context.Context, purpose diskspace.Purpose, partitions Partitions, lower []byte) *FlushWriter {
+	return &FlushWriter{d.NewRunWriter(ctx, purpose, 0), partitions, lower, partitions.getUpper(0)}
+}
+
+// AddEntry appends an entry whose key is above all earlier ones.
+func (w *FlushWriter) AddEntry(key, value []byte) error {
+	if w.partitionUpper != nil && bytes.Compare(key, w.partitionUpper) >= 0 {
+		w.EndRun(w.lower, w.partitionUpper)
+		index := w.Partitions.FindPartition(key)
+		w.lower, w.partitionUpper = w.Partitions[index].Lower, w.Partitions.getUpper(index)
+	}
+	return w.Add(key, value)
+}
+
+// FinishFlush is FinishRuns for a tree that ends at upper.
+func (w *FlushWriter) FinishFlush(upper []byte) (table.Runs, error) {
+	if w.partitionUpper != nil {
+		upper = w.partitionUpper
+	}
+	w.EndRun(w.lower, upper)
+	return w.FinishRuns()
+}

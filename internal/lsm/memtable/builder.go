@@ -1,0 +1,152 @@
+package memtable
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cockroachdb/crlib/crbytes"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+// Builder adds entries to a memtable.
+type Builder struct {
+	Table
+	// ExpectsReads tells whether the tables will be searched often.
+	ExpectsReads bool
+	// usedBytes is the length of the filled part of the last chunk, and restartOffset that
+	// of the part before its last restart point.
+	usedBytes, restartOffset int
+	// sequence has the last entries, which ascend. shortSequences has earlier ones that
+	// are in no run yet.
+	sequence       []location
+	shortSequences []*sortedRun
+	// lastKey is that of sequence, or empty after AddNext.
+	lastKey []byte
+	// timestamps covers sequence.
+	timestamps kv.TimestampRange
+}
+
+// Add copies an entry. It is fastest for keys in ascending order.
+func (b *Builder) Add(schema *kv.Schema, key, value []byte) {
+	sharedLength := crbytes.CommonPrefix(b.lastKey, key)
+	if len(b.lastKey) == 0 || !kv.IsAscending(b.lastKey, key, sharedLength) {
+		b.endSequence()
+	}
+	b.lastKey = append(b.lastKey[:sharedLength], key[sharedLength:]...)
+	b.extendSequence(schema, key, sharedLength, value)
+}
+
+// AddNext is a faster Add for a key that is known to be above the last one, and to share at
+// least its first sharedLength bytes with that.
+func (b *Builder) AddNext(schema *kv.Schema, key []byte, sharedLength int, value []byte) {
+	b.lastKey = b.lastKey[:0]
+	b.extendSequence(schema, key, sharedLength, value)
+}
+
+// HasNewEntries reports whether entries were added since the last Build.
+func (b *Builder) HasNewEntries() bool { return len(b.sequence) > 0 }
+
+func (b *Builder) getFanIn() int64 {
+	if b.ExpectsReads {
+		return ReadFanIn
+	}
+	return unreadFanIn
+}
+
+func (b *Builder) extendSequence(schema *kv.Schema, key []byte, sharedLength int, value []byte) {
+	if maxLength := kv.MaxEntryHeaderBytes + len(key) + len(value); len(b.chunks) == 0 || b.usedBytes+maxLength > len(b.chunks[len(b.chunks)-1]) {
+		b.addChunk(maxLength)
+	}
+	if len(b.sequence) == 0 || b.usedBytes == 0 || b.usedBytes-b.restartOffset >= restartSpacing*len(key) {
+		sharedLength, b.restartOffset = 0, b.usedBytes
+	}
+	chunk := len(b.chunks) - 1
+	b.sequence = append(b.sequence, newLocation(chunk, b.usedBytes, sharedLength == 0))
+	b.usedBytes = len(kv.AppendEntry(b.chunks[chunk][:b.usedBytes], sharedLength, key[sharedLength:], value))
+	b.HeapBytes += locationBytes
+
+	timestamp, isDeletion := schema.Describe(key)
+	b.timestamps.Extend(kv.NewTimestampRange(timestamp, timestamp))
+	b.lastChunkTimestamps.Extend(kv.NewTimestampRange(timestamp, timestamp))
+	b.Summary.Total.Record(key, value)
+	b.Summary.RecordUncollected(key, value, isDeletion)
+}
+
+func (b *Builder) addChunk(minLength int) {
+	if len(b.chunks) > 0 {
+		b.fullChunkTimestamps, b.lastChunkTimestamps = append(b.fullChunkTimestamps, b.lastChunkTimestamps), kv.TimestampRange{}
+	}
+	chunk := make([]byte, max(minLength, min(minChunkBytes+int(b.HeapBytes)/4, maxChunkBytes)))
+	b.chunks, b.usedBytes, b.HeapBytes = append(b.chunks, chunk), 0, b.HeapBytes+int64(len(chunk))
+}
+
+func (b *Builder) endSequence() {
+	if len(b.sequence) == 0 {
+		return
+	}
+	run := &sortedRun{locations: slices.Clone(b.sequence), timestamps: b.timestamps}
+	if len(b.sequence) < MinSequenceLength {
+		b.shortSequences = append(b.shortSequences, run)
+	} else {
+		b.addRun(run)
+	}
+	b.sequence, b.timestamps = b.sequence[:0], kv.TimestampRange{}
+}
+
+// Build returns a memtable with all entries so far.
+func (b *Builder) Build() *Table {
+	if b.endSequence(); len(b.shortSequences) > 0 {
+		b.addRun(b.mergeRuns(b.shortSequences))
+		b.shortSequences = slices.Delete(b.shortSequences, 0, len(b.shortSequences))
+	}
+	result := b.Table
+	return &result
+}
+
+// addRun keeps the number of runs logarithmic in the number of entries.
+func (b *Builder) addRun(run *sortedRun) {
+	index := sort.Search(len(b.runs), func(index int) bool { return len(b.runs[index].locations) < len(run.locations) })
+	b.runs = slices.Concat(b.runs[:index], []*sortedRun{run}, b.runs[index:])
+	if count := kv.CountMergeable(len(b.runs), b.getFanIn(), func(index int) int64 { return int64(len(b.runs[index].locations)) }); count > 0 {
+		inputs := b.runs[len(b.runs)-count:]
+		b.runs = b.runs[:len(b.runs)-count]
+		b.addRun(b.mergeRuns(inputs))
+	}
+}
+
+// mergeBuffers is the memory of a merge, which small transactions make frequent.
+type mergeBuffers struct {
+	kv.Merger
+	cursors []Cursor
+}
+
+// A merged run keeps each copy of a key, since a scan may omit the chunks of the others and
+// still need it as a base.
+var mergeBuffersPool = sync.Pool{New: func() any { return &mergeBuffers{Merger: kv.Merger{KeepsDuplicates: true}} }}
+
+func (m *Table) mergeRuns(runs []*sortedRun) *sortedRun {
+	if len(runs) == 1 {
+		return runs[0]
+	}
+	b, merged, length := mergeBuffersPool.Get().(*mergeBuffers), &sortedRun{}, 0
+	defer mergeBuffersPool.Put(b)
+	b.cursors = slices.Grow(b.cursors[:0], len(runs))[:len(runs)]
+	inputs := b.GetInputBuffer()
+	defer clear(b.cursors)
+	for index, run := range runs {
+		c := &b.cursors[index]
+		c.table, c.run = m, run
+		c.Seek(&kv.SeekTarget{})
+		inputs = append(inputs, kv.MergeInput{Entry: &c.Entry, Cursor: c})
+		length += len(run.locations)
+		merged.timestamps.Extend(run.timestamps)
+	}
+	merged.locations = make([]location, 0, length)
+	for b.Start(inputs, &kv.SeekTarget{}); b.HasEntry; b.Advance() {
+		winner := &b.cursors[b.GetWinnerIndex()]
+		merged.locations = append(merged.locations, winner.locations[winner.index])
+	}
+	return merged
+}

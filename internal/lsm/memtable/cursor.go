@@ -1,0 +1,121 @@
+package memtable
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+// Cursor is a position in a memory run.
+type Cursor struct {
+	kv.Entry
+	schema *kv.Schema
+	table  *Table
+	run    *sortedRun
+	// The cursor omits the entries of other chunks, without the cache miss of reading them.
+	// No entry has its base in another chunk.
+	chunks chunkSpan
+	// locations is the prefix of the run's that the last seek can reach.
+	locations []location
+	index     int
+}
+
+// AppendCursors appends a cursor for each run that may have keys with a timestamp in interval. If
+// skipsChunks is set, the cursors omit most other keys.
+func (m *Table) AppendCursors(cursors []Cursor, schema *kv.Schema, interval kv.TimestampRange, skipsChunks bool) []Cursor {
+	var chunks chunkSpan
+	if skipsChunks {
+		chunks = m.findChunks(interval)
+	}
+	for _, run := range m.runs {
+		if interval.Overlaps(run.timestamps) {
+			cursors = append(cursors, Cursor{schema: schema, table: m, run: run, chunks: chunks})
+		}
+	}
+	return cursors
+}
+
+// SampleKeys yields a key near each stride-th entry that the cursor has yet to read, without moving it.
+func (c *Cursor) SampleKeys(stride int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for index := c.index + stride/2; index < len(c.locations); index += stride {
+			if c.hasChunk(c.locations[index]) && !yield(c.table.getRestartKey(c.locations[findRestart(c.locations, index)])) {
+				return
+			}
+		}
+	}
+}
+
+// Seek implements kv.Cursor.
+func (c *Cursor) Seek(target *kv.SeekTarget) bool {
+	low, high := 0, len(c.run.locations)
+	if target.Group != nil {
+		if low, high = c.run.groups.restrictRange(c, target); low == high {
+			return false
+		}
+	}
+	c.locations = c.run.locations[:high]
+	// No entry before start is selected, and no restart point in (start, low] is below the target.
+	start := findRestart(c.locations, low)
+	for high-low > 1 {
+		middle := (low + high) / 2
+		switch restart := findRestart(c.locations, middle); {
+		case restart <= low:
+			low = middle
+		case bytes.Compare(c.table.getRestartKey(c.locations[restart]), target.Key) < 0:
+			start, low = restart, middle
+		default:
+			high = restart
+		}
+	}
+	c.index = start
+	c.decodeEntry()
+	for matchedLength := 0; ; {
+		var isBelow bool
+		if matchedLength, isBelow = c.CompareWithTarget(target.Key, matchedLength); !isBelow || !c.Advance() {
+			return !isBelow
+		}
+	}
+}
+
+func (c *Cursor) hasChunk(l location) bool {
+	return l.getChunk() >= c.chunks.first && l.getChunk() < len(c.table.chunks)-c.chunks.excludedCount
+}
+
+func (c *Cursor) decodeEntry() {
+	l := c.locations[c.index]
+	c.Decode(c.table.chunks[l.getChunk()][l.getOffset():])
+}
+
+// Advance implements kv.Cursor.
+func (c *Cursor) Advance() bool {
+	for c.index++; c.index < len(c.locations); c.index++ {
+		if c.hasChunk(c.locations[c.index]) {
+			c.decodeEntry()
+			return true
+		}
+	}
+	return false
+}
+
+// chunkSpan is the chunks of a memtable from first on, except the last excludedCount.
+// The zero value is all of them.
+type chunkSpan struct{ first, excludedCount int }
+
+// findChunks returns a span that has every key of interval. Entries arrive nearly in
+// the order of their timestamps, so it has few others.
+func (m *Table) findChunks(interval kv.TimestampRange) (span chunkSpan) {
+	span.first = slices.IndexFunc(m.fullChunkTimestamps, interval.Overlaps)
+	if span.first < 0 {
+		span.first = len(m.fullChunkTimestamps)
+	}
+	if !interval.Overlaps(m.lastChunkTimestamps) {
+		span.excludedCount++
+		for end := len(m.fullChunkTimestamps); end > span.first && !interval.Overlaps(m.fullChunkTimestamps[end-1]); end-- {
+			span.excludedCount++
+		}
+	}
+	return span
+}

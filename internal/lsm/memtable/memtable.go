@@ -1,0 +1,82 @@
+// Package memtable holds the unflushed entries of a tree as sorted runs in memory.
+package memtable
+
+import (
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+const (
+	minChunkBytes = 1 << 10
+	maxChunkBytes = 1 << 20
+	locationBytes = 8
+	// A key is stored whole after restartSpacing times its length in entries. That bounds
+	// the repeated bytes at an eighth, and a seek at about a dozen steps.
+	restartSpacing = 8
+	// MinSequenceLength is the shortest ascending sequence that is a run by itself. Shorter
+	// ones are merged into one.
+	MinSequenceLength = 32
+	// ReadFanIn and unreadFanIn are how many runs of similar length are merged together. A read
+	// visits each run, so merging early pays only in a tree that is read.
+	ReadFanIn   = 8
+	unreadFanIn = 128
+)
+
+// location has the index of an entry's chunk, its offset there, and in the lowest bit
+// whether it is a restart point: an entry that has its whole key.
+type location uint64
+
+func newLocation(chunk, offset int, isRestart bool) location {
+	l := location(chunk)<<32 | location(offset)<<1
+	if isRestart {
+		l |= 1
+	}
+	return l
+}
+
+func (l location) getChunk() int { return int(l >> 32) }
+
+func (l location) getOffset() int { return int(uint32(l) >> 1) }
+
+func (l location) isRestart() bool { return l&1 != 0 }
+
+// findRestart returns the index of the last restart point at or before index. The first
+// entry of a run is one.
+func findRestart(locations []location, index int) int {
+	for !locations[index].isRestart() {
+		index--
+	}
+	return index
+}
+
+type sortedRun struct {
+	locations  []location
+	timestamps kv.TimestampRange
+	groups     groupIndex
+}
+
+// Table holds entries in arrival order, and sorted runs of their locations.
+// A transaction's writes arrive sorted, so they become a run without being
+// searched for or moved. A copy stays valid while the original grows: chunks are
+// only appended to, and runs are never modified.
+//
+// The chunks have the encoding of a data block, and each chunk and each ascending sequence
+// begins with a restart point. A merge of runs rewrites only locations: whatever it puts
+// between an entry and its predecessor is as good a base for its key (see kv.Entry).
+type Table struct {
+	chunks [][]byte
+	// fullChunkTimestamps has an element for each chunk but the last.
+	fullChunkTimestamps []kv.TimestampRange
+	lastChunkTimestamps kv.TimestampRange
+	// runs are in descending order of length.
+	runs    []*sortedRun
+	Summary kv.Summary
+	// HeapBytes is the memory that the memtable holds.
+	HeapBytes int64
+}
+
+// getRestartKey returns the key of a restart point.
+func (m *Table) getRestartKey(l location) []byte {
+	var e kv.Entry
+	e.Decode(m.chunks[l.getChunk()][l.getOffset():])
+	return e.Suffix
+}

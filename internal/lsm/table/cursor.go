@@ -1,0 +1,219 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+// maxPooledBytes keeps the buffers of unusually large values out of the pool.
+const maxPooledBytes = 1 << 20
+
+// readBuffers are a cursor's memory. A cursor takes them at its first read, which
+// a Bloom filter spares most cursors.
+type readBuffers struct {
+	// window is a copy of the file from windowOffset on.
+	window       []byte
+	windowOffset int64
+	decompressed []byte
+	// firstKey is the key after a seek below the run's bounds.
+	firstKey []byte
+}
+
+var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
+
+// Cursor is a position in a run on disk.
+type Cursor struct {
+	kv.Entry
+	Run *Run
+	// err receives the error of a failed read, which ends the cursor.
+	err *error
+	// Sections with no key above afterTimestamp are skipped.
+	afterTimestamp uint64
+	// IsDeferred is for an iterator to set while its last seek has not reached the cursor.
+	IsDeferred bool
+	// isInGroup is set after a seek in a group. Only the blocks in which that may find
+	// its key are cached, which are the first two.
+	isInGroup bool
+
+	// No block is read that starts at or above upper. That is the run's bound if
+	// endsWithRun is set, and otherwise the target's.
+	upper                      []byte
+	endsWithRun                bool
+	sectionNumber, blockNumber int
+	index                      *sectionIndex
+	// sequentialCount is the number of blocks entered since the last seek.
+	sequentialCount int
+
+	buffers *readBuffers
+	// payload is that of the block at payloadOffset, and rest is its part after the
+	// current entry and within the run's bounds.
+	payload, rest []byte
+	payloadOffset int64
+}
+
+// NewCursor returns a cursor that has no entry until its first seek. It skips the sections with no
+// key above afterTimestamp. The error of a failed read is stored in *err, unless that has one.
+func NewCursor(run *Run, afterTimestamp uint64, err *error) Cursor {
+	return Cursor{Run: run, afterTimestamp: afterTimestamp, err: err}
+}
+
+// Close releases the cursor's buffers.
+func (c *Cursor) Close() {
+	if b := c.buffers; b != nil && cap(b.window)+cap(b.decompressed) <= maxPooledBytes {
+		b.window = b.window[:0]
+		readBuffersPool.Put(b)
+	}
+	*c = Cursor{}
+}
+
+// Seek implements kv.Cursor.
+func (c *Cursor) Seek(target *kv.SeekTarget) bool {
+	key, isBelowRun := target.Key, bytes.Compare(target.Key, c.Run.Lower) < 0
+	if isBelowRun {
+		key = c.Run.Lower
+	}
+	c.upper, c.endsWithRun = target.Upper, target.Upper == nil || bytes.Compare(c.Run.Upper, target.Upper) < 0
+	if c.endsWithRun {
+		c.upper = c.Run.Upper
+	}
+	c.sequentialCount, c.isInGroup = 0, target.Group != nil
+	number := c.Run.File.findSection(key)
+	if !c.enterSection(number) {
+		return false
+	}
+	// A section in which a group begins has a separator no longer than the group, so the
+	// group cannot begin after this section.
+	if target.Group != nil && !c.index.filter.mayContain(target.GroupHash) {
+		return false
+	}
+	block := sort.Search(c.index.countBlocks()-1, func(block int) bool { return bytes.Compare(c.index.getSeparator(block+1), key) > 0 })
+	for matchedLength, hasBlock := 0, c.enterBlock(block); hasBlock && c.Advance(); {
+		var isBelow bool
+		if matchedLength, isBelow = c.CompareWithTarget(key, matchedLength); isBelow {
+			continue
+		}
+		if isBelowRun {
+			c.buffers.firstKey = append(append(c.buffers.firstKey[:0], key[:c.SharedLength]...), c.Suffix...)
+			c.SharedLength, c.Suffix = 0, c.buffers.firstKey
+		}
+		return true
+	}
+	return false
+}
+
+// truncatePayload returns the entries of a data block that are below upper.
+func truncatePayload(payload, upper []byte) []byte {
+	var e kv.Entry
+	var isBelow bool
+	for offset, matchedLength := 0, 0; offset < len(payload); {
+		length := e.Decode(payload[offset:])
+		if matchedLength, isBelow = e.CompareWithTarget(upper, matchedLength); !isBelow {
+			return payload[:offset]
+		}
+		offset += length
+	}
+	return payload
+}
+
+// enterSection moves to the first section from number on that is not skipped.
+func (c *Cursor) enterSection(number int) bool {
+	f := c.Run.File
+	for ; number < len(f.sections) && bytes.Compare(f.sections[number].separator, c.upper) < 0; number++ {
+		if s := &f.sections[number]; c.afterTimestamp == 0 || s.maxTimestamp > c.afterTimestamp {
+			index, err := f.getSectionIndex(s)
+			c.sectionNumber, c.index = number, index
+			return c.recordError(err)
+		}
+	}
+	return false
+}
+
+func (c *Cursor) recordError(err error) bool {
+	if err != nil && *c.err == nil {
+		*c.err = err
+	}
+	return err == nil
+}
+
+// enterBlock moves to just before the first entry of a block of the section.
+func (c *Cursor) enterBlock(number int) bool {
+	if bytes.Compare(c.index.getSeparator(number), c.upper) >= 0 {
+		return false
+	}
+	if !c.recordError(c.loadPayload(&c.Run.File.sections[c.sectionNumber], number)) {
+		return false
+	}
+	c.blockNumber, c.rest = number, c.payload
+	c.sequentialCount++
+	if c.endsWithRun && c.mayReachUpper() {
+		c.rest = truncatePayload(c.payload, c.upper)
+	}
+	return len(c.rest) > 0
+}
+
+// mayReachUpper reports whether the current block is the last that has keys below upper.
+func (c *Cursor) mayReachUpper() bool {
+	switch sections := c.Run.File.sections; {
+	case c.blockNumber+1 < c.index.countBlocks():
+		return bytes.Compare(c.index.getSeparator(c.blockNumber+1), c.upper) > 0
+	case c.sectionNumber+1 < len(sections):
+		return bytes.Compare(sections[c.sectionNumber+1].separator, c.upper) > 0
+	default:
+		return true
+	}
+}
+
+func (c *Cursor) loadPayload(s *Section, number int) (err error) {
+	start, end := c.index.getBlockExtent(number)
+	offset := s.offset + int64(start)
+	if c.payload != nil && offset == c.payloadOffset {
+		return nil
+	}
+	if c.buffers == nil {
+		c.buffers = readBuffersPool.Get().(*readBuffers)
+	}
+	b, f := c.buffers, c.Run.File
+	c.payload, c.payloadOffset = nil, offset
+	address, usesCache := blockAddress{f.Number, offset}, c.isInGroup && c.sequentialCount < 2
+	if usesCache && f.directory.blocks.copyPayload(address, &b.decompressed) {
+		c.payload = b.decompressed
+		return nil
+	}
+	if offset < b.windowOffset || offset+int64(end-start) > b.windowOffset+int64(len(b.window)) {
+		// The longer a scan has run, the further it reads ahead.
+		_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
+		b.window, b.windowOffset = slices.Grow(b.window[:0], windowEnd-start)[:windowEnd-start], offset
+		if err := f.readAt(b.window, offset); err != nil {
+			b.window = b.window[:0]
+			return err
+		}
+	}
+	if c.payload, err = openBlock(b.window[offset-b.windowOffset:][:end-start], &b.decompressed); err != nil {
+		c.payload = nil
+		return f.newCorruptionError(offset, err)
+	}
+	if usesCache {
+		f.directory.blocks.addPayload(address, c.payload)
+	}
+	return nil
+}
+
+// Advance implements kv.Cursor.
+func (c *Cursor) Advance() bool {
+	if len(c.rest) == 0 && !c.enterNextBlock() {
+		return false
+	}
+	c.rest = c.rest[c.Decode(c.rest):]
+	return true
+}
+
+func (c *Cursor) enterNextBlock() bool {
+	if c.blockNumber+1 < c.index.countBlocks() {
+		return c.enterBlock(c.blockNumber + 1)
+	}
+	return c.enterSection(c.sectionNumber+1) && c.enterBlock(0)
+}

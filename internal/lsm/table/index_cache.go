@@ -1,0 +1,59 @@
+package table
+
+import (
+	"container/list"
+	"sync"
+)
+
+// indexCache bounds the section indexes in memory, with second-chance eviction.
+// A hit takes no lock.
+type indexCache struct {
+	capacityBytes int64
+
+	mutex     sync.Mutex
+	byteCount int64
+	sections  list.List
+}
+
+func (*indexCache) get(s *Section) *sectionIndex {
+	index := s.index.Load()
+	if index != nil && !s.isRecent.Load() {
+		s.isRecent.Store(true)
+	}
+	return index
+}
+
+func (c *indexCache) add(s *Section, index *sectionIndex) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if s.cacheElement != nil {
+		return
+	}
+	s.index.Store(index)
+	s.cacheElement = c.sections.PushBack(s)
+	// Readers mark sections again meanwhile, so the second chances are limited.
+	chanceCount := c.sections.Len()
+	for c.byteCount += index.byteCount; c.byteCount > c.capacityBytes; chanceCount-- {
+		if oldest := c.sections.Front().Value.(*Section); oldest.isRecent.Swap(false) && chanceCount > 0 {
+			c.sections.MoveToBack(oldest.cacheElement)
+		} else {
+			c.remove(oldest)
+		}
+	}
+}
+
+// remove must be called with the mutex held.
+func (c *indexCache) remove(s *Section) {
+	if s.cacheElement != nil {
+		c.sections.Remove(s.cacheElement)
+		s.cacheElement, c.byteCount = nil, c.byteCount-s.index.Swap(nil).byteCount
+	}
+}
+
+func (c *indexCache) removeFile(f *File) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for index := range f.sections {
+		c.remove(&f.sections[index])
+	}
+}

@@ -1,0 +1,195 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/crlib/crbytes"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+// maxUnsyncedBytes makes a writer wait for the disk. An fsync of the Raft log can
+// queue behind everything that has been written and not synced.
+const maxUnsyncedBytes = 4 << 20
+
+// compactionPauseFactor is how many times as long as each sync a compaction then pauses.
+// The compactions of a directory take turns, so together they keep the disk busy for a
+// third of the time at most, however slow it is.
+const compactionPauseFactor = 2
+
+// Writer writes one run. Call Finish or Abort.
+type Writer struct {
+	ctx           context.Context
+	directory     *Directory
+	number        uint64
+	output        vfs.File
+	unsyncedBytes int
+	err           error
+	// countedBytes is the writer's part of Directory.fileBytes.
+	countedBytes int64
+
+	purpose    diskspace.Purpose
+	blockBytes int
+	// Keys at or below collectedTimestamp do not count as uncollected.
+	collectedTimestamp uint64
+	summary            kv.Summary
+
+	// block is the payload of the open data block, and lastKey its last key.
+	block, lastKey []byte
+	// groupLength is that of lastKey, or zero at the start of a section.
+	groupLength int
+
+	// The open section.
+	data, ends, separators []byte
+	groupHashes            []uint64
+	usage                  kv.Usage
+	maxTimestamp           uint64
+
+	fileIndex []byte
+}
+
+// CreateFile starts a run whose keys have been collected up to collectedTimestamp,
+// which may be zero. Cancelling ctx makes the writer fail. Its purpose is diskspace.Snapshot.
+func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *Writer {
+	w := &Writer{ctx: ctx, directory: d, purpose: diskspace.Snapshot, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.Options.BlockBytes}
+	// Collected runs are most of the data, and larger blocks compress better.
+	if collectedTimestamp != 0 {
+		w.blockBytes *= 2
+	}
+	return w
+}
+
+// Add appends an entry. It fails unless key is above all earlier keys.
+func (w *Writer) Add(key, value []byte) error {
+	sharedLength := crbytes.CommonPrefix(w.lastKey, key)
+	if !kv.IsAscending(w.lastKey, key, sharedLength) {
+		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
+	}
+	options := &w.directory.Options
+	if len(w.block) > 0 && len(w.block)+len(value) > w.blockBytes {
+		w.endBlock()
+	}
+	if sharedLength < w.groupLength || w.groupLength == 0 {
+		w.groupLength = options.Schema.GetGroupLength(key)
+		w.groupHashes = append(w.groupHashes, kv.HashGroup(key[:w.groupLength]))
+	}
+	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
+	if len(w.block) == 0 {
+		w.separators, sharedLength = append(w.separators, key[:sharedLength+1]...), 0
+	}
+	w.block = kv.AppendEntry(w.block, sharedLength, key[sharedLength:], value)
+
+	timestamp, isDeletion := options.Schema.Describe(key)
+	w.usage.Record(key, value)
+	if w.maxTimestamp = max(w.maxTimestamp, timestamp); timestamp > w.collectedTimestamp {
+		w.summary.RecordUncollected(key, value, isDeletion)
+	}
+	return w.err
+}
+
+func (w *Writer) endBlock() {
+	w.data, w.block = appendDataBlock(w.data, w.block), w.block[:0]
+	w.ends = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.ends, uint32(len(w.data))), uint32(len(w.separators)))
+	if len(w.data) >= w.directory.Options.SectionBytes {
+		w.endSection()
+	}
+}
+
+func (w *Writer) endSection() {
+	dataLength := len(w.data)
+	w.data = append(append(binary.LittleEndian.AppendUint32(w.data, uint32(len(w.ends)/8)), w.ends...), w.separators...)
+	w.data = sealBlock(appendFilter(w.data, w.groupHashes), dataLength, encodingPlain)
+
+	separator := w.separators[:binary.LittleEndian.Uint32(w.ends[4:])]
+	ended := Section{separator: separator, dataLength: dataLength, indexLength: len(w.data) - dataLength, usage: w.usage, maxTimestamp: w.maxTimestamp}
+	w.fileIndex = ended.appendIndexEntry(w.fileIndex)
+	w.summary.Total = w.summary.Total.Add(w.usage)
+	w.write(w.data)
+	w.data, w.ends, w.separators, w.groupHashes = w.data[:0], w.ends[:0], w.separators[:0], w.groupHashes[:0]
+	w.groupLength, w.usage, w.maxTimestamp = 0, kv.Usage{}, 0
+}
+
+func (w *Writer) write(data []byte) {
+	if w.err == nil {
+		w.err = cmp.Or(w.ctx.Err(), w.requestSpace(int64(len(data))))
+	}
+	if w.err == nil && w.output == nil {
+		w.output, w.err = w.directory.Options.FS.Create(w.directory.GetPath(w.number), vfs.WriteCategoryUnspecified)
+	}
+	if w.err == nil {
+		w.setCountedBytes(w.countedBytes + int64(len(data)))
+		_, w.err = w.output.Write(data)
+	}
+	if w.unsyncedBytes += len(data); w.err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
+		w.unsyncedBytes, w.err = 0, w.syncOutput()
+	}
+}
+
+func (w *Writer) setCountedBytes(byteCount int64) {
+	w.directory.fileBytes.Add(byteCount - w.countedBytes)
+	w.countedBytes = byteCount
+}
+
+func (w *Writer) requestSpace(byteCount int64) error {
+	if w.purpose == diskspace.Flush {
+		return w.directory.Options.Disk.AwaitSpace(w.ctx, w.purpose, byteCount)
+	}
+	return w.directory.Options.Disk.CheckSpace(w.purpose, byteCount)
+}
+
+func (w *Writer) syncOutput() error {
+	if w.purpose != diskspace.Compaction && w.purpose != diskspace.Reclamation {
+		return w.output.SyncData()
+	}
+	w.directory.compactionSyncMutex.Lock()
+	defer w.directory.compactionSyncMutex.Unlock()
+	startTime := time.Now()
+	err := w.output.SyncData()
+	select {
+	case <-time.After(compactionPauseFactor * time.Since(startTime)):
+	case <-w.ctx.Done():
+	}
+	return err
+}
+
+// Finish makes the file durable. It returns no run if nothing was added, and
+// otherwise one for the keys [lower, upper), which the caller must release.
+func (w *Writer) Finish(lower, upper []byte) (Runs, error) {
+	if len(w.block) > 0 {
+		w.endBlock()
+	}
+	if len(w.ends) > 0 {
+		w.endSection()
+	}
+	if len(w.fileIndex) == 0 {
+		return nil, nil
+	}
+	block := sealBlock(w.fileIndex, 0, encodingPlain)
+	if w.write(binary.LittleEndian.AppendUint32(block, uint32(len(block)))); w.err == nil {
+		w.err = errors.Join(w.output.SyncData(), w.output.Close(), w.directory.handle.Sync())
+		w.output = nil
+	}
+	if w.err != nil {
+		w.Abort()
+		return nil, fmt.Errorf("write %s: %w", w.directory.GetPath(w.number), w.err)
+	}
+	defer w.setCountedBytes(0)
+	return w.directory.OpenRuns([]RunDescriptor{{FileNumber: w.number, Lower: lower, Upper: upper, Summary: w.summary}})
+}
+
+// Abort discards the file.
+func (w *Writer) Abort() {
+	if w.output != nil {
+		_ = w.output.Close()
+		w.output = nil
+	}
+	w.directory.removeFile(w.number)
+	w.setCountedBytes(0)
+}

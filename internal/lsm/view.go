@@ -1,0 +1,60 @@
+package lsm
+
+import (
+	"bytes"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/memtable"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+)
+
+// View is the content of a tree at one moment. It must be closed.
+type View struct {
+	Schema *kv.Schema
+	// Partitions is the part that is on disk.
+	Partitions Partitions
+	// Visited, if not nil, counts the entries that Visit passes.
+	Visited *kv.Usage
+
+	memtables []*memtable.Table
+	version   *version
+}
+
+// Close releases the view, after its iterators have been closed.
+func (v *View) Close() { v.version.release() }
+
+// Visitor receives entries in ascending key order, until it fails. Its arguments
+// are valid only during the call.
+type Visitor func(key, value []byte) error
+
+// Visit passes the selected entries to visit. It returns the error of a failed
+// read in preference to that of visit.
+func (v *View) Visit(options IteratorOptions, visit Visitor) (err error) {
+	it := v.NewIterator(options)
+	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
+		if v.Visited != nil {
+			v.Visited.Record(it.GetKey(), it.GetValue())
+		}
+		err = visit(it.GetKey(), it.GetValue())
+	}
+	if readError := it.Close(); readError != nil {
+		return readError
+	}
+	return err
+}
+
+// NewRunView returns the keys of runs in span. It uses their references, and is not closed.
+func NewRunView(schema *kv.Schema, runs table.Runs, span kv.Span) *View {
+	var inside table.Runs
+	for _, run := range runs {
+		if lower, upper := kv.GetMaxKey(run.Lower, span.Lower), kv.GetMinKey(run.Upper, span.Upper); bytes.Compare(lower, upper) < 0 {
+			inside = append(inside, &table.Run{RunDescriptor: table.RunDescriptor{Lower: lower, Upper: upper}, File: run.File})
+		}
+	}
+	return &View{Schema: schema, Partitions: Partitions{{Runs: inside}}}
+}
+
+// VisitUnflushed passes the entries that are not in v.Partitions to visit.
+func (v *View) VisitUnflushed(visit Visitor) error {
+	return (&View{Schema: v.Schema, memtables: v.memtables}).Visit(IteratorOptions{}, visit)
+}

@@ -1,0 +1,192 @@
+// Package lsmtest has the fixtures that the tests of package lsm and its subpackages share.
+package lsmtest
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/lsm/transfer"
+)
+
+// Path is that of a fixture's directory.
+const Path = "/runs"
+
+// Schema describes the keys of EncodeKey.
+var Schema = kv.Schema{
+	GetGroupLength: func(key []byte) int { return bytes.IndexByte(key, '/') + 1 },
+	GetRowLength:   func(key []byte) int { return cmp.Or(bytes.IndexByte(key, '/')+1, len(key)) },
+	Describe: func(key []byte) (uint64, bool) {
+		return uint64(binary.BigEndian.Uint16(key[len(key)-2:])), bytes.Contains(key, []byte("deleted"))
+	},
+}
+
+// The bounds of all test keys.
+var (
+	LowestKey  = []byte{}
+	HighestKey = []byte{0xff}
+)
+
+// EncodeKey returns a group and row, which ends in "/", some text and a two-byte timestamp.
+func EncodeKey(group, text string, timestamp int) string {
+	return string(binary.BigEndian.AppendUint16([]byte(group+"/"+text), uint16(timestamp)))
+}
+
+// ComputeValue gives a key its one value, which may be empty or exceed a block.
+func ComputeValue(key string) string {
+	hash := kv.HashGroup([]byte(key))
+	return string(bytes.Repeat([]byte{byte(hash >> 8)}, []int{0, 1, 20, 200}[hash%4]))
+}
+
+// Fixture is a directory with very small blocks and sections.
+type Fixture struct {
+	T         require.TestingT
+	FS        vfs.FS
+	Directory *lsm.Directory
+}
+
+// OpenFixture returns a fixture whose cache holds almost nothing.
+func OpenFixture(t require.TestingT, fs vfs.FS) *Fixture { return OpenFixtureWithCache(t, fs, 1000) }
+
+// OpenFixtureWithCache returns a fixture with a cache of cacheBytes.
+func OpenFixtureWithCache(t require.TestingT, fs vfs.FS, cacheBytes int64) *Fixture {
+	directory, err := lsm.OpenDirectory(table.Options{FS: fs, Path: Path, Schema: Schema, CacheBytes: cacheBytes, BlockBytes: 64, SectionBytes: 300})
+	require.NoError(t, err)
+	return &Fixture{T: t, FS: fs, Directory: directory}
+}
+
+// CommitNothing is an lsm.Commit that succeeds.
+func CommitNothing(lsm.Partitions) error { return nil }
+
+// AddKeys adds and publishes keys, with the values of ComputeValue.
+func AddKeys(tree *lsm.Tree, keys ...string) {
+	for _, key := range keys {
+		tree.Add([]byte(key), []byte(ComputeValue(key)))
+	}
+	tree.Publish()
+}
+
+// FlushTree flushes all entries.
+func (f *Fixture) FlushTree(tree *lsm.Tree) {
+	require.NoError(f.T, tree.Flush(context.Background(), tree.Freeze(), LowestKey, HighestKey, CommitNothing))
+}
+
+// RunCompaction writes, installs and closes a compaction.
+func (f *Fixture) RunCompaction(planned *compaction.Compaction) {
+	defer planned.Close()
+	_, err := planned.Write(context.Background())
+	require.NoError(f.T, err)
+	require.NoError(f.T, planned.Install(CommitNothing))
+}
+
+// CollectAll collects each partition, which for a small tree is one compaction.
+func (f *Fixture) CollectAll(tree *lsm.Tree, collector compaction.Collector) {
+	var keys [][]byte
+	for _, status := range compaction.DescribePartitions(tree, collector) {
+		keys = append(keys, status.Key)
+	}
+	f.RunCompaction(compaction.PlanCollection(tree, collector, keys...))
+}
+
+// NeedsMerge reports whether a merge is due in any partition.
+func NeedsMerge(tree *lsm.Tree) bool {
+	return slices.ContainsFunc(compaction.DescribePartitions(tree, compaction.Collector{}), func(status compaction.PartitionStatus) bool { return status.NeedsMerge })
+}
+
+// ListFiles waits for the pending removals.
+func (f *Fixture) ListFiles() []string {
+	f.Directory.WaitForRemovals()
+	names, err := f.FS.List(Path)
+	require.NoError(f.T, err)
+	slices.Sort(names)
+	return names
+}
+
+// ReadKeys also checks the values.
+func ReadKeys(t require.TestingT, it *lsm.Iterator, limit int) []string {
+	keys := []string{}
+	for ; it.IsValid() && len(keys) < limit; it.Next() {
+		key := string(it.GetKey())
+		if string(it.GetValue()) != ComputeValue(key) {
+			require.FailNow(t, "wrong value", "key %q has the value %q", key, it.GetValue())
+		}
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+// ReadAllKeys is ReadKeys for a whole view.
+func ReadAllKeys(t require.TestingT, view *lsm.View, options lsm.IteratorOptions) ([]string, error) {
+	it := view.NewIterator(options)
+	it.Seek(nil)
+	keys := ReadKeys(t, it, 1<<30)
+	return keys, it.Close()
+}
+
+// ListNumberedKeys returns a key in each of count rows, in ascending order.
+func ListNumberedKeys(count, timestamp int) (keys []string) {
+	for index := range count {
+		keys = append(keys, EncodeKey(fmt.Sprintf("%04d", index), "", timestamp))
+	}
+	return keys
+}
+
+// GetTimestamp returns the timestamp of a key.
+func GetTimestamp(key string) uint64 {
+	timestamp, _ := Schema.Describe([]byte(key))
+	return timestamp
+}
+
+// NewDroppingCollector drops the keys with one timestamp.
+func NewDroppingCollector(dropped uint64) compaction.Collector {
+	return compaction.Collector{Timestamp: dropped, Filter: func(view *lsm.View, emit lsm.Visitor) error {
+		return compaction.KeepAll(view, func(key, value []byte) error {
+			if GetTimestamp(string(key)) == dropped {
+				return nil
+			}
+			return emit(key, value)
+		})
+	}}
+}
+
+// PartitionBytes is that of NewPartitionedTree.
+const PartitionBytes = 10_000
+
+// NewPartitionedTree returns a tree of one flush file, and about 25 partitions.
+func NewPartitionedTree(t *testing.T) (*Fixture, *lsm.Tree) {
+	f := OpenFixture(t, vfs.NewMem())
+	f.Directory.Options.PartitionBytes = PartitionBytes
+	tree := f.Directory.NewTree(nil)
+	AddKeys(tree, ListNumberedKeys(4000, 1)...)
+	f.FlushTree(tree)
+	f.RunCompaction(compaction.PlanInspection(tree, compaction.Collector{}))
+	return f, tree
+}
+
+// FinishTransfer returns the partitions that receiver makes of the view.
+func FinishTransfer(t require.TestingT, sender *transfer.Sender, receiver *transfer.Receiver, view *lsm.View) lsm.Partitions {
+	require.NoError(t, sender.SendRuns(view.Partitions.ListRuns()))
+	descriptors := make([]lsm.PartitionDescriptor, len(view.Partitions))
+	for index, partition := range view.Partitions {
+		descriptors[index].Lower = partition.Lower
+		for _, run := range partition.Runs {
+			descriptors[index].Runs = append(descriptors[index].Runs, run.RunDescriptor)
+		}
+	}
+	require.NoError(t, receiver.OpenPartitions(descriptors, LowestKey))
+	require.NoError(t, view.VisitUnflushed(receiver.AddEntry))
+	partitions, err := receiver.Finish(HighestKey)
+	require.NoError(t, err)
+	return partitions
+}
