@@ -10,6 +10,7 @@ import asyncio
 import functools
 import hashlib
 import ipaddress
+import logging
 import os
 import time
 import uuid
@@ -70,6 +71,8 @@ SUPPORTED_DOWNLOAD_HANDLERS = {
 }
 # The header of a TLS record ends with the length of its payload, in 2 bytes.
 TLS_HEADER_BYTES = 5
+
+logger = logging.getLogger(__name__)
 
 # Scrapy decompresses as much of a damaged body as it can, and reports no error. The gateway
 # therefore gets the Content-Encoding values and the body as they were downloaded.
@@ -273,7 +276,12 @@ def check_cache_reads(spider: Spider) -> None:
         response = response.replace()
         response.headers[CACHE_VARIANT_HEADER] = encode_request_variant(request)
         response.headers[CACHE_TIME_HEADER] = repr(time.time())
-        store_response(spider, request, response)
+        try:
+            store_response(spider, request, response)
+        except Exception as error:
+            # Scrapy would drop the response as a failed download.
+            spider.crawler.stats.inc_value("cutwater/cache_store_errors")
+            logger.warning("Cannot store %s in the HTTP cache: %r", request.url, error)
 
     def retrieve_complete_response(spider: Spider, request: Request) -> Response | None:
         request.meta.pop("cache_timestamp", None)
@@ -336,11 +344,11 @@ class FetchedPage:
 def format_warc_record(page: FetchedPage) -> bytes:
     """Return the request record of page, followed by its response record."""
 
-    def format_record(record_type: str, fields: str, block: bytes) -> bytes:
+    def format_record(record_type: str, record_id: uuid.UUID, fields: str, block: bytes) -> bytes:
         header = (
             "WARC/1.1\r\n"
             f"WARC-Type: {record_type}\r\n"
-            f"WARC-Record-ID: <{uuid.uuid4().urn}>\r\n"
+            f"WARC-Record-ID: <{record_id.urn}>\r\n"
             f"WARC-Target-URI: {page.url}\r\n"
             f"WARC-Date: {page.fetched_at.astimezone(UTC):%Y-%m-%dT%H:%M:%S.%fZ}\r\n"
             f"WARC-Block-Digest: sha256:{hashlib.sha256(block).hexdigest()}\r\n"
@@ -349,8 +357,9 @@ def format_warc_record(page: FetchedPage) -> bytes:
         )
         return header.encode() + block + b"\r\n\r\n"
 
-    response_fields = "WARC-Truncated: disconnect\r\n" if page.is_incomplete else ""
-    return format_record("request", "", page.request_block) + format_record("response", response_fields, page.block)
+    request_id = uuid.uuid4()
+    response_fields = f"WARC-Concurrent-To: <{request_id.urn}>\r\n" + ("WARC-Truncated: disconnect\r\n" if page.is_incomplete else "")
+    return format_record("request", request_id, "", page.request_block) + format_record("response", uuid.uuid4(), response_fields, page.block)
 
 
 def is_loopback(host: str | None) -> bool:
@@ -384,7 +393,6 @@ class CutwaterPipeline:
     def __init__(self, crawler: Crawler) -> None:
         self.crawler = crawler
         self.closing_task: asyncio.Task[None] | None = None
-        self.has_scheduler_failed = False
         endpoint = crawler.settings.get("CUTWATER_ENDPOINT") or os.environ.get("CUTWATER_ENDPOINT") or DEFAULT_ENDPOINT
         self.ingest_url = endpoint.rstrip("/") + "/v1/ingest"
         self.connections = urllib3.PoolManager(
@@ -401,6 +409,7 @@ class CutwaterPipeline:
         crawler.signals.connect(record_revalidation, signals.response_downloaded)
         crawler.signals.connect(check_cache_reads, signals.spider_opened)
         crawler.signals.connect(self.record_scheduler_failures, signals.spider_opened)
+        crawler.signals.connect(self.check_memory_queue, signals.spider_closed)
         crawler.signals.connect(self.report_failure, signals.spider_closed)
         crawler.signals.connect(self.delete_job_marker, signals.spider_closed)
 
@@ -417,10 +426,7 @@ class CutwaterPipeline:
         try:
             result = await asyncio.to_thread(self.post_record, format_warc_record(item))
         except (urllib3.exceptions.HTTPError, ValueError):
-            # Later pages would be lost too. The engine waits for this item, so it cannot be awaited here.
-            self.closing_task = self.closing_task or asyncio.create_task(
-                self.crawler.engine.close_spider_async(reason=FAILURE_REASON, error=True)
-            )
+            self.fail_crawl()  # Later pages would be lost too.
             raise
         result["skipped"] -= 1  # The request record.
         for outcome in ("committed", "skipped", "rejected"):
@@ -428,6 +434,10 @@ class CutwaterPipeline:
         if result["rejections"]:
             raise DropItem(f"Cutwater rejected {item.url}: {result['rejections'][0]['cause']}")
         return item
+
+    def fail_crawl(self) -> None:
+        # The engine waits for the caller, so the task cannot be awaited here.
+        self.closing_task = self.closing_task or asyncio.create_task(self.crawler.engine.close_spider_async(reason=FAILURE_REASON, error=True))
 
     def record_scheduler_failures(self) -> None:
         """Scrapy only logs that it has lost queued requests, as when the disk of JOBDIR is full."""
@@ -437,7 +447,7 @@ class CutwaterPipeline:
                 try:
                     return method(*arguments, **options)
                 except Exception:
-                    self.has_scheduler_failed = True
+                    self.fail_crawl()  # A queue with a partial entry never becomes empty.
                     raise
 
             return call_method
@@ -447,8 +457,14 @@ class CutwaterPipeline:
             if hasattr(scheduler, name):
                 setattr(scheduler, name, wrap_method(getattr(scheduler, name)))
 
+    def check_memory_queue(self) -> None:
+        """Scrapy queues an unserializable request in memory, but adds it to the duplicate filter in JOBDIR."""
+        if self.job_marker_path and (request_count := len(getattr(self.crawler.engine.scheduler, "mqs", ()))):
+            logger.error("%d pending requests cannot be serialized to JOBDIR; set SCHEDULER_DEBUG=True to log the cause", request_count)
+            self.fail_crawl()
+
     def has_failed(self) -> bool:
-        return self.closing_task is not None or self.has_scheduler_failed
+        return self.closing_task is not None
 
     def report_failure(self) -> None:
         """Make Scrapy exit with 1, even if the spider was already closing for another reason."""

@@ -430,3 +430,12 @@ class PipelineTest(unittest.TestCase):
         error, elapsed_seconds = self.post_in_virtual_time()
         self.assertIn("503", str(error))
         self.assertAlmostEqual(elapsed_seconds, 300, delta=10)
+
+    def test_records_of_one_url_and_date_are_paired_by_id(self) -> None:
+        cluster = self.enterContext(run_cluster())
+        pipeline = runpy.run_path(str(EXAMPLE_DIRECTORY / "cutwater_pipeline.py"))
+        block, fetched_at = b"HTTP/1.1 200 \r\nContent-Type: text/html\r\n\r\n" + DOCUMENT, datetime(2026, 1, 1, tzinfo=UTC)
+        pages = [pipeline["FetchedPage"](self.site_url, fetched_at, block, method + b" / HTTP/1.1\r\n\r\n") for method in (b"POST", b"GET")]
+        warc_path = self.work_directory / "crawl.warc"
+        warc_path.write_bytes(b"".join(map(pipeline["format_warc_record"], pages)))
+        self.assertEqual(cluster.run_command("ingest", warc_path)["skipped_by_reason"], {"request": 2, "non_get": 1})

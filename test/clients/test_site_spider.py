@@ -1,7 +1,9 @@
 """Check which URLs the example spider requests, against a site and a gateway on loopback."""
 
 import contextlib
+import functools
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -51,6 +53,31 @@ class FailingEnqueue(Scheduler):
             raise OSError(errno.ENOSPC, "No space left on device")
         return super().enqueue_request(request)
 """
+# Makes each linked request unserializable, and optionally pauses the job once one is scheduled.
+UNSERIALIZABLE_EXTENSION = """
+import asyncio
+from scrapy import signals
+
+class UnserializableRequests:
+    @classmethod
+    def from_crawler(cls, crawler):
+        extension = cls()
+        extension.crawler = crawler
+        crawler.signals.connect(extension.add_lambda, signals.request_scheduled)
+        return extension
+
+    def add_lambda(self, request):
+        if request.url.endswith("/linked"):
+            request.meta["function"] = lambda: None
+            if self.crawler.settings.getbool("PAUSES_JOB"):
+                self.crawler.engine.pause()
+                self.closing_task = asyncio.create_task(self.crawler.engine.close_spider_async(reason="shutdown"))
+"""
+
+
+def limit_file_size(max_file_bytes: int) -> dict[str, object]:
+    """Return the options of a process whose writes fail past max_file_bytes of a file, as on a full disk."""
+    return {"preexec_fn": functools.partial(resource.setrlimit, resource.RLIMIT_FSIZE, (max_file_bytes, max_file_bytes))}
 
 
 def format_links(*references):
@@ -92,18 +119,19 @@ class SiteSpiderTest(unittest.TestCase):
         self.addCleanup(self.server.shutdown)
         self.site_url = f"http://localhost:{self.server.server_port}"
 
-    def start_spider(self, url_file_text, *arguments):
+    def start_spider(self, url_file_text, *arguments, **process_options):
         (self.work_directory / "urls.txt").write_bytes(url_file_text.encode())
         command = [sys.executable, "-B", "-m", "scrapy", "runspider", SPIDER_PATH, "-a", "url_file=urls.txt"]
         command += ["-s", f"CUTWATER_ENDPOINT={self.cluster.endpoint}", "-s", "ROBOTSTXT_OBEY=False", *arguments]
         environment = os.environ | {"PYTHONPATH": str(self.work_directory)}
-        process = self.enterContext(subprocess.Popen(command, cwd=self.work_directory, env=environment, stderr=subprocess.PIPE, text=True))
+        process = subprocess.Popen(command, cwd=self.work_directory, env=environment, stderr=subprocess.PIPE, text=True, **process_options)
+        self.enterContext(process)
         self.addCleanup(process.kill)
         return process
 
-    def run_spider(self, url_file_text, *arguments, expected_exit_code=0):
+    def run_spider(self, url_file_text, *arguments, expected_exit_code=0, **process_options):
         """Return the log of the spider."""
-        process = self.start_spider(url_file_text, *arguments)
+        process = self.start_spider(url_file_text, *arguments, **process_options)
         _, log = process.communicate(timeout=120)
         self.assertEqual(process.returncode, expected_exit_code, log)
         return log
@@ -192,6 +220,32 @@ class SiteSpiderTest(unittest.TestCase):
             with self.subTest(name):
                 self.run_spider(self.site_url, "-s", f"JOBDIR={name}", "-s", f"SCHEDULER=failing_schedulers.{name}", expected_exit_code=1)
                 self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url, "-s", f"JOBDIR={name}", expected_exit_code=1))
+
+    def test_job_on_full_disk_exits_with_failure(self) -> None:
+        self.server.responses = {"/": (200, {}, format_links(*(f"/{index}" for index in range(200))))}
+        log = self.run_spider(self.site_url, "-s", "JOBDIR=job", expected_exit_code=1, **limit_file_size(4096))
+        self.assertIn("Closing spider (cutwater_failed)", log)
+        self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url, "-s", "JOBDIR=job", expected_exit_code=1))
+
+    def test_job_that_is_paused_with_unserializable_request_fails_and_is_not_resumed(self) -> None:
+        (self.work_directory / "unserializable.py").write_text(UNSERIALIZABLE_EXTENSION)
+        self.server.responses = {"/": (200, {}, format_links("/linked"))}
+        extension_arguments = ["-s", 'EXTENSIONS={"unserializable.UnserializableRequests": 0}']
+        log = self.run_spider(self.site_url, *extension_arguments, "-s", "JOBDIR=paused", "-s", "PAUSES_JOB=True", expected_exit_code=1)
+        self.assertIn("1 pending requests cannot be serialized", log)
+        self.assertIn("use an empty JOBDIR", self.run_spider(self.site_url, "-s", "JOBDIR=paused", expected_exit_code=1))
+        self.run_spider(self.site_url, *extension_arguments, "-s", "JOBDIR=completed")
+        self.assert_live_pages("/", "/linked")
+
+    def test_cache_on_full_disk_loses_no_page(self) -> None:
+        self.server.responses = {"/": (200, {}, b" " * 8192 + format_links("/linked")), "/linked": (200, {}, b"text " * 2048)}
+        cache_arguments = ["-s", "HTTPCACHE_ENABLED=True", "-s", f"HTTPCACHE_DIR={self.work_directory}"]
+        log = self.run_spider(self.site_url, *cache_arguments, **limit_file_size(4096))
+        self.assert_live_pages("/", "/linked")
+        self.assertIn("'cutwater/cache_store_errors': 2", log)
+        # Each partial entry is a miss.
+        self.run_spider(self.site_url, *cache_arguments)
+        self.assertEqual(self.server.requested_paths, ["/", "/linked"] * 2)
 
     def test_job_is_not_resumed_after_fast_stop(self):
         process = self.start_spider(self.site_url + "/pending", "-s", "JOBDIR=job")
