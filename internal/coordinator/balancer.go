@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -27,14 +28,14 @@ const (
 // a new leader plans again from the shards as they are.
 type balancer struct {
 	*leader
-	planner    *placement.Planner
-	running    []*runningOperation
-	slowStores slowStoreDetector
+	planner       *placement.Planner
+	running       []*runningOperation
+	healthMonitor *health.ClusterMonitor
 }
 
 func newBalancer(l *leader) *balancer {
 	config := placement.Config{ReplicaCount: l.config.ReplicaCount, SplitLoad: l.config.SplitLoad, BusyLoad: busyStoreLoad, MergeDelay: l.config.MergeDelay}
-	return &balancer{leader: l, planner: placement.NewPlanner(config)}
+	return &balancer{leader: l, planner: placement.NewPlanner(config), healthMonitor: health.NewClusterMonitor()}
 }
 
 func (b *balancer) run() {
@@ -46,14 +47,14 @@ func (b *balancer) run() {
 
 func (b *balancer) plan() {
 	stores := b.listPlacementStores()
-	b.markSlowStores(stores)
+	b.removeEndedOperations()
+	b.updateStoreHealth(stores)
 	states := map[uint64]placement.StoreState{}
 	for _, store := range stores {
 		states[store.ID] = store.State
 	}
 	var running []placement.Operation
 	isBusy := map[uint64]bool{}
-	b.running = slices.DeleteFunc(b.running, func(operation *runningOperation) bool { return operation.ctx.Err() != nil })
 	for _, operation := range b.running {
 		if slices.ContainsFunc(operation.ListTargets(), func(nodeID uint64) bool { return states[nodeID] != placement.StoreLive }) {
 			operation.cancel()

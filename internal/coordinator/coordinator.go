@@ -149,9 +149,7 @@ func (c *coordinator) run() (err error) {
 		}
 	}
 	c.AttachHost(c.host)
-	c.SetHandover(c.handOverLeadership)
-	c.tasks.Go(c.handOverWhileStalled)
-	c.tasks.Go(c.handOverWhileDelayed)
+	c.StartHealthMonitor(c.ctx, &c.tasks, c.host, c.sampleHealth)
 	c.tasks.Go(func() { c.AwaitReadiness(c.ctx, c.checkCaughtUp) })
 	c.tasks.Go(func() { c.ReportRecoveryWaits(c.ctx, c.host, c.describeMissingPeer) })
 	c.publishMetrics()

@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,6 +33,19 @@ type runningOperation struct {
 	// shards has the operation's shard as it was planned, and the right side of a merge.
 	shards      []*pb.ShardDescriptor
 	moveTimeout time.Duration
+	// duration is the time.Duration of executeOperation, once that has returned.
+	duration atomic.Int64
+}
+
+// removeEndedOperations also reports the ended leadership transfers to the health monitor.
+func (b *balancer) removeEndedOperations() {
+	b.running = slices.DeleteFunc(b.running, func(operation *runningOperation) bool {
+		hasEnded := operation.ctx.Err() != nil
+		if hasEnded && operation.Kind == placement.TransferLeader {
+			b.healthMonitor.RecordTransfer(time.Now(), operation.To, time.Duration(operation.duration.Load()))
+		}
+		return hasEnded
+	})
 }
 
 // startOperation runs planned on the first of statuses.
@@ -49,6 +64,7 @@ func (b *balancer) startOperation(planned placement.Operation, statuses []*pb.Sh
 		defer operation.cancel()
 		delay, startTime := reportDelay, time.Now()
 		err := b.executeOperation(operation)
+		operation.duration.Store(int64(time.Since(startTime)))
 		if err != nil {
 			delay = retryDelay
 		}

@@ -108,16 +108,10 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 // Identify implements pb.CoordinatorServer.
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
-	identity.Usage, identity.IsReady = rpc.ReadUsage(), c.acceptsLeadership()
+	identity.Usage = rpc.ReadUsage()
 	identity.StoreClusterId = c.getKnownStoreClusterID()
 	identity.PeerAddresses, identity.RebuildStoreCount = c.config.Peers, uint32(c.config.RebuildStoreCount)
-	// The host exists before the replica.
-	if r := c.replica.Load(); r != nil {
-		identity.QuorumRoundTripMs = uint32(c.measureQuorumRoundTrip(r.getMembership(), slices.Max).Milliseconds())
-		if err := c.host.CheckProgress(); err != nil {
-			identity.StallCause = err.Error()
-		}
-	}
+	c.addHealth(identity)
 	identity.RecoveryWaits = slices.Concat(c.ListRecoveryWaits(), c.listStoreWaits())
 	return identity, nil
 }

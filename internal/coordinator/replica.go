@@ -56,6 +56,7 @@ func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
 	state.Shards, state.RegisteredShards = nil, nil
 	r.group, err = c.host.NewGroup(multiraft.GroupConfig{
 		GroupID: groupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), AppliedChecksum: state.AppliedChecksum, StateMachine: r,
+		CheckTransferTarget: c.peers.checkTransferTarget,
 	})
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/timing"
@@ -17,17 +18,15 @@ import (
 )
 
 type heartbeat struct {
-	delay                    time.Duration
-	appendDelaysMicroseconds map[uint64]int64
-	isCatchingUp             bool
-	time                     time.Time
-	events                   map[string]uint64
-	uptimeMilliseconds       int64
-	usage                    *pb.ProcessUsage
-	recoveryWaits            []*pb.RecoveryWait
-	disk                     *pb.DiskStatus
-	generation               uint64
-	timestampLimit           uint64
+	health             health.StoreSample
+	time               time.Time
+	events             map[string]uint64
+	uptimeMilliseconds int64
+	usage              *pb.ProcessUsage
+	recoveryWaits      []*pb.RecoveryWait
+	disk               *pb.DiskStatus
+	generation         uint64
+	timestampLimit     uint64
 }
 
 // Heartbeat implements pb.CoordinatorServer.
@@ -102,7 +101,7 @@ func (l *leader) recordReports(nodeID uint64, request *pb.HeartbeatRequest) erro
 	l.mutex.Lock()
 	l.heartbeats[nodeID] = heartbeat{
 		time: time.Now(), events: request.Events, uptimeMilliseconds: request.UptimeMs, usage: request.Usage, recoveryWaits: request.RecoveryWaits,
-		delay: time.Duration(request.DelayUs) * time.Microsecond, appendDelaysMicroseconds: request.AppendDelaysUs, isCatchingUp: request.IsCatchingUp, disk: request.Disk,
+		health: health.StoreSample{Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs, IsCatchingUp: request.IsCatchingUp}, disk: request.Disk,
 		generation: request.Generation, timestampLimit: request.Barriers.GetTimestampLimit(),
 	}
 	l.lastStoreTimestamp = max(l.lastStoreTimestamp, request.LastTimestamp)

@@ -44,6 +44,9 @@ type GroupConfig struct {
 	StateMachine    StateMachine
 	// CampaignsAtOnce skips the first election timeout.
 	CampaignsAtOnce bool
+	// CheckTransferTarget, if set, must return nil before the leadership is transferred to nodeID, whose
+	// replica should have applied commitIndex. It is repeated after health.ErrCatchingUp.
+	CheckTransferTarget func(ctx context.Context, nodeID, commitIndex uint64) error
 }
 
 // Group is the local replica of one Raft group.
@@ -65,6 +68,8 @@ type Group struct {
 	endedTerm atomic.Uint64
 	hasKeptUp atomic.Bool
 	progress  applyProgress
+
+	checkTransferTarget func(ctx context.Context, nodeID, commitIndex uint64) error
 
 	// The event loop owns the remaining fields.
 	node           *raft.RawNode
@@ -145,6 +150,8 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 		pendingQueries:  map[uint64]pendingQuery{},
 		acceptedRounds:  continuity.NewFollower(nonce.New()),
 		snapshotIndexes: map[uint64]uint64{},
+
+		checkTransferTarget: config.CheckTransferTarget,
 	}
 	g.estimateCheckpoints()
 	bounds := h.config.RestartRecord.GetBounds(id)

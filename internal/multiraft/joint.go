@@ -1,9 +1,12 @@
 package multiraft
 
 import (
+	"context"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -59,8 +62,13 @@ func (g *Group) tickOutgoingLeader() {
 	if l.outgoingTicks++; l.outgoingTicks < outgoingLeaderTicks || g.node.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	if successorNodeID, _ := g.chooseSuccessor(nil); successorNodeID != 0 {
-		l.outgoingTicks = 0
-		g.node.TransferLeader(g.membership.FindNode(successorNodeID).ReplicaId)
-	}
+	l.outgoingTicks = 0
+	g.tasks.Go(func() { g.transferBeforeRemoval(0) })
+}
+
+// transferBeforeRemoval is TransferLeadership with a timeout below outgoingLeaderTicks.
+func (g *Group) transferBeforeRemoval(targetNodeID uint64) {
+	ctx, cancel := context.WithTimeout(g.ctx, timing.ElectionTimeout)
+	defer cancel()
+	g.TransferLeadership(ctx, targetNodeID)
 }

@@ -161,6 +161,7 @@ func (g *Group) GetLastLeaderTerm() uint64 { return g.progress.lastLeaderTerm.Lo
 func (g *Group) updateLeadership() {
 	status := g.node.BasicStatus()
 	g.term, g.progress.commitIndex = status.GetTerm(), status.GetCommit()
+	g.progress.appliedIndex.Store(g.appliedIndex)
 	if status.Lead != raft.None {
 		g.progress.lastLeaderTerm.Store(g.term)
 	}

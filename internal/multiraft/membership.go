@@ -26,8 +26,6 @@ type Move struct {
 	FromNodeID, ToNodeID uint64
 	// MinVoterCount is the least number of voters that the move may leave.
 	MinVoterCount int
-	// OfferLeadership, if set, reports whether a leaving leader may transfer the leadership to nodeID.
-	OfferLeadership func(nodeID uint64) bool
 	// PrepareChange, if set, must succeed before each change is proposed, except for the end of a
 	// joint membership. The change has no effect if the membership has changed meanwhile.
 	PrepareChange func() error
@@ -52,8 +50,8 @@ func (g *Group) AdvanceMove(term uint64, move Move) (isComplete bool, err error)
 			change, successorNodeID, err = g.planMoveStep(move)
 		}
 	})
-	if successorNodeID != 0 && (move.OfferLeadership == nil || move.OfferLeadership(successorNodeID)) {
-		g.TransferLeadership(successorNodeID)
+	if successorNodeID != 0 {
+		g.transferBeforeRemoval(successorNodeID)
 	}
 	if change == nil {
 		return isComplete, err
@@ -192,20 +190,6 @@ func (g *Group) listCaughtUpReplicas() []uint64 {
 		}
 	})
 	return replicaIDs
-}
-
-// TransferLeadership offers the leadership to the voter on a node, and reports
-// whether that voter is able to take it now.
-func (g *Group) TransferLeadership(nodeID uint64) (isOffered bool) {
-	g.host.call(func() {
-		member := g.membership.FindNode(nodeID)
-		if g.leadership != nil && isVoter(member) && slices.Contains(g.listCaughtUpReplicas(), member.ReplicaId) {
-			g.node.TransferLeader(member.ReplicaId)
-			g.markChanged()
-			isOffered = true
-		}
-	})
-	return isOffered
 }
 
 func newConfState(membership *pb.Membership) *raftpb.ConfState {

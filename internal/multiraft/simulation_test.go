@@ -237,7 +237,7 @@ func (s *simulation) injectFault() {
 		if r := n.replica.Load(); r != nil {
 			ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
 			defer cancel()
-			r.group.HandOverLeadership(ctx, func(uint64) bool { return true })
+			r.group.TransferLeadership(ctx, 0)
 		}
 	case 2, 3:
 		rolledBack.restartWithOldDisk()

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/timing"
 )
 
@@ -13,18 +14,16 @@ import (
 // while a committed entry was waiting. It applies only what it has written, so that covers
 // its log too. If all disks are equally slow, no entry commits before the replica has it.
 
-const (
-	// minLaggingWriteAge is the age from which a pending log write counts toward IsLaggingLeader.
-	minLaggingWriteAge = 200 * time.Millisecond
-	// StallCheckInterval is how often an owner should look for stalled leaders.
-	StallCheckInterval = timing.HealthCheckInterval
-)
+// minLaggingWriteAge is the age from which a pending log write counts toward lagDuration.
+const minLaggingWriteAge = 50 * time.Millisecond
 
 // applyProgress counts ticks, so that a pause of the process is not taken for a stall.
 type applyProgress struct {
 	// commitIndex is Raft's, as of the last process. lastAppliedIndex is as of the last tick.
 	commitIndex, lastAppliedIndex uint64
 	stallDuration                 atomic.Int64
+	// appliedIndex is that of the Group, as of the last process.
+	appliedIndex atomic.Uint64
 	// lastLeaderTerm is the result of GetLastLeaderTerm. An applied entry of that term is no replay.
 	lastLeaderTerm atomic.Uint64
 	// suspensionCount is the number of calls of SuspendStallTimer that have not been resumed.
@@ -80,22 +79,17 @@ func (g *Group) SuspendStallTimer() (resume func()) {
 	return func() { g.progress.suspensionCount.Add(-1) }
 }
 
-// IsStalledLeader reports whether the replica leads, and has applied no committed entry for
-// timing.StallTimeout. Its owner should then hand the leadership to a peer that is making progress.
-func (g *Group) IsStalledLeader() bool {
-	return time.Duration(g.progress.stallDuration.Load()) >= timing.StallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
+// GetHealthSample returns what the replica measures of itself. It does not block.
+func (g *Group) GetHealthSample() health.ReplicaSample {
+	return health.ReplicaSample{
+		GroupID: g.id.Group, IsLeader: g.GetLeaderNodeID() == g.host.config.NodeID, HasCaughtUp: g.HasKeptUp(),
+		AppliedIndex: g.progress.appliedIndex.Load(), StallDuration: time.Duration(g.progress.stallDuration.Load()),
+	}
 }
 
-// IsLaggingLeader reports whether the replica leads, and its slow log writes have delayed for
-// timing.StallTimeout the applies of entries that its followers had committed at once.
-func (g *Group) IsLaggingLeader() bool {
-	return time.Duration(g.progress.lagDuration.Load()) >= timing.StallTimeout && g.GetLeaderNodeID() == g.host.config.NodeID
-}
-
-// IsMakingProgress reports whether the replica may succeed a stalled leader. Its limit is
-// lower, so that a cause which stalls all replicas at about the same time moves no leader.
-func (g *Group) IsMakingProgress() bool {
-	return time.Duration(g.progress.stallDuration.Load()) < timing.StallTimeout/3
+// GetLogLagDuration returns health.ReplicaSample.LogLagDuration, which GetHealthSample omits.
+func (g *Group) GetLogLagDuration() time.Duration {
+	return time.Duration(g.progress.lagDuration.Load())
 }
 
 // CheckProgress fails while a log write or an apply is overdue. It does not block.

@@ -81,8 +81,8 @@ type transport struct {
 	lanes   map[laneKey]*lane
 	pending []*lane
 	flushID uint64
-	// takeoverTimes has the start of the last takeover from each node.
-	takeoverTimes map[uint64]time.Time
+	// ignoreTimes has, by node ID, when ForceElections last began to ignore that node.
+	ignoreTimes map[uint64]time.Time
 	// deliveries maps a node ID to its *delivery. The senders and receivers use it too.
 	deliveries sync.Map
 }
@@ -104,7 +104,7 @@ type lane struct {
 }
 
 func newTransport(host *Host) *transport {
-	t := &transport{host: host, lanes: map[laneKey]*lane{}, takeoverTimes: map[uint64]time.Time{}}
+	t := &transport{host: host, lanes: map[laneKey]*lane{}, ignoreTimes: map[uint64]time.Time{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }

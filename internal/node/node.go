@@ -76,16 +76,16 @@ type Node struct {
 	// Disk is the space budget of the data directory. FS keeps it current.
 	Disk *diskspace.Budget
 
-	identity      *pb.NodeIdentity
-	isNew         bool
-	log           *raftlog.Log
-	readTimer     *readTimer
-	raftService   multiraft.Service
-	cancel        context.CancelCauseFunc
-	handOver      atomic.Pointer[func(context.Context)]
-	generation    atomic.Uint64
-	recoveryWaits atomic.Pointer[[]*pb.RecoveryWait]
-	isStopping    atomic.Bool
+	identity        *pb.NodeIdentity
+	isNew           bool
+	log             *raftlog.Log
+	readTimer       *readTimer
+	raftService     multiraft.Service
+	cancel          context.CancelCauseFunc
+	transferLeaders atomic.Pointer[func(context.Context)]
+	generation      atomic.Uint64
+	recoveryWaits   atomic.Pointer[[]*pb.RecoveryWait]
+	isStopping      atomic.Bool
 	// lostWrites is nil unless a log is known or suspected to lack synced writes.
 	lostWrites        atomic.Pointer[lostWrites]
 	lostWritesFailure sync.Once

@@ -13,26 +13,22 @@ const (
 	readinessPollInterval = 100 * time.Millisecond
 )
 
-// ErrAborted is a cause for the end of Run's context that skips the handover. The node's
+// ErrAborted is a cause for the end of Run's context that skips the leadership transfers. The node's
 // groups then hold elections.
-var ErrAborted = errors.New("node is stopped without a handover")
+var ErrAborted = errors.New("node is stopped without leadership transfers")
 
-// SetHandover registers what the role does between the end of Run's context and the
-// end of its own, for up to timing.ShutdownTransferTimeout.
-func (n *Node) SetHandover(handOver func(context.Context)) { n.handOver.Store(&handOver) }
-
-// IsStopping reports whether the handover has begun.
+// IsStopping reports whether the shutdown has begun.
 func (n *Node) IsStopping() bool { return n.isStopping.Load() }
 
-// stopRole ends roleContext after the handover. cause is that of Run's context.
+// stopRole ends roleContext after the leadership transfers. cause is that of Run's context.
 func (n *Node) stopRole(roleContext context.Context, cause error) {
 	n.isStopping.Store(true)
-	if handOver := n.handOver.Load(); handOver != nil && !errors.Is(cause, ErrAborted) {
+	if transferLeaders := n.transferLeaders.Load(); transferLeaders != nil && !errors.Is(cause, ErrAborted) {
 		ctx, cancel := context.WithTimeout(roleContext, timing.ShutdownTransferTimeout)
 		defer cancel()
 		startTime := time.Now()
-		(*handOver)(ctx)
-		n.Logger.Info("handover ended", "duration", time.Since(startTime), "is_timed_out", ctx.Err() != nil)
+		(*transferLeaders)(ctx)
+		n.Logger.Info("leadership transfers ended", "duration", time.Since(startTime), "is_timed_out", ctx.Err() != nil)
 	}
 	n.cancel(nil)
 }

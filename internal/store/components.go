@@ -42,6 +42,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		RequestHeartbeat:    func() { queue.Signal(s.heartbeatSignal) },
 		DeclareReplicaIfNew: s.declareReplicaIfNew,
 		MayBeLastCopy:       s.mayBeLastCopy,
+		CheckTransferTarget: s.checkTransferTarget,
 	})
 	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, IsLost: s.IsLost})
 	s.leaders = leader.NewSet(ctx, leader.Config{
@@ -51,7 +52,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 	s.dispatcher = dispatch.NewDispatcher(dispatch.Config{
 		MaxBacklog: config.MaxBacklog, MemoryBudget: n.MemoryBudget, Replicas: s.replicas, Leaders: s.leaders, Admission: s.admission, Router: router, Events: &s.events,
 	})
-	s.resharder = &reshard.Resharder{NodeID: n.GetID(), Replicas: s.replicas, Engine: s.engine, Router: router, Logger: n.Logger, CheckTransferTarget: s.offerLeadership}
+	s.resharder = &reshard.Resharder{NodeID: n.GetID(), Replicas: s.replicas, Engine: s.engine, Router: router, Logger: n.Logger}
 	return s
 }
 

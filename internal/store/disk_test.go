@@ -60,9 +60,9 @@ func TestFlushThatWaitsForSpaceDoesNotBlockDestruction(t *testing.T) {
 func TestExhaustedStoreLeadsOnlyIfAQuorumIsExhausted(t *testing.T) {
 	f := startFixture(t)
 	f.setAvailableBytes(40 << 20)
-	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a")), "exhausted")
+	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a"), 0), "disk is full")
 	f.admission.SetLimitingDisk(&pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED})
-	require.NotContains(t, fmt.Sprint(f.checkLeadershipOffer([]byte("a"))), "exhausted")
+	require.NotContains(t, fmt.Sprint(f.checkLeadershipOffer([]byte("a"), 0)), "disk is full")
 	f.setAvailableBytes(20 << 20)
-	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a")), "exhausted")
+	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a"), 0), "disk is full")
 }

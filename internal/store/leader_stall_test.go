@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
@@ -30,6 +31,10 @@ func startSingleVoterFixture(t *testing.T) (*fixture, *replica.Replica) {
 	return f, r
 }
 
+func newStallCheck(group *multiraft.Group) func() bool {
+	return func() bool { return group.GetHealthSample().IsStalled() }
+}
+
 func newObserveCommand(observer string) *pb.Command {
 	return &pb.Command{Effect: &pb.Command_Observe{Observe: &pb.ObservedColumn{Observer: observer, Column: []byte(testColumn)}}}
 }
@@ -49,7 +54,7 @@ func TestLeaderIsNotStalledDuringBecomeLeader(t *testing.T) {
 	}
 	go func() { _ = l.Propose(&pb.Command{Effect: &pb.Command_Split{Split: &pb.SplitCommand{}}}) }()
 	<-hasBegun
-	require.Never(t, r.Group.IsStalledLeader, stallCheckDuration, 10*time.Millisecond)
+	require.Never(t, newStallCheck(r.Group), stallCheckDuration, 10*time.Millisecond)
 }
 
 // Failure: each successor holds the mutex as long, to select the notifications that it spills.
@@ -61,14 +66,14 @@ func TestLeaderIsNotStalledWhileItsMutexDelaysAnApply(t *testing.T) {
 		defer l.UnlockIndexes()
 		go func() { result <- l.Propose(newObserveCommand("first")) }()
 		f.waitUntil("the apply has published its state", func() bool { return len(r.GetState().ObservedColumns) > 0 })
-		require.Never(t, r.Group.IsStalledLeader, stallCheckDuration, 10*time.Millisecond)
+		require.Never(t, newStallCheck(r.Group), stallCheckDuration, 10*time.Millisecond)
 	}()
 	require.NoError(t, <-result)
 
 	// The timer has resumed: any other delay of an apply is a stall.
 	require.NoError(t, r.RunBetweenApplies(func() {
 		go func() { result <- l.Propose(newObserveCommand("second")) }()
-		f.waitUntil("the leader is stalled", r.Group.IsStalledLeader)
+		f.waitUntil("the leader is stalled", newStallCheck(r.Group))
 	}))
 }
 

@@ -140,13 +140,11 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.resolveAcceptedLoss)
 		s.tasks.Go(s.leaders.RunStableUpdates)
 		s.tasks.Go(func() { s.leaders.RunMaintenance(s.dispatcher.MaintainQueues, s.resharder.FinishPendingChanges) })
-		s.tasks.Go(s.handOverWhileExhausted)
-		s.tasks.Go(s.handOverStalledShards)
 		s.tasks.Go(storage.NewScheduler(s.engine, s.replicas.ListStoredShards).Run)
 		s.tasks.Go(s.snapshots.ExpireStagedFiles)
 		s.tasks.Go(func() { s.node.AwaitReadiness(s.ctx, s.checkCaughtUp) })
 		s.tasks.Go(func() { s.node.ReportRecoveryWaits(s.ctx, s.host, s.describeMissingStore) })
-		s.node.SetHandover(s.handOverShards)
+		s.node.StartHealthMonitor(s.ctx, &s.tasks, s.host, s.sampleHealth)
 		s.node.Logger.Info("store started", "name", s.node.Name, "address", s.node.AdvertiseAddress)
 	}
 

@@ -32,8 +32,11 @@ const (
 	// StallTimeout is how long a leader may apply no committed entry. It exceeds the apply of
 	// the largest entry on a busy machine.
 	StallTimeout = 3 * time.Second
-	// TransferTimeout bounds one attempt to transfer the leadership of an unhealthy replica.
-	TransferTimeout = 2 * ElectionTimeout
+	// TransferCheckTimeout bounds the call that asks a node whether it can lead. Raft would abort
+	// a transfer with a longer round trip.
+	TransferCheckTimeout = ElectionTimeout
+	// TransferTimeout bounds one attempt to transfer a leadership.
+	TransferTimeout = TransferCheckTimeout + ElectionTimeout
 	// ShutdownTransferTimeout bounds the leadership transfers of a stopping node.
 	ShutdownTransferTimeout = 10 * time.Second
 	// ProcessStopTimeout is the launcher's time from SIGTERM to SIGKILL.

@@ -52,6 +52,7 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.StallCause = m.StallCause
 	r.RebuildStoreCount = m.RebuildStoreCount
 	r.QuorumRoundTripMs = m.QuorumRoundTripMs
+	r.AppliedIndex = m.AppliedIndex
 	if rhs := m.FounderNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1233,6 +1234,9 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 		return false
 	}
 	if this.QuorumRoundTripMs != that.QuorumRoundTripMs {
+		return false
+	}
+	if this.AppliedIndex != that.AppliedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3012,6 +3016,13 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.QuorumRoundTripMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumRoundTripMs))
@@ -6273,6 +6284,9 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	if m.QuorumRoundTripMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuorumRoundTripMs))
 	}
+	if m.AppliedIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7837,6 +7851,25 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuorumRoundTripMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16325,6 +16358,25 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QuorumRoundTripMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3074,7 +3074,9 @@ type HandOverClaimsRequest struct {
 	// The first row of the shard.
 	ShardStart []byte `protobuf:"bytes,40,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
 	// The running claims, with their rows as they were claimed.
-	Claims        []*FinishClaimRequest `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	Claims []*FinishClaimRequest `protobuf:"bytes,1,rep,name=claims,proto3" json:"claims,omitempty"`
+	// The entry that the addressed store must have applied. Until then it fails with OVERLOADED.
+	CommitIndex   uint64 `protobuf:"varint,41,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3121,6 +3123,13 @@ func (x *HandOverClaimsRequest) GetClaims() []*FinishClaimRequest {
 		return x.Claims
 	}
 	return nil
+}
+
+func (x *HandOverClaimsRequest) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
 }
 
 // AwaitRetryRequest is answered when a transaction that lost a conflict on a cell of
@@ -4584,11 +4593,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x12\x14\n" +
 	"\x05fence\x18\x05 \x01(\x04R\x05fence\x12L\n" +
-	"\x11observer_removals\x18\x14 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"n\n" +
+	"\x11observer_removals\x18\x14 \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"\x91\x01\n" +
 	"\x15HandOverClaimsRequest\x12\x1f\n" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
-	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\"\xb7\x01\n" +
+	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\x12!\n" +
+	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\xb7\x01\n" +
 	"\x11AwaitRetryRequest\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +

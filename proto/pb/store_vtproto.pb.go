@@ -1107,6 +1107,7 @@ func (m *HandOverClaimsRequest) CloneVT() *HandOverClaimsRequest {
 		return (*HandOverClaimsRequest)(nil)
 	}
 	r := new(HandOverClaimsRequest)
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.ShardStart; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3574,6 +3575,9 @@ func (this *HandOverClaimsRequest) EqualVT(that *HandOverClaimsRequest) bool {
 		}
 	}
 	if string(this.ShardStart) != string(that.ShardStart) {
+		return false
+	}
+	if this.CommitIndex != that.CommitIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6918,6 +6922,13 @@ func (m *HandOverClaimsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.ShardStart) > 0 {
 		i -= len(m.ShardStart)
 		copy(dAtA[i:], m.ShardStart)
@@ -9213,6 +9224,9 @@ func (m *HandOverClaimsRequest) SizeVT() (n int) {
 	l = len(m.ShardStart)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16169,6 +16183,25 @@ func (m *HandOverClaimsRequest) UnmarshalVT(dAtA []byte) error {
 				m.ShardStart = []byte{}
 			}
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25187,6 +25220,25 @@ func (m *HandOverClaimsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ShardStart = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

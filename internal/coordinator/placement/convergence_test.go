@@ -137,3 +137,18 @@ func TestSlowStoreLosesItsLeadersAndKeepsItsReplicas(t *testing.T) {
 	require.Zero(t, leaderCounts[0])
 	require.Zero(t, s.movedBytes)
 }
+
+func TestStoreWithSuspendedBalancingReceivesOnlyLeadersThatMustMove(t *testing.T) {
+	s := newPinnedSimulator(t, 3, 0, 30)
+	s.stores[0].IsSlow = true
+	s.runToConvergence()
+	s.stores[0].IsSlow, s.stores[0].IsBalancingSuspended = false, true
+	s.runToConvergence()
+	_, leaderCounts := s.countPerStore()
+	require.Equal(t, []int{0, 15, 15}, leaderCounts)
+
+	s.stores[1].IsSlow, s.stores[2].IsSlow = true, true
+	s.runToConvergence()
+	_, leaderCounts = s.countPerStore()
+	require.Equal(t, []int{30, 0, 0}, leaderCounts)
+}

@@ -89,8 +89,8 @@ func (b *leaderBalancer) chooseLeader(s *shardView, totals []float64, tolerance 
 	}
 	best, mustMove := noStore, !b.stores[s.leader].mayLead()
 	for _, voter := range s.voters {
-		if (mustMove || totals[s.leader]-totals[voter] > tolerance) && b.stores[voter].mayLead() &&
-			(best == noStore || totals[voter] < totals[best]) {
+		improvesBalance := totals[s.leader]-totals[voter] > tolerance && b.stores[voter].isBalancingTarget()
+		if (mustMove || improvesBalance) && b.stores[voter].mayLead() && (best == noStore || totals[voter] < totals[best]) {
 			best = voter
 		}
 	}

@@ -86,7 +86,10 @@ func TestRepairPrecedesDrainWithinMoveLimit(t *testing.T) {
 }
 
 func TestChooseInitialStores(t *testing.T) {
-	stores := []Store{{1, "a", StoreLive, false, nil, false}, {2, "a", StoreLive, false, nil, false}, {3, "b", StoreLive, false, nil, false}, {4, "c", StoreSuspect, false, nil, false}, {5, "d", StoreLive, false, nil, false}}
+	stores := newStores("lllsl")
+	for index, domain := range []string{"a", "a", "b", "c", "d"} {
+		stores[index].FailureDomain = domain
+	}
 	require.Equal(t, []uint64{1, 3, 5}, ChooseInitialStores(stores, 3))
 	require.Equal(t, []uint64{1, 2, 3}, ChooseInitialStores(stores[:4], 3))
 	require.Nil(t, ChooseInitialStores(stores, 5))

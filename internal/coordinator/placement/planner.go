@@ -142,7 +142,9 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused {
 		p.severeTime = now
 	}
-	isDegraded := replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool { return store.isSlow && store.replicaCount > 0 })
+	isDegraded := replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool {
+		return (store.isSlow || store.isBalancingSuspended) && store.replicaCount > 0
+	})
 	if imbalance <= 1 || (isPaused && imbalance <= pausedImbalance) || isDegraded {
 		p.balancedTime, p.attemptCount = now, 0
 	}

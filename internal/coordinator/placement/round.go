@@ -20,6 +20,7 @@ type storeView struct {
 	spareBytes   int64
 	replicaCount int64
 
+	isBalancingSuspended                bool
 	moveCost, transferCount, mergeCount int
 }
 
@@ -27,6 +28,8 @@ type storeView struct {
 func (s *storeView) isAvailable() bool { return s.state == StoreLive || s.state == StoreDraining }
 
 func (s *storeView) mayLead() bool { return s.state == StoreLive && !s.isSlow }
+
+func (s *storeView) isBalancingTarget() bool { return s.mayLead() && !s.isBalancingSuspended }
 
 // shardView is a shard with its store IDs resolved.
 type shardView struct {
@@ -76,6 +79,7 @@ func newRound(stores []Store, shards []Shard, running []Operation, replicaCount 
 		}
 		index := p.addStore(store.ID, store.State, domain)
 		p.stores[index].isSlow, p.stores[index].isFull = store.IsSlow, store.IsFull
+		p.stores[index].isBalancingSuspended = store.IsBalancingSuspended
 		if store.SpareBytes != nil {
 			p.stores[index].spareBytes = *store.SpareBytes
 		}

@@ -29,6 +29,8 @@ type Store struct {
 	State         StoreState
 	// IsSlow takes the leaders off a live store, which keeps its replicas.
 	IsSlow bool
+	// IsBalancingSuspended gives a live store only the leaders that must leave another store.
+	IsBalancingSuspended bool
 	// SpareBytes is the disk space for further replicas, or nil for no limit. Replicas
 	// move off a store where it is negative.
 	SpareBytes *int64

@@ -17,9 +17,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// claimTransferTimeout bounds the delay that handing over claims adds to a transfer.
-const claimTransferTimeout = 200 * time.Millisecond
-
 // ClaimRows waits for a batch until the call's deadline.
 func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	if request.Timestamp != 0 {
@@ -106,20 +103,15 @@ func (d *Dispatcher) FinishClaim(l *leader.Leader, c leader.Call, request *pb.Fi
 	return nil
 }
 
-// TransferClaims tells the store that is to lead the shard about its running claims.
-// A *pb.Failure is that store's refusal to lead. Any other error costs only redundant runs.
-func (d *Dispatcher) TransferClaims(l *leader.Leader, nodeID uint64) error {
+// ExportClaims returns the running claims of l's shard, for the target of a leadership transfer.
+func (d *Dispatcher) ExportClaims(l *leader.Leader) []*pb.FinishClaimRequest {
 	claims := d.claims.ListLive(time.Now())
 	queues := l.LockIndexes().Notifications
-	request := &pb.HandOverClaimsRequest{ShardStart: l.Shard.Start, Claims: queues.ExportClaims(claims)}
-	l.UnlockIndexes()
-	ctx, cancel := context.WithTimeout(l.Context, claimTransferTimeout)
-	defer cancel()
-	_, err := d.Router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
-	return err
+	defer l.UnlockIndexes()
+	return queues.ExportClaims(claims)
 }
 
-// ImportClaims adds the claims that another store's TransferClaims has sent.
+// ImportClaims adds the claims of another store's ExportClaims.
 func (d *Dispatcher) ImportClaims(request *pb.HandOverClaimsRequest) {
 	d.claims.Import(request.Claims, time.Now())
 }

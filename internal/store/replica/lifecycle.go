@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"math"
 	"slices"
 
@@ -125,6 +126,9 @@ func (s *Set) startReplica(shardID uint64, campaignsImmediately bool) error {
 	r.Group, err = s.host.NewGroup(multiraft.GroupConfig{
 		GroupID: shardID, Membership: state.Shard.Membership, Applied: multiraft.GetAppliedPosition(state),
 		AppliedChecksum: state.AppliedChecksum, StateMachine: r, CampaignsAtOnce: campaignsImmediately,
+		CheckTransferTarget: func(ctx context.Context, nodeID, commitIndex uint64) error {
+			return s.CheckTransferTarget(ctx, r, nodeID, commitIndex)
+		},
 	})
 	if err != nil {
 		return err

@@ -38,6 +38,8 @@ type Config struct {
 	DeclareReplicaIfNew func(*pb.ShardDescriptor) error
 	// MayBeLastCopy reports whether a snapshot must not drop rows of a stale replica.
 	MayBeLastCopy func(*Replica) bool
+	// CheckTransferTarget implements multiraft.GroupConfig.CheckTransferTarget for r.
+	CheckTransferTarget func(ctx context.Context, r *Replica, nodeID, commitIndex uint64) error
 }
 
 // Set has the replicas of one store, and creates and destroys them.

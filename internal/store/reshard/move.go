@@ -32,7 +32,6 @@ func (r *Resharder) MoveReplica(ctx context.Context, l *leader.Leader, request *
 	}
 	isComplete, err := l.Replica.Group.AdvanceMove(l.Term, multiraft.Move{
 		FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount),
-		OfferLeadership: func(nodeID uint64) bool { return r.CheckTransferTarget(l, nodeID) },
 	})
 	switch {
 	case errors.Is(err, multiraft.ErrTooFewVoters):
@@ -71,11 +70,13 @@ func WaitForMoves(l *leader.Leader) (*pb.ShardDescriptor, error) {
 
 // TransferLeadership starts a transfer to the store nodeID. The client repeats the request
 // until that store serves it.
-func (r *Resharder) TransferLeadership(l *leader.Leader, nodeID uint64) error {
+func (r *Resharder) TransferLeadership(ctx context.Context, l *leader.Leader, nodeID uint64) error {
 	if nodeID == r.NodeID {
 		return nil
 	}
-	if r.CheckTransferTarget(l, nodeID) && l.Replica.Group.TransferLeadership(nodeID) {
+	ctx, cancel := context.WithTimeout(ctx, timing.TransferCheckTimeout)
+	defer cancel()
+	if l.Replica.Group.TransferLeadership(ctx, nodeID) {
 		return pb.ErrPending
 	}
 	return pb.NewFailure(pb.Failure_INVALID, "shard %d has no caught-up voter on store %x, or that store is stopping", l.Shard.Id, nodeID)

@@ -56,7 +56,7 @@ var handlers = map[reflect.Type]handler{
 	}},
 	reflect.TypeFor[*pb.Request_HandOverClaims](): {scopeStore, func(c call, _ *pb.Response) error {
 		c.server.Dispatcher.ImportClaims(c.GetHandOverClaims())
-		return c.server.CheckLeadershipOffer(c.GetHandOverClaims().ShardStart)
+		return c.server.CheckLeadershipOffer(c.GetHandOverClaims().ShardStart, c.GetHandOverClaims().CommitIndex)
 	}},
 	reflect.TypeFor[*pb.Request_Progress](): {scopeShard, func(c call, response *pb.Response) (err error) {
 		response.Progress, err = dispatch.GetProgress(c.leader, c.Call, c.GetProgress())
@@ -87,7 +87,7 @@ var handlers = map[reflect.Type]handler{
 		return err
 	}},
 	reflect.TypeFor[*pb.Request_TransferLeader](): {scopeShard, func(c call, _ *pb.Response) error {
-		return c.server.Resharder.TransferLeadership(c.leader, c.GetTransferLeader().ToNodeId)
+		return c.server.Resharder.TransferLeadership(c.Context, c.leader, c.GetTransferLeader().ToNodeId)
 	}},
 
 	reflect.TypeFor[*pb.Request_CutRange](): {scopeShard, func(c call, response *pb.Response) (err error) {

@@ -32,8 +32,8 @@ type Config struct {
 	Resharder  *reshard.Resharder
 	// DescribeStore serves a pb.DescribeRequest.
 	DescribeStore func(*pb.DescribeRequest) (*pb.StoreDescription, error)
-	// CheckLeadershipOffer fails if the store declines to lead the shard of row.
-	CheckLeadershipOffer func(row []byte) error
+	// CheckLeadershipOffer fails if the store cannot lead the shard of row, or has not applied commitIndex.
+	CheckLeadershipOffer func(row []byte, commitIndex uint64) error
 }
 
 // Server implements pb.StoreServer.

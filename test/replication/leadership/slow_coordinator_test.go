@@ -23,7 +23,7 @@ func measureCommit(f *fixture.Fixture) time.Duration {
 
 // Failure: each apply resets the stall, so the leader stays, and each registration waits for its disk.
 func TestCoordinatorWithSlowDiskHandsOverToFasterPeer(t *testing.T) {
-	for _, delay := range []time.Duration{400 * time.Millisecond, 1200 * time.Millisecond, 2500 * time.Millisecond} {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 1200 * time.Millisecond, 2500 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1})

@@ -1,0 +1,150 @@
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/timing"
+)
+
+const (
+	// A store is slow once a delay of it has exceeded both minSlowDelay and slowDelayFactor
+	// times the median of all stores for some time.
+	minSlowDelay    = 100 * time.Millisecond
+	slowDelayFactor = 5
+	// slowDuration is that time for the store's own peak delay, which one stall raises.
+	slowDuration = 3 * time.Second
+	// slowLinkDuration is that for the mean delay of its links, and spans two heartbeats.
+	slowLinkDuration = 2 * timing.PlacementInterval
+	// minSlowBackoff is how long it stays slow afterwards. Without its leaders it may only
+	// seem to have recovered.
+	minSlowBackoff = 30 * time.Second
+	// At most one in slowStoreDivisor stores is slow, so that the others can lead for it.
+	slowStoreDivisor = 3
+	// minTransferBackoff follows a slow transfer, which may have left its shard without a leader
+	// for about 10 s. Uneven leaders cost less than repeating that.
+	minTransferBackoff = 2 * time.Minute
+	maxStoreBackoff    = 16 * time.Minute
+)
+
+// StoreSample is what a store reports in a heartbeat.
+type StoreSample struct {
+	// Delay is the longest recent log write, disk read, stall, event loop delay or heartbeat call.
+	Delay time.Duration
+	// AppendDelaysMicroseconds has the mean delay of the appends to each peer, by node ID.
+	AppendDelaysMicroseconds map[uint64]int64
+	IsCatchingUp             bool
+}
+
+// StoreStatus is the result of a ClusterMonitor for one store. Its zero value is a healthy store.
+type StoreStatus struct {
+	// SlowCause, unless empty, is why the store's followers force elections. As a follower such a
+	// store delays nothing, but as a leader it delays every transaction in one of its shards.
+	SlowCause string
+	// IsBalancingSuspended excludes the store as the target of transfers that only balance leaders.
+	IsBalancingSuspended bool
+}
+
+// ClusterMonitor compares the stores of a cluster. It is not safe for concurrent use.
+type ClusterMonitor struct {
+	ownDelays, linkDelays outlierTracker
+	// These are keyed by node ID. slowCauses has the stores that are active in slowStores.
+	slowStores, slowTransfers backoffTable
+	slowCauses                map[uint64]string
+}
+
+// NewClusterMonitor returns a ClusterMonitor for which all stores are healthy.
+func NewClusterMonitor() *ClusterMonitor {
+	return &ClusterMonitor{
+		slowStores:    newBackoffTable(minSlowBackoff, maxStoreBackoff),
+		slowTransfers: newBackoffTable(minTransferBackoff, maxStoreBackoff),
+		slowCauses:    map[uint64]string{},
+	}
+}
+
+// ObserveStores takes the last sample of each live store, and returns the statuses by node ID.
+func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSample) map[uint64]StoreStatus {
+	m.slowStores.removeExpired(now)
+	m.slowTransfers.removeExpired(now)
+	maps.DeleteFunc(m.slowCauses, func(nodeID uint64, _ string) bool { return !m.slowStores.isActive(now, nodeID) })
+	ownDelays, statuses := map[uint64]time.Duration{}, map[uint64]StoreStatus{}
+	for nodeID, sample := range samples {
+		ownDelays[nodeID] = sample.Delay
+		statuses[nodeID] = StoreStatus{IsBalancingSuspended: sample.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
+	}
+	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples), slowLinkDuration, "its network link")
+	m.markOutliers(now, &m.ownDelays, ownDelays, slowDuration, "its disk, CPU or link to the coordinators")
+	for nodeID, cause := range m.slowCauses {
+		statuses[nodeID] = StoreStatus{SlowCause: cause, IsBalancingSuspended: true}
+	}
+	return statuses
+}
+
+// RecordTransfer takes the duration of a planned leadership transfer that has ended, whatever its
+// outcome. If all stores are equally slow none is an outlier, and only this limits the transfers.
+func (m *ClusterMonitor) RecordTransfer(now time.Time, targetNodeID uint64, duration time.Duration) {
+	if duration >= timing.TransferTimeout {
+		m.slowTransfers.startBackoff(now, targetNodeID)
+	}
+}
+
+func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, delays map[uint64]time.Duration, duration time.Duration, subject string) {
+	for _, nodeID := range tracker.listOutliers(now, delays, duration) {
+		if m.slowCauses[nodeID] == "" {
+			if len(m.slowCauses) >= len(delays)/slowStoreDivisor {
+				continue
+			}
+			m.slowCauses[nodeID] = fmt.Sprintf("%s delayed it by %s", subject, delays[nodeID].Round(time.Millisecond))
+		}
+		m.slowStores.startBackoff(now, nodeID)
+	}
+}
+
+// outlierTracker has the time since which each store's delay has been far above the median.
+type outlierTracker map[uint64]time.Time
+
+// listOutliers takes the delay of each store, and returns those that have been outliers for duration.
+func (t *outlierTracker) listOutliers(now time.Time, delays map[uint64]time.Duration, duration time.Duration) (nodeIDs []uint64) {
+	sorted, next := slices.Sorted(maps.Values(delays)), outlierTracker{}
+	for nodeID, delay := range delays {
+		if delay > max(minSlowDelay, slowDelayFactor*sorted[len(sorted)/2]) {
+			if next[nodeID] = cmp.Or((*t)[nodeID], now); now.Sub(next[nodeID]) >= duration {
+				nodeIDs = append(nodeIDs, nodeID)
+			}
+		}
+	}
+	*t = next
+	return nodeIDs
+}
+
+// computeLinkDelays attributes the delays of appends, each of which has two ends, to stores.
+// That of a store is what over a third of its peers, and at least two, have in either
+// direction. So the peers of a slow store are not slow, and neither are the ends of a single
+// slow link, which no quorum needs. A store that is catching up fills its links on purpose.
+func computeLinkDelays(samples map[uint64]StoreSample) map[uint64]time.Duration {
+	peerDelays := map[uint64]map[uint64]int64{}
+	for nodeID, sample := range samples {
+		if !sample.IsCatchingUp {
+			peerDelays[nodeID] = map[uint64]int64{}
+		}
+	}
+	for senderID, sample := range samples {
+		for receiverID, delay := range sample.AppendDelaysMicroseconds {
+			if peerDelays[senderID] != nil && peerDelays[receiverID] != nil {
+				delay = max(delay, peerDelays[senderID][receiverID])
+				peerDelays[senderID][receiverID], peerDelays[receiverID][senderID] = delay, delay
+			}
+		}
+	}
+	delays := map[uint64]time.Duration{}
+	for nodeID := range samples {
+		delays[nodeID] = 0
+		if sorted := slices.Sorted(maps.Values(peerDelays[nodeID])); len(sorted) >= 2 {
+			delays[nodeID] = time.Duration(sorted[len(sorted)-1-max(1, len(sorted)/3)]) * time.Microsecond
+		}
+	}
+	return delays
+}

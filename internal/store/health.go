@@ -1,0 +1,109 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/store/admission"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/replica"
+
+	"github.com/cutwater/cutwater/internal/health"
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// isTooFullToLead decides both to hand leaders over and to refuse them, so that no store does the one
+// without the other.
+func (s *store) isTooFullToLead() bool {
+	// Once a quorum is exhausted, any store that takes deletions is as good a leader as there is.
+	isAmongBest := s.admission.GetLimitingDisk().GetLevel() == pb.DiskStatus_EXHAUSTED && s.admission.CanStoreDeletions()
+	return admission.GetDiskLevel(s.node.Disk, 0) == pb.DiskStatus_EXHAUSTED && !isAmongBest
+}
+
+func (s *store) sampleNodeHealth() health.NodeSample {
+	sample := s.node.GetHealthSample()
+	sample.IsDiskFull = s.isTooFullToLead()
+	return sample
+}
+
+// sampleHealth is a node.HealthSampler.
+func (s *store) sampleHealth() (health.NodeSample, map[*multiraft.Group]health.ReplicaSample) {
+	samples := map[*multiraft.Group]health.ReplicaSample{}
+	for _, r := range s.replicas.ListReplicas() {
+		samples[r.Group] = r.Group.GetHealthSample()
+	}
+	return s.sampleNodeHealth(), samples
+}
+
+// checkTransferTarget implements multiraft.GroupConfig.CheckTransferTarget. The request also carries
+// the running claims, so that the next leader does not dispatch their rows again.
+func (s *store) checkTransferTarget(ctx context.Context, r *replica.Replica, nodeID, commitIndex uint64) error {
+	request := &pb.HandOverClaimsRequest{ShardStart: r.GetShard().Start, CommitIndex: commitIndex}
+	if l := leader.FindByReplica(r); l != nil {
+		request.Claims = s.dispatcher.ExportClaims(l)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timing.TransferCheckTimeout)
+	defer cancel()
+	_, err := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_HandOverClaims{HandOverClaims: request}})
+	if code, isRejected := routing.GetFailureCode(err); err != nil && (!isRejected || code == pb.Failure_OVERLOADED) {
+		return errors.Join(health.ErrCatchingUp, err)
+	}
+	return err
+}
+
+// checkLeadershipOffer responds to checkTransferTarget for the shard of row.
+func (s *store) checkLeadershipOffer(row []byte, commitIndex uint64) error {
+	var sample health.ReplicaSample
+	if r := s.replicas.FindReplica(row); r != nil {
+		sample = r.Group.GetHealthSample()
+	}
+	code, err := pb.Failure_INVALID, health.CheckTransferTarget(s.sampleNodeHealth(), sample, commitIndex)
+	if err == nil {
+		return nil
+	} else if errors.Is(err, health.ErrCatchingUp) {
+		code = pb.Failure_OVERLOADED
+	}
+	return pb.NewFailure(code, "store %q cannot lead shard %d: %v", s.node.Name, sample.GroupID, err)
+}
+
+// slowState is the coordinator's health status of this store. It is safe for concurrent use.
+type slowState struct {
+	// cause is nil unless the store is slow.
+	cause atomic.Pointer[string]
+}
+
+func (s *slowState) publishTo(m *monitor.Monitor) {
+	m.AddSource(func(scrape monitor.Scrape) {
+		scrape.AddFlag("store_slow", "Whether the store gives up its leaders because it is much slower than the others.", s.cause.Load() != nil)
+	})
+	m.AddWarnings(func() []string {
+		if cause := s.cause.Load(); cause != nil {
+			return []string{"the store is slow: " + *cause}
+		}
+		return nil
+	})
+}
+
+// applySlowStores forces elections in the shards of the slow stores, unless this is one. The
+// coordinator would transfer a few at a time, with messages that cross the slow link.
+func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
+	h.snapshots.SetSlowNodes(response.SlowNodeIds)
+	if cause := response.SlowCause; cause != "" {
+		if h.slow.cause.Swap(&cause) == nil {
+			h.node.Logger.Warn("store is slow; its followers force elections", "cause", cause)
+		}
+		return
+	}
+	h.slow.cause.Store(nil)
+	isCandidate := func(nodeID uint64) bool { return !slices.Contains(response.UnavailableNodeIds, nodeID) }
+	for _, slowNodeID := range response.SlowNodeIds {
+		// Heartbeats must not wait for the event loop.
+		h.tasks.Go(func() { h.host.ForceElections(slowNodeID, isCandidate) })
+	}
+}
