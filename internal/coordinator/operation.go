@@ -42,7 +42,9 @@ func (b *balancer) removeEndedOperations() {
 	b.running = slices.DeleteFunc(b.running, func(operation *runningOperation) bool {
 		hasEnded := operation.ctx.Err() != nil
 		if hasEnded && operation.Kind == placement.TransferLeader {
-			b.healthMonitor.RecordTransfer(time.Now(), operation.To, time.Duration(operation.duration.Load()))
+			for _, member := range operation.shards[0].Membership.Members {
+				b.healthMonitor.RecordTransfer(time.Now(), member.NodeId, time.Duration(operation.duration.Load()))
+			}
 		}
 		return hasEnded
 	})

@@ -83,11 +83,12 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 	return statuses
 }
 
-// RecordTransfer takes the duration of a planned leadership transfer that has ended, whatever its
-// outcome. If all stores are equally slow none is an outlier, and only this limits the transfers.
-func (m *ClusterMonitor) RecordTransfer(now time.Time, targetNodeID uint64, duration time.Duration) {
+// RecordTransfer takes the duration of a planned leadership transfer, whatever its outcome, in a
+// shard that has a replica on nodeID. Any voter may have delayed the election, and if all are
+// equally slow, none is an outlier.
+func (m *ClusterMonitor) RecordTransfer(now time.Time, nodeID uint64, duration time.Duration) {
 	if duration >= timing.TransferTimeout {
-		m.slowTransfers.startBackoff(now, targetNodeID)
+		m.slowTransfers.startBackoff(now, nodeID)
 	}
 }
 

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,6 +23,10 @@ const (
 	campaignSpacingTicks = heartbeatTicks + 1
 	// maxTermDoublings limits termBackoff to 7 to 14 s.
 	maxTermDoublings = 3
+	// A vote waits for the log write in progress, and then for its own. So the election timeout is
+	// extended by syncsPerVote times the last or pending fsync, up to maxSyncExtension.
+	syncsPerVote     = 2
+	maxSyncExtension = 5 * timing.ElectionTimeout
 )
 
 // termBackoff doubles the election timeout with each term in which the replica has voted, and that
@@ -33,15 +38,21 @@ type termBackoff struct {
 	termCount, remainingTicks int
 	// voteWaitTicks is how long the replica has waited for votes in term.
 	voteWaitTicks int
+	// syncWaitTicks is how much of the extension for fsyncs has elapsed in term.
+	syncWaitTicks int
 }
 
 // skipTick reports whether a tick in term belongs to the extension of its timeout.
-func (b *termBackoff) skipTick(term uint64) bool {
+func (b *termBackoff) skipTick(term uint64, syncDuration time.Duration) bool {
 	if term != b.term {
 		// The random part separates two candidates whose pre-votes wait for fsyncs too.
 		extensionTicks := electionTicks<<min(b.termCount, maxTermDoublings) - electionTicks
-		b.term, b.remainingTicks, b.voteWaitTicks = term, extensionTicks+rand.N(extensionTicks+1), 0
+		b.term, b.remainingTicks, b.voteWaitTicks, b.syncWaitTicks = term, extensionTicks+rand.N(extensionTicks+1), 0, 0
 		b.termCount++
+	}
+	if b.syncWaitTicks < int(min(syncsPerVote*syncDuration, maxSyncExtension)/tickInterval) {
+		b.syncWaitTicks++
+		return true
 	}
 	isSkipped := b.remainingTicks > 0
 	b.remainingTicks = max(b.remainingTicks-1, 0)
@@ -80,7 +91,7 @@ func (g *Group) tickElection() {
 	}
 	// While registrations are late, a term without this replica's vote may have a candidate that awaits its own.
 	if len(g.heldVoteRequests) == 0 && (status.GetVote() != raft.None || g.lateRegistrationCount > 0) {
-		isSkipped := g.termBackoff.skipTick(status.GetTerm())
+		isSkipped := g.termBackoff.skipTick(status.GetTerm(), max(time.Duration(g.host.lastSyncDuration.Load()), g.host.getPendingWriteAge()))
 		if status.RaftState == raft.StateCandidate {
 			g.termBackoff.voteWaitTicks++
 		}

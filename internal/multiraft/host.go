@@ -138,6 +138,8 @@ type Host struct {
 	syncDurations prometheus.Histogram
 	// retentionBytes is Config.LogRetentionBytes, within the bound of Config.LogSpace.
 	retentionBytes atomic.Int64
+	// lastSyncDuration is the time.Duration of the last log write with an fsync.
+	lastSyncDuration atomic.Int64
 	// snapshotSlots is a semaphore of the snapshots being sent.
 	snapshotSlots chan struct{}
 

@@ -84,7 +84,7 @@ func delayLinks(t *testing.T, network *memnet.Network, nodes, peers []*clusterte
 // Failure: the leader stays, also because a transfer ends before its appends are acknowledged.
 func TestDelayedCoordinatorHandsOverUnderLoad(t *testing.T) {
 	for _, coordinatorCount := range []int{3, 5} {
-		for _, roundTrip := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond, 1400 * time.Millisecond} {
+		for _, roundTrip := range []time.Duration{250 * time.Millisecond, 600 * time.Millisecond, 1200 * time.Millisecond, 1400 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%d coordinators at %s", coordinatorCount, roundTrip), func(t *testing.T) {
 				clustertest.RunInVirtualTime(t, func(t *testing.T) {
 					network := new(memnet.Network)

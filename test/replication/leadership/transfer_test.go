@@ -110,3 +110,23 @@ func TestSlowCommitRegistryMovesNoShardLeader(t *testing.T) {
 		require.Zero(t, electionCount.Load())
 	})
 }
+
+// Failure: the target's election times out while the votes wait for the voters' fsyncs.
+func TestTransferTakesOneTermWhileAllStoreDisksAreSlow(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		faults := f.AttachDiskFaults(f.StoreNodes)
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+		getTerm := func(leader *clustertest.Node) uint64 {
+			f.WaitUntil(leader.Name+" reports its leadership", func() bool { return f.GetStatus().Shards[0].LeaderNodeId == f.GetStoreID(leader) })
+			return f.GetStatus().Shards[0].Report.Term
+		}
+		firstTerm := getTerm(f.StoreNodes[0])
+		for _, fault := range faults {
+			fault.DelayOperations(fixture.IsLogSync, 2*timing.ElectionTimeout)
+			defer fault.RemoveInjector()
+		}
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[1])
+		require.Equal(t, firstTerm+1, getTerm(f.StoreNodes[1]))
+	})
+}
