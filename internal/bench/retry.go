@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -22,12 +21,13 @@ const (
 func retryRequest[Response any](ctx context.Context, attempt func(context.Context) (Response, error)) (Response, int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
-	for delay, retryCount := minRetryDelay, int64(0); ; delay, retryCount = min(2*delay, maxRetryDelay), retryCount+1 {
+	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
+	for retryCount := int64(0); ; retryCount++ {
 		response, err := attempt(ctx)
 		if err == nil || !api.IsRetryable(err) {
 			return response, retryCount, err
 		}
-		if cause := sleepUntil(ctx, time.Now().Add(max(delay, api.GetRetryAfter(err))/2+rand.N(delay))); cause != nil {
+		if cause := rpc.Sleep(ctx, api.GetRetryAfter(err)/2+backoff.TakeDelay()); cause != nil {
 			return response, retryCount, fmt.Errorf("%w; last error: %w", cause, err)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -189,7 +188,8 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 	var lastErr error
 	var reportedCause string
 	var firstRetryTime, firstFailureTime time.Time
-	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
+	for {
 		response, err := attempt(callContext)
 		switch {
 		case err == nil:
@@ -223,7 +223,7 @@ func callGateway[Response any](ctx context.Context, c *connection, attempt func(
 			reportedCause = cause
 		}
 		// The next attempt reports the end of callContext.
-		_ = rpc.Sleep(callContext, max(delay/2, api.GetRetryAfter(err))+rand.N(delay))
+		_ = rpc.Sleep(callContext, api.GetRetryAfter(err)+backoff.TakeDelay())
 	}
 }
 

@@ -47,7 +47,7 @@ func (c *Cluster) superviseNode(ctx context.Context, supervised *node) {
 	defer runtime.UnlockOSThread()
 
 	name := supervised.process.Name
-	delay := minRestartDelay
+	backoff := rpc.Backoff{Initial: minRestartDelay, Max: maxRestartDelay}
 	for {
 		startTime := time.Now()
 		err := c.runProcess(ctx, supervised)
@@ -55,8 +55,9 @@ func (c *Cluster) superviseNode(ctx context.Context, supervised *node) {
 			return
 		}
 		if time.Since(startTime) >= stableRunTime {
-			delay = minRestartDelay
+			backoff.ResetDelay()
 		}
+		delay := max(backoff.TakeDelay(), minRestartDelay).Round(time.Millisecond)
 		c.config.Logger.Warn("node exited; restarting it", "name", name, "delay", delay, "cause", err, "log_file", supervised.process.LogFile)
 		c.updateNode(func() {
 			supervised.process.Running = false
@@ -65,7 +66,6 @@ func (c *Cluster) superviseNode(ctx context.Context, supervised *node) {
 		if rpc.Sleep(ctx, delay) != nil {
 			return
 		}
-		delay = min(2*delay, maxRestartDelay)
 	}
 }
 

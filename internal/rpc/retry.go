@@ -12,11 +12,17 @@ type Backoff struct {
 	current      time.Duration
 }
 
-// Wait sleeps for the next delay, or returns the cause of the end of ctx.
-func (b *Backoff) Wait(ctx context.Context) error {
+// TakeDelay returns the next delay, which is between half and all of its nominal value.
+func (b *Backoff) TakeDelay() time.Duration {
 	b.current = min(max(2*b.current, b.Initial), b.Max)
-	return Sleep(ctx, b.current/2+rand.N(b.current/2+1))
+	return b.current/2 + rand.N(b.current/2+1)
 }
+
+// ResetDelay makes the next delay Initial.
+func (b *Backoff) ResetDelay() { b.current = 0 }
+
+// Wait sleeps for the next delay, or returns the cause of the end of ctx.
+func (b *Backoff) Wait(ctx context.Context) error { return Sleep(ctx, b.TakeDelay()) }
 
 // Sleep waits for duration, or returns the cause of the end of ctx.
 func Sleep(ctx context.Context, duration time.Duration) error {
