@@ -87,13 +87,12 @@ func TestTransferSkipsReplicaThatHasNotAppliedItsLog(t *testing.T) {
 	})
 }
 
-// With a voter down, every commit waits for the commit registry.
+// Failure: the wait for the registry counts as a stall, although each successor would wait as long.
 func TestSlowCommitRegistryMovesNoShardLeader(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		fault := f.AttachDiskFaults(f.CoordinatorNodes)[f.CoordinatorNodes[0]]
 		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
-		f.IsolateReplica(fixture.FirstShardID, f.StoreNodes[2].Name)
 		timestamp := f.AllocateTimestamp()
 		fault.DelayOperations(fixture.IsLogSync, timing.StallTimeout+2*timing.HealthCheckInterval)
 		defer fault.RemoveInjector()

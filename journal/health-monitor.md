@@ -1,0 +1,38 @@
+# One health monitor decides when leaders move
+
+## Problem
+
+Six conditions moved leaders, each with its own loop or path: shutdown, a full disk, a stalled store, a slow store, and a stalled and a delayed coordinator. They used four operations of `multiraft`, beside the withdrawal of entries on a full disk. Only the slow store had a backoff.
+
+With each fsync of all three stores delayed by 1 s, no store is an outlier. The balancer's transfers then failed and were planned again after 1 s, so ingest kept getting HTTP 503.
+
+A transfer could also elect a replica with a long backlog of applies. The target checked that only before it first became ready, and a check that timed out after 200 ms counted as passed.
+
+## Decision
+
+`health.Monitor` decides for one node, and `health.ClusterMonitor` compares the stores. Both are functions of samples and a time, and share one backoff. `multiraft` has `TransferLeadership` and `ForceElections`. Every transfer, also that of a move, first asks its target whether it has applied the leader's commit index. The index is fixed at the start of the attempt, since a follower under load never has the latest one.
+
+## Equally slow disks
+
+Real processes on a busy machine, with 1 s added to each fsync of the stores, and one store killed once. The figures are from 90 to 180 s after the fault. Each entry is one run.
+
+| Version | Failed ingests | Leader changes |
+|---|---|---|
+| e3957db | 5 of 14 | 12 |
+| A backoff for the target of a slow transfer | 2 of 32 | 2 |
+| No backoff in the balancer; an election timeout that grows with the fsync | 0 of 32 | 13 |
+| That timeout, and a backoff for all stores of the shard (chosen) | 0 of 35, 41 and 44 | 3, 3 and 2 |
+
+- A backoff for only the target gave each store one attempt, at any time. `TestLeadersSettleWhileAllStoreDisksAreSlow` failed in 5 of 20 runs. It passes 20 of 20 now, and none of 6 without the backoff.
+- The first election timeout used only the last completed fsync. A voter whose first slow fsync was still pending then campaigned against the target: `TestTransferTakesOneTermWhileAllStoreDisksAreSlow` failed in 18 of 20 runs, and in none once the pending write counted.
+- Suspending all balancing while the median delay is high was not built. An overload also raises that delay, and balancing may be its remedy.
+
+**Cost.** After one transfer of 2 s, the leaders of those stores stay uneven for 2 minutes. A transfer starts up to a heartbeat later, when its target has learned of the last commit; the leader serves meanwhile.
+
+## A slow leading coordinator
+
+Every commit now waits for that leader's fsync and round trip. Fsyncs of 150 ms moved no leader in 6 of 6 runs in virtual time, since only writes pending for 200 ms counted. The limits are now 50 ms, and 200 instead of 500 ms for the round trip. The 500 ms had kept a slow disk and a slow link from passing the leadership back and forth, which the backoff now bounds.
+
+## Limits
+
+Raft's own elections and forced ones compare logs, not applied indexes. They can elect a replica that still has entries to apply.
