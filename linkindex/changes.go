@@ -67,9 +67,9 @@ type ChangeHandlers struct {
 	// The arguments of OnLink and OnCount are valid only during the call, and must not be modified.
 	OnLink  func(*LinkChange) error
 	OnCount func(target []byte, delta, total int64) error
-	// OnCluster gets the new state of a cluster whose members changed. Size is zero
-	// if none is left.
-	OnCluster func(Cluster) error
+	// OnCluster gets the new state of a cluster whose members or their declarations changed.
+	// Size is zero if none is left.
+	OnCluster func(ClusterChange) error
 	OnDomain  func(delta, total DomainSummary) error
 	// OnPage gets the new indexed version of a page. A page that Repair has removed is of
 	// crawl.KindDeleted, and has no fetch time.

@@ -13,14 +13,21 @@ import (
 const (
 	// clusterBatchSize is the number of clusters whose sizes are read together.
 	clusterBatchSize = 2048
-	// maxCanonicalLookups bounds the concurrent reads of canonical URLs.
+	// maxCanonicalLookups bounds the concurrent reads of canonical and preferred URLs.
 	maxCanonicalLookups = 128
 )
 
+// ClusterChange is the new state of a cluster.
+type ClusterChange struct {
+	Cluster
+	// PreferredURL is the result of GetPreferredURL.
+	PreferredURL string
+}
+
 // changedCluster is a cluster with what an interval wrote to its member rows.
 type changedCluster struct {
-	// Cluster has the first of the written members that exist as its canonical URL.
-	Cluster
+	// ClusterChange has the first of the written members that exist as its canonical URL.
+	ClusterChange
 	// writtenCount is the number of those members.
 	writtenCount int64
 	hasChanged   bool
@@ -56,7 +63,7 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 					}
 					clusters = make([]changedCluster, 0, clusterBatchSize)
 				}
-				clusters = append(clusters, changedCluster{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}})
+				clusters = append(clusters, changedCluster{ClusterChange: ClusterChange{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}}})
 			}
 			clusters[len(clusters)-1].addMemberChange(url, &change)
 		}
@@ -73,18 +80,26 @@ func buildSizeCorrectionKey(contentHash string) client.Key {
 	return client.Key{Table: clusterMemberTable, Row: encodeClusterKey(contentHash), Column: valueColumn}
 }
 
+// buildDeclarationChangeKey returns the cell that the observer deletes if a member changes noindex
+// or its declared canonical URL. The cell never exists, and belongs to that page alone.
+func buildDeclarationChangeKey(contentHash, url string) client.Key {
+	return client.Key{Table: clusterMemberTable, Row: encodeMemberKey(contentHash, url), Column: declarationColumn}
+}
+
 // decodeMemberChange returns an empty url for the correction of a size.
 func decodeMemberChange(change *client.Change) (contentHash, url string, ok bool) {
 	if contentHash, url, ok = decodeMemberKey(change.Row); !ok {
 		contentHash, _, ok = cutClusterKey(change.Row)
 		ok = ok && change.Last.IsDelete && change.Key == buildSizeCorrectionKey(contentHash)
 	}
-	return contentHash, url, ok && change.Column == valueColumn
+	return contentHash, url, ok && (change.Column == valueColumn || (change.Column == declarationColumn && change.Last.IsDelete))
 }
 
 func (c *changedCluster) addMemberChange(url string, change *client.Change) {
-	// A member's writes alternate between joining and leaving.
-	c.hasChanged = c.hasChanged || url == "" || change.First.IsDelete == change.Last.IsDelete
+	// A member's writes alternate between joining and leaving. One that has left and joined
+	// again may have other declarations.
+	hasJoinedAndLeft := !change.First.IsDelete && change.Last.IsDelete
+	c.hasChanged = c.hasChanged || url == "" || !hasJoinedAndLeft
 	if !change.Last.IsDelete {
 		if c.writtenCount++; c.writtenCount == 1 {
 			c.CanonicalURL = strings.Clone(url)
@@ -92,8 +107,8 @@ func (c *changedCluster) addMemberChange(url string, change *client.Change) {
 	}
 }
 
-// visitClusters reads the size of each cluster, and its canonical URL only if it has
-// members that the interval did not write.
+// visitClusters reads the size of each cluster, and its members unless the interval has written
+// the only one.
 func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluster, handlers ChangeHandlers) error {
 	keys := make([]client.Key, len(clusters))
 	for index := range clusters {
@@ -105,26 +120,45 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 	}
 	lookups, lookupContext := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxCanonicalLookups)
+	var singletons []*changedCluster
 	for index := range clusters {
 		cluster := &clusters[index]
 		if cluster.Size = sizes[index]; cluster.Size == 0 {
 			// It has members only if a repair has yet to correct them or the size.
 			cluster.CanonicalURL = ""
-		} else if cluster.hasChanged && cluster.Size != cluster.writtenCount {
-			lookups.Go(func() error { return s.readCanonicalURL(lookupContext, cluster) })
+		} else if cluster.Size == 1 && cluster.writtenCount == 1 {
+			singletons = append(singletons, cluster)
+		} else if cluster.hasChanged {
+			lookups.Go(func() error { return s.readClusterURLs(lookupContext, cluster) })
 		}
 	}
+	lookups.Go(func() error { return s.readSingletonURLs(lookupContext, singletons) })
 	err = lookups.Wait()
 	for index := 0; index < len(clusters) && err == nil; index++ {
 		if clusters[index].hasChanged {
-			err = handlers.OnCluster(clusters[index].Cluster)
+			err = handlers.OnCluster(clusters[index].ClusterChange)
 		}
 	}
 	return err
 }
 
-func (s *changeScan) readCanonicalURL(ctx context.Context, cluster *changedCluster) error {
-	members, err := ListClusterMembers(ctx, s.snapshot, cluster.ContentHash, "", 1)
+// readSingletonURLs sets the preferred URLs of clusters that have one member each, with one read.
+func (s *changeScan) readSingletonURLs(ctx context.Context, clusters []*changedCluster) error {
+	keys := make([]client.Key, len(clusters))
+	for index, cluster := range clusters {
+		keys[index] = client.Key{Table: pageTable, Row: encodeURLKey(cluster.CanonicalURL), Column: indexedColumn}
+	}
+	headers, err := s.snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+	for index, header := range headers {
+		if header.Exists && !hasNoindexFlag(header.Value) {
+			clusters[index].PreferredURL = clusters[index].CanonicalURL
+		}
+	}
+	return err
+}
+
+func (s *changeScan) readClusterURLs(ctx context.Context, cluster *changedCluster) error {
+	members, err := ListClusterMembers(ctx, s.snapshot, cluster.ContentHash, "", MaxVotingMembers)
 	switch {
 	case err != nil:
 		return err
@@ -134,6 +168,7 @@ func (s *changeScan) readCanonicalURL(ctx context.Context, cluster *changedClust
 		return nil
 	default:
 		cluster.CanonicalURL = members[0]
-		return nil
+		cluster.PreferredURL, err = electPreferredURL(ctx, s.snapshot, cluster.ContentHash, members)
+		return err
 	}
 }

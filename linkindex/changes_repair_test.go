@@ -18,7 +18,8 @@ func (f *fixture) repairAndListChanges(corrupt corruption) (pages []*crawl.Chang
 		OnLink:   func(*LinkChange) error { return nil },
 		OnCount:  func([]byte, int64, int64) error { return nil },
 		OnDomain: func(_, _ DomainSummary) error { return nil },
-		OnCluster: func(cluster Cluster) error {
+		OnCluster: func(change ClusterChange) error {
+			cluster := change.Cluster
 			clusters = append(clusters, cluster)
 			return nil
 		},
@@ -74,7 +75,8 @@ func TestChangesReportRepairedClusterOnceItHasMember(t *testing.T) {
 		since := f.takeSnapshot().Timestamp()
 		f.writeCells(correct)
 		require.NoError(t, f.index.VisitChanges(t.Context(), f.takeSnapshot(), since, ChangeQuery{Views: ClusterChanges}, ChangeHandlers{
-			OnCluster: func(cluster Cluster) error {
+			OnCluster: func(change ClusterChange) error {
+				cluster := change.Cluster
 				clusters = append(clusters, cluster)
 				return nil
 			},

@@ -16,7 +16,7 @@ import (
 type viewCopy struct {
 	links    map[[2]string]Inlink
 	counts   map[string]int64
-	clusters map[string]Cluster
+	clusters map[string]ClusterChange
 	domains  map[string]DomainSummary
 	pages    map[string]*crawl.Change
 }
@@ -24,7 +24,7 @@ type viewCopy struct {
 // copyViews keeps the rows whose URL and domain pass the two predicates.
 func (f *fixture) copyViews(reader client.Reader, hasURL, hasDomain func(string) bool) viewCopy {
 	stored := f.readViews(reader)
-	c := viewCopy{map[[2]string]Inlink{}, map[string]int64{}, map[string]Cluster{}, map[string]DomainSummary{}, map[string]*crawl.Change{}}
+	c := viewCopy{map[[2]string]Inlink{}, map[string]int64{}, map[string]ClusterChange{}, map[string]DomainSummary{}, map[string]*crawl.Change{}}
 	for _, link := range stored.inlinks {
 		setRow(c.links, [2]string{link.Target, link.Source}, link, hasURL(link.Target))
 	}
@@ -32,7 +32,9 @@ func (f *fixture) copyViews(reader client.Reader, hasURL, hasDomain func(string)
 		setRow(c.counts, count.Target, count.Count, hasURL(count.Target))
 	}
 	for _, cluster := range stored.clusters {
-		setRow(c.clusters, cluster.ContentHash, cluster, hasDomain(""))
+		preferredURL, err := GetPreferredURL(f.t.Context(), reader, cluster.ContentHash)
+		require.NoError(f.t, err)
+		setRow(c.clusters, cluster.ContentHash, ClusterChange{cluster, preferredURL}, hasDomain(""))
 	}
 	for _, summary := range stored.domains {
 		setRow(c.domains, summary.Domain, summary, hasDomain(summary.Domain))
@@ -86,7 +88,7 @@ func (c viewCopy) applyChanges(f *fixture, since, until *client.Snapshot, query 
 	}
 	if query.URLPrefix+query.Domain == "" {
 		query.Views |= ClusterChanges
-		handlers.OnCluster = func(cluster Cluster) error {
+		handlers.OnCluster = func(cluster ClusterChange) error {
 			require.Equal(t, cluster.Size == 0, cluster.CanonicalURL == "", "cluster %v", cluster)
 			setRow(c.clusters, cluster.ContentHash, cluster, cluster.Size != 0)
 			return nil

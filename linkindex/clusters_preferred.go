@@ -23,26 +23,27 @@ func GetPreferredURL(ctx context.Context, reader client.Reader, contentHash stri
 	if err != nil {
 		return "", err
 	}
-	pages, err := GetPageSummaries(ctx, reader, voters)
+	return electPreferredURL(ctx, reader, contentHash, voters)
+}
+
+func electPreferredURL(ctx context.Context, reader client.Reader, contentHash string, voters []string) (string, error) {
+	pages, err := readIndexedSummaries(ctx, reader, voters)
 	if err != nil {
 		return "", err
 	}
 	voteCounts := map[string]int{}
 	var otherURLs []string
 	for _, page := range pages {
-		if page.Indexed == nil || page.Indexed.DeclaredCanonicalURL == "" {
-			continue
-		}
-		url := page.Indexed.DeclaredCanonicalURL
-		if voteCounts[url]++; voteCounts[url] == 1 && !slices.Contains(voters, url) {
+		url := page.DeclaredCanonicalURL
+		if voteCounts[url]++; url != "" && voteCounts[url] == 1 && !slices.Contains(voters, url) {
 			otherURLs = append(otherURLs, url)
 		}
 	}
-	otherPages, err := GetPageSummaries(ctx, reader, otherURLs)
+	otherPages, err := readIndexedSummaries(ctx, reader, otherURLs)
 	var candidates []string
 	for _, page := range append(pages, otherPages...) {
-		if version := page.Indexed; version != nil && version.Kind == crawl.KindLive && version.ContentHash == contentHash && !version.Noindex {
-			candidates = append(candidates, version.URL)
+		if page.Kind == crawl.KindLive && page.ContentHash == contentHash && !page.Noindex {
+			candidates = append(candidates, page.URL)
 		}
 	}
 	if err != nil || len(candidates) == 0 {
@@ -51,4 +52,21 @@ func GetPreferredURL(ctx context.Context, reader client.Reader, contentHash stri
 	return slices.MinFunc(candidates, func(a, b string) int {
 		return cmp.Or(cmp.Compare(voteCounts[b], voteCounts[a]), cmp.Compare(len(a), len(b)), strings.Compare(a, b))
 	}), nil
+}
+
+// readIndexedSummaries returns the indexed versions of urls without their links. It omits a
+// version that is absent or malformed, since that contributes to no view.
+func readIndexedSummaries(ctx context.Context, reader client.Reader, urls []string) (pages []*crawl.Change, _ error) {
+	keys, err := buildURLKeys(pageTable, urls, indexedColumn)
+	if err != nil {
+		return nil, err
+	}
+	cells, err := readSummaryCells(ctx, reader, keys)
+	var decoder pageDecoder
+	for index, cell := range cells {
+		if cell.Exists && decoder.readSummary(urls[index], cell.Value) == nil {
+			pages = append(pages, decoder.getChange(urls[index]))
+		}
+	}
+	return pages, err
 }

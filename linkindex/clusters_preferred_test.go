@@ -62,3 +62,35 @@ func TestDeclarationsAreStoredAndBreakTies(t *testing.T) {
 	}
 	require.Empty(t, f.verifyIndex().Differences)
 }
+
+func TestFeedReportsEachChangeOfThePreferredURL(t *testing.T) {
+	runBlockTest(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		since, fetchSecond := f.takeSnapshot(), int64(0)
+		actual := f.copyViews(since, acceptAll, acceptAll)
+		for _, step := range []struct {
+			path         string
+			versions     []string
+			expectedPath string
+		}{
+			{"a", []string{`"content_hash":"h"`}, "a"},
+			{"a", []string{`"content_hash":"h","noindex":true`}, ""},
+			{"bb", []string{`"content_hash":"h"`}, "bb"},
+			{"a", []string{`"content_hash":"h"`}, "a"},
+			{"a", []string{`"content_hash":"h","declared_canonical_url":"bb"`}, "bb"},
+			{"a", []string{`"content_hash":"h","declared_canonical_url":"a"`}, "a"},
+			{"a", []string{`"content_hash":"other"`, `"content_hash":"h","noindex":true`}, "bb"},
+		} {
+			until := since
+			for _, fields := range step.versions {
+				fetchSecond++
+				until = f.indexChanges(parseChange(t, formatSiteURL(step.path), fetchSecond, `"links":[],`+fields))
+			}
+			actual.applyChanges(f, since, until, ChangeQuery{})
+			require.Equal(t, step.expectedPath, strings.TrimPrefix(actual.clusters["h"].PreferredURL, formatSiteURL("")), "after %v", step.versions)
+			require.Equal(t, f.copyViews(until, acceptAll, acceptAll), actual)
+			since = until
+		}
+		require.Empty(t, f.verifyIndex().Differences)
+	})
+}

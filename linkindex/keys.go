@@ -26,6 +26,8 @@ const (
 	sourceColumn   = "s"
 	indexedColumn  = "i"
 	sightingColumn = "t"
+	// declarationColumn, in clusterMemberTable, has only tombstones.
+	declarationColumn = "d"
 	// valueColumn is the only column of every table but pageTable.
 	valueColumn = "v"
 )

@@ -155,7 +155,11 @@ func (d *pageDiffer) indexPage(row string, source, indexed client.Cell) error {
 	if d.source.kind == crawl.KindLive {
 		d.sourceDelta[pagesField]++
 	}
-	moveClusterMember(d.transaction, url, getClusterHash(&d.indexed), getClusterHash(&d.source))
+	oldHash, newHash := getClusterHash(&d.indexed), getClusterHash(&d.source)
+	moveClusterMember(d.transaction, url, oldHash, newHash)
+	if newHash != "" && newHash == oldHash && !d.source.hasEqualDeclarations(&d.indexed) {
+		d.transaction.Delete(buildDeclarationChangeKey(newHash, url))
+	}
 	moveRedirect(d.transaction, url, aliasString(d.indexed.redirectTo), aliasString(d.source.redirectTo))
 	if hasHiddenLinks := d.source.hasHiddenLinks(); hasHiddenLinks && !d.indexed.hasHiddenLinks() {
 		replacementWriter{d.transaction}.Set(buildHiddenLinkKey(url), nil)

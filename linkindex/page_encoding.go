@@ -189,6 +189,16 @@ func decodeFetchTime(value []byte) (int64, error) {
 	return int64(binary.BigEndian.Uint64(value[fetchTimeOffset:])), nil
 }
 
+// hasNoindexFlag reads the flag from an encoded page, or from its first fixedHeaderBytes.
+func hasNoindexFlag(value []byte) bool {
+	return len(value) >= fixedHeaderBytes && value[1]&noindexFlag != 0
+}
+
+// hasEqualDeclarations reports whether two versions of a page agree on noindex and the canonical URL.
+func (d *pageDecoder) hasEqualDeclarations(other *pageDecoder) bool {
+	return (d.flags^other.flags)&(noindexFlag|canonicalFlag) == 0 && bytes.Equal(d.canonical, other.canonical)
+}
+
 // readLink decodes the next link. It returns false after the last link and after
 // an error, which it leaves in d.err.
 func (d *pageDecoder) readLink() bool {

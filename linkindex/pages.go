@@ -54,10 +54,7 @@ func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) 
 	if err != nil {
 		return nil, err
 	}
-	cells, err := reader.BatchGetPrefixes(ctx, keys, summaryBytes)
-	if err == nil && slices.ContainsFunc(cells, hasIncompleteSummary) {
-		cells, err = reader.BatchGetPrefixes(ctx, keys, maxSummaryBytes)
-	}
+	cells, err := readSummaryCells(ctx, reader, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -103,6 +100,15 @@ func compareCellPairs(ctx context.Context, reader client.Reader, keys []client.K
 		isDifferent = append(isDifferent, !bytes.Equal(pair[0].Value, pair[1].Value))
 	}
 	return isDifferent, nil
+}
+
+// readSummaryCells returns at least all that precedes the links in the version at each of keys.
+func readSummaryCells(ctx context.Context, reader client.Reader, keys []client.Key) ([]client.Cell, error) {
+	cells, err := reader.BatchGetPrefixes(ctx, keys, summaryBytes)
+	if err == nil && slices.ContainsFunc(cells, hasIncompleteSummary) {
+		return reader.BatchGetPrefixes(ctx, keys, maxSummaryBytes)
+	}
+	return cells, err
 }
 
 func hasIncompleteSummary(cell client.Cell) bool {

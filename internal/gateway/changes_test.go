@@ -42,7 +42,7 @@ func TestChangeEventFormats(t *testing.T) {
 	for parameters, events := range map[string][]string{
 		"": {
 			gained, added, lost, changed, removed,
-			`{"type":"cluster","content_hash":"h","size":1,"canonical_url":"http://www.a.com/"}`,
+			`{"type":"cluster","content_hash":"h","size":1,"canonical_url":"http://www.a.com/","preferred_url":"http://www.a.com/"}`,
 			domainA,
 			`{"type":"domain","domain":"b.org","delta":{"pages":-1,"outlinks":-1,"inlinks":0,"external_inlinks":0}}`,
 			`{"type":"domain","domain":"target.com","delta":{"pages":0,"outlinks":0,"inlinks":-1,"external_inlinks":-1}}`,

@@ -1409,7 +1409,7 @@ components:
     ClusterEvent:
       description: The new state of a cluster. Its `size` is 0 if no member is left.
       allOf:
-        - {type: object, required: [type], properties: {type: {const: cluster}}}
+        - {type: object, required: [type, preferred_url], properties: {type: {const: cluster}, preferred_url: {type: string}}}
         - $ref: "#/components/schemas/ClusterRow"
     DomainEvent:
       type: object
