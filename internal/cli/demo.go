@@ -79,7 +79,7 @@ clean up. It takes about 30 seconds.`,
 	}
 	addDurationFlag(command, &options.duration, "duration", "how long to stream")
 	addIntegerFlag(command, &options.rate, 1, "rate", fmt.Sprintf("page changes per second (default %d per core, at most %d)", demoRatePerCore, maxDefaultDemoRate))
-	command.Flags().Uint64Var(&options.seed, "seed", 1, "seed of the synthetic crawl")
+	addUnsignedFlag(command, &options.seed, "seed", "seed of the synthetic crawl")
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	return command
 }

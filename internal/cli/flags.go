@@ -88,6 +88,17 @@ func addIntegerFlag(command *cobra.Command, target *int, minimum int, name, usag
 	}}, name, usage)
 }
 
+// addUnsignedFlag reads a decimal number. The flags of pflag read one with a leading zero as octal.
+func addUnsignedFlag[Integer int64 | uint64](command *cobra.Command, target *Integer, name, usage string) {
+	command.Flags().Var(parsedValue[Integer]{target, "uint", func(text string) (Integer, error) {
+		value, err := strconv.ParseUint(text, 10, 64)
+		if err != nil || Integer(value) < 0 {
+			return 0, errors.New("expected a 64-bit decimal integer of at least 0")
+		}
+		return Integer(value), nil
+	}}, name, usage)
+}
+
 func addChoiceFlag[Choice ~string](command *cobra.Command, target *Choice, name, usage string, choices ...Choice) {
 	var names []string
 	for _, choice := range choices {
@@ -138,7 +149,6 @@ func parseDuration(text string) (time.Duration, error) {
 	return duration, nil
 }
 
-// parseSize accepts a positive number of bytes with an optional unit.
 // minSplitBytes bounds the number of partitions, each of which takes memory outside any budget.
 const minSplitBytes = 1 << 20
 
@@ -150,9 +160,11 @@ func parseSplitBytes(text string) (int64, error) {
 	return byteCount, err
 }
 
+// parseSize accepts a positive number of bytes with an optional unit. It rejects a comma, which
+// may be a decimal or a thousands separator.
 func parseSize(text string) (int64, error) {
 	byteCount, err := humanize.ParseBytes(text)
-	if err != nil || byteCount == 0 || byteCount > math.MaxInt64 {
+	if err != nil || byteCount == 0 || byteCount > math.MaxInt64 || strings.Contains(text, ",") {
 		return 0, errors.New("expected a positive size such as 1048576, 64MiB or 2GB")
 	}
 	return int64(byteCount), nil

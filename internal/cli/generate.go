@@ -17,9 +17,9 @@ import (
 const generateChunkSize = 128
 
 func newGenerateCommand() *cobra.Command {
-	var seed uint64
+	seed, baseCount := uint64(1), int64(100_000)
 	var workload string
-	var start, changeCount, baseCount int64
+	var start, changeCount int64
 	command := &cobra.Command{
 		Use:   "generate --changes N",
 		Short: "Write a synthetic crawl as JSON Lines",
@@ -30,8 +30,8 @@ flags. --start selects a part of the stream, so several processes can share one.
 		Example: "  cutwater generate --seed 7 --changes 100000 | cutwater ingest -",
 		Args:    requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if start < 0 || changeCount < 0 || changeCount > synthetic.MaxChangeCount-start {
-				return newUsageError("--start %d and --changes %d must be at least 0, with a sum of at most %d", start, changeCount, int64(synthetic.MaxChangeCount))
+			if changeCount > synthetic.MaxChangeCount-start {
+				return newUsageError("--start %d and --changes %d must have a sum of at most %d", start, changeCount, int64(synthetic.MaxChangeCount))
 			}
 			generator, err := synthetic.NewWorkload(workload, seed, baseCount)
 			if err != nil {
@@ -40,11 +40,11 @@ flags. --start selects a part of the stream, so several processes can share one.
 			return writeChanges(command.Context(), command.OutOrStdout(), generator, start, start+changeCount)
 		},
 	}
-	command.Flags().Uint64Var(&seed, "seed", 1, "seed of the crawl")
-	command.Flags().Int64Var(&changeCount, "changes", 0, "number of changes to write (required)")
-	command.Flags().Int64Var(&start, "start", 0, "index of the first change")
+	addUnsignedFlag(command, &seed, "seed", "seed of the crawl")
+	addUnsignedFlag(command, &changeCount, "changes", "number of changes to write (required)")
+	addUnsignedFlag(command, &start, "start", "index of the first change")
 	command.Flags().StringVar(&workload, "workload", synthetic.DefaultWorkload, "mix of changes")
-	command.Flags().Int64Var(&baseCount, "base-pages", 100_000, "pages in the first crawl of a workload marked *")
+	addUnsignedFlag(command, &baseCount, "base-pages", "pages in the first crawl of a workload marked *")
 	_ = command.MarkFlagRequired("changes") // Fails only for a flag that does not exist.
 	return command
 }

@@ -153,6 +153,7 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	addGroup("Nodes", newCertCommand(), newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())
+	addArgumentChecks(root)
 	return root
 }
 

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// This file rejects the arguments with which a command would succeed, but not as intended.
+
+var (
+	// selectorFlagNames has the flags of which a repetition looks like a list. For all others,
+	// the last value overrides, which lets a user append to a fixed command line.
+	selectorFlagNames = []string{"domain", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir"}
+	// nonzeroFlagNames has the flags for which an empty or zero value, as from an unset shell
+	// variable, would select the default. That also holds for paths.
+	nonzeroFlagNames = []string{"endpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout"}
+
+	// remotePathPattern matches "s3://", its cleaned form "s3:/", and "user@host:/". A scheme has at
+	// least two characters, unlike a drive letter.
+	remotePathPattern = regexp.MustCompile(`^([A-Za-z][\w+.@-]+:/+|[A-Za-z]://)`)
+)
+
+// addArgumentChecks makes each command of root validate its flags and paths before it runs.
+func addArgumentChecks(root *cobra.Command) {
+	root.PersistentPreRunE = checkArguments
+	for _, command := range root.Commands() {
+		for _, name := range selectorFlagNames {
+			if flag := command.Flags().Lookup(name); flag != nil {
+				flag.Value = &singleValue{Value: flag.Value}
+			}
+		}
+	}
+}
+
+// singleValue is a pflag.Value that rejects a second, different value.
+type singleValue struct {
+	pflag.Value
+	firstText *string
+}
+
+func (v *singleValue) Set(text string) error {
+	if v.firstText != nil && *v.firstText != text {
+		return fmt.Errorf("the flag takes one value, and is already %q", *v.firstText)
+	}
+	v.firstText = &text
+	return v.Value.Set(text)
+}
+
+// checkArguments recognizes a path by its name in the help text, so that a new flag or command
+// needs no check of its own.
+func checkArguments(command *cobra.Command, arguments []string) (err error) {
+	command.Flags().Visit(func(flag *pflag.Flag) {
+		if flagErr := checkFlag(flag); flagErr != nil {
+			err = errors.Join(err, fmt.Errorf("--%s: %w", flag.Name, flagErr))
+		}
+	})
+	if strings.Contains(command.Use, " FILE") {
+		for _, path := range arguments {
+			if pathErr := checkLocalPath(path); pathErr != nil {
+				return fmt.Errorf("FILE %q: %w", path, pathErr)
+			}
+		}
+	}
+	return err
+}
+
+// checkFlag does not repeat the value, which may be a token that was given in place of its file.
+func checkFlag(flag *pflag.Flag) error {
+	valueName, _ := pflag.UnquoteUsage(flag)
+	value, isPath := flag.Value.String(), strings.EqualFold(valueName, "file") || strings.EqualFold(valueName, "directory")
+	if list, isList := flag.Value.(pflag.SliceValue); isList {
+		value = strings.Join(list.GetSlice(), "")
+	}
+	switch {
+	case value == "" && (slices.Contains(nonzeroFlagNames, flag.Name) || (isPath && flag.DefValue == "")):
+		return errors.New("the value is empty or zero; omit the flag to use its default")
+	case !isPath:
+		return nil
+	case strings.HasPrefix(value, "-"):
+		return errors.New(`expected a path, not a flag or a standard stream; prefix a name that starts with "-" with "./"`)
+	case value == "~" || strings.HasPrefix(value, "~/"):
+		return errors.New(`the shell has not expanded "~"; use $HOME, or the prefix "./" for a directory of that name`)
+	default:
+		return checkLocalPath(value)
+	}
+}
+
+func checkLocalPath(path string) error {
+	if prefix := remotePathPattern.FindString(path); prefix != "" {
+		return fmt.Errorf(`%q locations are not supported; expected a local path, with the prefix "./" if it starts like that`, prefix)
+	}
+	return nil
+}
