@@ -25,6 +25,10 @@ func TestDeclarations(t *testing.T) {
 		{`"links":[],"html":false,"redirect_to":false,"content_hash":false,"declared_canonical_url":false,"last_seen_at":false,"metadata":false`, `"links":[]`},
 		{`"links":false,"deleted":true`, `"deleted":true`},
 		{`"links":[{"url":"/a","anchor":false,"rel":false,"text":false}]`, `"links":[{"url":"http://a.com/a","anchor":"","rel":[]}]`},
+		{`"not_modified":true,"metadata":"m"`, crawl.ReasonConflictingFields},
+		{`"not_modified":true,"noindex":true`, crawl.ReasonConflictingFields},
+		{`"not_modified":true,"declared_canonical_url":"/c"`, crawl.ReasonConflictingFields},
+		{`"not_modified":true,"metadata":null,"noindex":0,"declared_canonical_url":"","content_hash":"h"`, `"not_modified":true`},
 		{`"links":false`, crawl.ReasonMissingField},
 		{`"links":[],"metadata":7`, `"metadata":"7","links":[]`},
 		{`"links":[],"metadata":1e-05`, `"metadata":"1e-05","links":[]`},
@@ -41,5 +45,14 @@ func TestDeclarations(t *testing.T) {
 			actual = strings.TrimSuffix(strings.TrimPrefix(string(AppendLine(nil, &change)), prefix), "}\n")
 		}
 		require.Equal(t, test.expected, actual, test.fields)
+	}
+}
+
+func TestSightingHasTheLaterOfItsTimes(t *testing.T) {
+	for lastSeenYear, expectedYear := range map[string]int{"2019": 2020, "2021": 2021} {
+		line := `{"url":"http://a.com/","fetched_at":"2020-01-01T00:00:00Z","not_modified":true,"last_seen_at":"` + lastSeenYear + `-01-01T00:00:00Z"}`
+		change, _, err := ParseLine([]byte(line), time.Now())
+		require.NoError(t, err)
+		require.Equal(t, expectedYear, change.FetchedAt.Year())
 	}
 }

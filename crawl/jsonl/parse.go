@@ -270,14 +270,17 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		return crawl.Change{}, stats, err
 	}
 	change := crawl.Change{URL: p.url, FetchedAt: fetchedAt, Kind: crawl.KindLive}
-	if p.fields&(fieldLastSeenAt|fieldDeleted|fieldNotModified) == fieldLastSeenAt {
+	if p.fields&(fieldLastSeenAt|fieldDeleted) == fieldLastSeenAt {
 		if change.LastSeenAt, err = p.lastSeenAt.parseFetchTime(now); err != nil {
 			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "last_seen_at" follows the rules of "fetched_at": %w`, err)
 		}
 	}
 	switch p.fields & kindFields {
 	case fieldNotModified:
-		change.Kind = crawl.KindNotModified
+		if change.LastSeenAt.After(change.FetchedAt) {
+			change.FetchedAt = change.LastSeenAt
+		}
+		change.Kind, change.LastSeenAt = crawl.KindNotModified, time.Time{}
 		return change, stats, nil
 	case fieldDeleted:
 		change.Kind = crawl.KindDeleted
@@ -325,6 +328,9 @@ func (p *Parser) validateFields() error {
 		return crawl.NewRejection(crawl.ReasonMissingField, "expected exactly one of %s, found none", kindNames)
 	case kindCount > 1:
 		return crawl.NewRejection(crawl.ReasonConflictingFields, "expected exactly one of %s, found %d", kindNames, kindCount)
+	case p.fields&fieldNotModified != 0 && (p.metadata != "" || p.canonical != "" || p.fields&fieldNoindex != 0):
+		return crawl.NewRejection(crawl.ReasonConflictingFields,
+			`a "not_modified" line cannot set "metadata", "noindex" or "declared_canonical_url"; omit them, or send the whole page`)
 	case p.fields&fieldRedirectTo != 0 && strings.TrimSpace(p.redirectTo) == "":
 		return crawl.NewRejection(crawl.ReasonInvalidField, `field "redirect_to" is empty`)
 	case len(p.contentHash) > crawl.MaxContentHashBytes:

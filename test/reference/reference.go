@@ -95,7 +95,7 @@ func (x *Index) AddChanges(input io.Reader) error {
 
 func (x *Index) applyChange(page *pageLine) error {
 	seenAt := page.LastSeenAt
-	if page.NotModified {
+	if page.NotModified && page.FetchedAt.After(seenAt) {
 		seenAt = page.FetchedAt
 	}
 	if !page.Deleted && seenAt.After(x.sightings[page.URL]) {
