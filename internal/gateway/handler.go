@@ -110,7 +110,7 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		return nil, newError(api.CodeUnavailable, "%v", errIndexNotOpen)
 	}
 	if !r.takesBody() {
-		if failure := incoming.skipUnusedBody(); failure != nil {
+		if failure := incoming.checkEmptyBody(); failure != nil {
 			return nil, failure
 		}
 	} else if isComplete, failure := incoming.assembleBody(uploads); !isComplete {
