@@ -58,7 +58,7 @@ type demo struct {
 }
 
 func newDemoCommand() *cobra.Command {
-	options := demoOptions{duration: defaultDemoDuration}
+	options := demoOptions{seed: 1, duration: defaultDemoDuration}
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Index a synthetic crawl on a temporary cluster while its nodes are killed",
