@@ -95,9 +95,21 @@ type ShardStatus struct {
 
 // GetStatus returns the state of every node and shard.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	cluster, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
+	return c.readStatus(ctx, ctx)
+}
+
+// GetStatusWithCoordinatorTimeout is GetStatus, but fails if no leader of the coordinators
+// responds within timeout. It needs no timestamp.
+func (c *Client) GetStatusWithCoordinatorTimeout(ctx context.Context, timeout time.Duration) (*Status, error) {
+	coordinatorContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return c.readStatus(ctx, coordinatorContext)
+}
+
+func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, error) {
+	cluster, err := routing.CallCoordinator(coordinatorContext, c.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("check that the coordinators have a leader: %w", err)
 	}
 	status := newStatus(cluster)
 	runProbes(len(cluster.Shards), func(index int) {

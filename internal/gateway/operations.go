@@ -25,12 +25,6 @@ func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
 }
 
 func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
-	// GetStatus would retry the coordinators for as long as ctx lasts.
-	coordinatorContext, cancel := context.WithTimeout(ctx, statusCoordinatorTimeout)
-	defer cancel()
-	if _, err := s.cluster.AllocateTimestamp(coordinatorContext); err != nil {
-		return nil, fmt.Errorf("check that the coordinators have a leader: %w", err)
-	}
 	response := &api.StatusResponse{Ingest: s.getIngestStatus(), Usage: client.ReadProcessUsage()}
 	var group sync.WaitGroup
 	group.Go(func() {
@@ -48,7 +42,7 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 		}
 	})
 	group.Go(func() { response.RecoveryWaits = s.cluster.ListRecoveryWaits(ctx) })
-	cluster, err := s.cluster.GetStatus(ctx)
+	cluster, err := s.cluster.GetStatusWithCoordinatorTimeout(ctx, statusCoordinatorTimeout)
 	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("read cluster status: %w", err)
