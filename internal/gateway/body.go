@@ -46,25 +46,30 @@ var bodyPaths = []string{"/v1/ingest", "/v1/lookup", "/v1/verify/step", "/v1/res
 
 func (r *route) takesBody() bool { return slices.Contains(bodyPaths, r.path) }
 
-// checkEmptyBody rejects content in the body of a route that takes none: a parameter in it, such
-// as dry_run, would be ignored. It reads to the end, after which net/http notices a
-// disconnection and cancels the request.
-func (r *request) checkEmptyBody() *api.Error {
+// skipUnusedBody reads the body of a route that takes none. Only after its end does net/http notice
+// a disconnection, and cancel the request. If the route hasParameters, it rejects any content: a
+// parameter in it, such as dry_run, would be ignored.
+func (r *request) skipUnusedBody(hasParameters bool) *api.Error {
 	if r.ContentLength == 0 {
 		return nil
 	}
-	body, err := io.ReadAll(io.LimitReader(newBodyReader(r), maxEmptyBodyBytes+1))
+	reader := http.MaxBytesReader(r.writer, newBodyReader(r), transfer.MaxPartBytes)
+	body, err := io.ReadAll(io.LimitReader(reader, maxEmptyBodyBytes+1))
+	if err == nil {
+		_, err = io.Copy(io.Discard, reader)
+	}
 	if err != nil {
 		return newError(api.CodeInvalidRequest, "%s takes no request body, and could not skip it: %v", r.URL.Path, err)
 	}
 	// Some clients send an empty JSON value with every POST.
-	if len(body) > maxEmptyBodyBytes || !slices.Contains([]string{"", "{}", "null"}, strings.Join(strings.Fields(string(body)), "")) {
+	isEmpty := len(body) <= maxEmptyBodyBytes && slices.Contains([]string{"", "{}", "null"}, strings.Join(strings.Fields(string(body)), ""))
+	if hasParameters && !isEmpty {
 		return newError(api.CodeInvalidRequest, "%s takes no request body; pass its parameters in the query string", r.URL.Path)
 	}
 	return nil
 }
 
-// maxEmptyBodyBytes bounds a body that checkEmptyBody accepts.
+// maxEmptyBodyBytes bounds a body that counts as empty.
 const maxEmptyBodyBytes = 1 << 10
 
 // assembleBody is transfer.Uploads.AssembleBody with the gateway's timeouts and error codes.

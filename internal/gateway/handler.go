@@ -110,7 +110,7 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		return nil, newError(api.CodeUnavailable, "%v", errIndexNotOpen)
 	}
 	if !r.takesBody() {
-		if failure := incoming.checkEmptyBody(); failure != nil {
+		if failure := incoming.skipUnusedBody(len(r.parameters) > 0); failure != nil {
 			return nil, failure
 		}
 	} else if isComplete, failure := incoming.assembleBody(uploads); !isComplete {
