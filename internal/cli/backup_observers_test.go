@@ -142,3 +142,20 @@ func TestBackupFailsIfObserverIsRegisteredAgainWithoutBackfill(t *testing.T) {
 	require.Contains(t, result.stderr, "removed and registered again")
 	source.requireSuccess(t, "backup", "--resume", "--output-dir", directory)
 }
+
+// A worker could run such a notification before its registration, whose backfill then repeats the run.
+func TestRestoreDropsNotificationsOfUnregisteredObservers(t *testing.T) {
+	t.Parallel()
+	source, counter := startSystem(t, clustertest.Options{}), newCountingObserver("counter", false)
+	require.NoError(t, source.client.Split(t.Context(), "events", "m"))
+	require.NoError(t, observer.Register(t.Context(), source.client, counter))
+	source.setEvents(t, "a")
+	removal := &pb.RemoveObserverCommand{Observer: counter.Name, Timestamp: uint64(source.takeSnapshot(t).Timestamp())}
+	source.callShard(t, "events:z", &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: removal}})
+	require.Contains(t, source.requireSuccess(t, "scan", "events", "--kind", "notifications").stdout, counter.Name)
+
+	directory, _ := source.writeBackup(t)
+	target := startSystem(t, clustertest.Options{})
+	target.requireSuccess(t, "restore", "--input-dir", directory)
+	require.Empty(t, target.requireSuccess(t, "scan", "events", "--kind", "notifications").stdout)
+}

@@ -53,10 +53,23 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
 		a.hasFinishedRestore = true
 		a.setRegistrations(finishImport(a.state, step.ObservedColumns))
+		a.dropImportedUnregisteredNotifications()
 	default:
 		return a.newRestoreRefusal(step.BackupId)
 	}
 	return nil
+}
+
+// dropImportedUnregisteredNotifications removes those of an observer whose removal had reached only
+// some shards of the backup.
+func (a *applier) dropImportedUnregisteredNotifications() {
+	isChecked := map[string]bool{}
+	for _, imported := range a.writer.ListNotifications() {
+		if !isChecked[imported.Observer] {
+			isChecked[imported.Observer] = true
+			a.dropUnregisteredNotifications(imported.Observer)
+		}
+	}
 }
 
 // finishImport opens a shard that is importing. It returns the registrations that the shard
