@@ -98,10 +98,6 @@ func (c *commit) prewrite(ctx context.Context) error {
 	for index := range c.rows {
 		transactionBytes += int64(c.countBytes(index, index+1))
 	}
-	var columnKeys []*pb.ColumnKeys
-	if transactionBytes >= minColumnKeysTransactionBytes {
-		columnKeys = c.countColumnKeys()
-	}
 	call.HandleError = func(low, _ int, err error) {
 		if code, _ := routing.GetFailureCode(err); low == c.primaryIndex && code == pb.Failure_OVERLOADED {
 			c.primaryRequestCount.Add(-1)
@@ -114,7 +110,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
 			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx), FreesSpace: c.freesSpace,
-			TransactionBytes: transactionBytes, ColumnKeys: columnKeys,
+			TransactionBytes: transactionBytes,
 		}
 		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
 	}

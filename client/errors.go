@@ -33,7 +33,7 @@ var (
 	// cluster than the one that the client first reached. Every later call fails too:
 	// open a new client, or use RunWithClient.
 	ErrClusterReplaced = routing.ErrClusterReplaced
-	// ErrTooLarge reports a transaction past MaxTransactionBytes or MaxRowWriteBytes,
+	// ErrTooLarge reports a transaction past MaxTransactionBytes, MaxRowWriteBytes or a store's memory for notifications,
 	// or a BatchGet past MaxBatchReadBytes or the limit of WithBatchReadLimit.
 	ErrTooLarge = errors.New("request is too large")
 	// ErrInvalidKey reports a malformed table, row or column.
@@ -107,7 +107,9 @@ func convertError(err error) error {
 			conflict.Keys = append(conflict.Keys, decodeKey(cell.Row, cell.Column))
 		}
 		return conflict
-	case failure.IsTooLargeForDisk:
+	case failure.IsTooLarge && !failure.IsDiskFull:
+		return fmt.Errorf("%w: %s", ErrTooLarge, failure.Message)
+	case failure.IsTooLarge:
 		return fmt.Errorf("%w: %s", ErrTooLargeForDisk, failure.Message)
 	case failure.IsDiskFull:
 		return fmt.Errorf("%w: %s", ErrDiskFull, failure.Message)

@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// The deletions of all pages have over 3 MiB, and 33 MiB of free space admit about 2 MiB in one transaction.
+// The deletions of all pages count as 5 MiB, and 37 MiB of free space admit 3 MiB in one transaction.
 func TestExpiryShortensStepThatIsTooLargeForTheDisk(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const pageCount = 1000
@@ -26,8 +26,8 @@ func TestExpiryShortensStepThatIsTooLargeForTheDisk(t *testing.T) {
 			changes = append(changes, parseChange(t, formatSiteURL(fmt.Sprint(strings.Repeat("a", 3500), index)), 1, `"links":[]`))
 		}
 		f.indexChanges(changes...)
-		nodes.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 33 << 20, TotalBytes: 1 << 40})
-		// The safe point passes the pages, so that they do not count against the deletions.
+		nodes.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 37 << 20, TotalBytes: 1 << 40})
+		// The memtable is flushed, so that it does not count against the deletions.
 		time.Sleep(5 * time.Minute)
 
 		result, err := f.index.ExpirePages(t.Context(), Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: pageCount})

@@ -174,7 +174,7 @@ func commitCorrections[Correction correction](ctx context.Context, r *repairRoun
 			for _, corrected := range batch[:min(len(batch), MaxDifferences-len(r.result.Repaired))] {
 				r.result.Repaired = append(r.result.Repaired, corrected.describe())
 			}
-		case len(batch) > 1 && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrTooLarge)):
+		case len(batch) > 1 && (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooLargeForDisk)):
 			for half := range slices.Chunk(batch, (len(batch)+1)/2) {
 				if err := commitCorrections(ctx, r, half, correct); err != nil {
 					return err

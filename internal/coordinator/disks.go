@@ -3,15 +3,16 @@ package coordinator
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // weighDisks adds the disk space of the last heartbeats to stores, and publishes the
-// limiting disk.
+// disk quota.
 func (b *balancer) weighDisks(stores []placement.Store, shards []placement.Shard) {
 	disks := map[uint64]*pb.DiskStatus{}
 	b.mutex.Lock()
@@ -21,18 +22,18 @@ func (b *balancer) weighDisks(stores []placement.Store, shards []placement.Shard
 		}
 	}
 	b.mutex.Unlock()
-	b.quorumSpareBytes.Store(findQuorumSpareBytes(disks, shards))
-	limiting := findLimitingDisk(disks, shards)
-	if previous := b.limitingDisk.Swap(limiting); limiting == nil && previous != nil {
+	quota := computeDiskQuota(disks, shards)
+	limiting := quota.GetLimitingDisk()
+	if previous := b.diskQuota.Swap(quota).GetLimitingDisk(); limiting == nil && previous != nil {
 		b.Logger.Info("disks have space again; writes are accepted")
-	} else if limiting.GetLevel() != previous.GetLevel() {
-		b.Logger.Warn("disks are full; new writes are refused", "store", limiting.StoreName, "disk", limiting.Level, "available_bytes", limiting.AvailableBytes)
+	} else if limiting != nil && previous == nil {
+		b.Logger.Warn("disks are full; new writes are refused", "store", limiting.StoreName, "available_bytes", limiting.AvailableBytes)
 	}
 	for index := range stores {
 		if store, disk := &stores[index], disks[stores[index].ID]; disk != nil {
 			store.SpareBytes, store.IsFull = new(disk.SpareBytes), disk.Level > pb.DiskStatus_LOW
 			// A store that the cluster does not wait for may soon be unable to append.
-			store.IsSlow = store.IsSlow || (store.IsFull && compareFullness(disk, limiting) > 0)
+			store.IsSlow = store.IsSlow || (store.IsFull && admission.CompareFullness(disk, limiting) > 0)
 		}
 	}
 }
@@ -52,43 +53,47 @@ func (b *balancer) cancelMovesWithoutSpace(stores []placement.Store) {
 	}
 }
 
-// compareFullness orders disks by the writes that they refuse. A nil disk refuses none.
-func compareFullness(first, second *pb.DiskStatus) int {
-	getRank := func(disk *pb.DiskStatus) int {
-		if disk.GetRefusesDeletions() {
-			return 1
-		}
-		return 0
-	}
-	return cmp.Or(cmp.Compare(first.GetLevel(), second.GetLevel()), cmp.Compare(getRank(first), getRank(second)))
-}
-
 // findLimitingDisk returns the fullest of disks that a shard needs for its quorum, or nil if
 // that is not full. So a minority of full disks, like one of failed stores, refuses no write.
 func findLimitingDisk(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) (limiting *pb.DiskStatus) {
-	for disk := range listQuorumDisks(disks, shards, compareFullness) {
-		if disk.Level > pb.DiskStatus_LOW && compareFullness(disk, limiting) > 0 {
+	for disk := range listQuorumDisks(disks, shards, admission.CompareFullness) {
+		if disk.Level > pb.DiskStatus_LOW && admission.CompareFullness(disk, limiting) > 0 {
 			limiting = disk
 		}
 	}
 	return limiting
 }
 
-// findQuorumSpareBytes returns the least space above the level EXHAUSTED of the disks that a
-// shard needs for its quorum, or nil if disks has none of those.
-func findQuorumSpareBytes(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) (least *int64) {
-	getSpareBytes := func(disk *pb.DiskStatus) int64 {
-		return disk.SpareBytes + diskspace.Growth.GetFloorBytes(disk.ReserveBytes) - diskspace.AcceptedWork.GetFloorBytes(disk.ReserveBytes)
+// computeDiskQuota returns nil if disks has no disk of a voter.
+func computeDiskQuota(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) *pb.DiskQuota {
+	findLeastBytes := func(getBytes func(*pb.DiskStatus) int64) int64 {
+		leastBytes := int64(math.MaxInt64)
+		for disk := range listQuorumDisks(disks, shards, func(first, second *pb.DiskStatus) int { return cmp.Compare(getBytes(second), getBytes(first)) }) {
+			leastBytes = min(leastBytes, getBytes(disk))
+		}
+		return leastBytes
 	}
-	compareSpace := func(first, second *pb.DiskStatus) int {
-		return cmp.Compare(getSpareBytes(second), getSpareBytes(first))
+	indexingBytes := findLeastBytes((*pb.DiskStatus).GetIndexingSpareBytes)
+	if indexingBytes == math.MaxInt64 {
+		return nil
 	}
-	for disk := range listQuorumDisks(disks, shards, compareSpace) {
-		if spareBytes := getSpareBytes(disk); least == nil || spareBytes < *least {
-			least = new(spareBytes)
+	return &pb.DiskQuota{
+		LimitingDisk: findLimitingDisk(disks, shards), LeaderCount: countLeadersPerDisk(shards),
+		IndexingSpareBytes: indexingBytes, DeletionSpareBytes: findLeastBytes((*pb.DiskStatus).GetDeletionSpareBytes),
+	}
+}
+
+// countLeadersPerDisk returns pb.DiskQuota.LeaderCount.
+func countLeadersPerDisk(shards []placement.Shard) (maxCount int64) {
+	leadersByStore := map[uint64][]uint64{}
+	for _, shard := range shards {
+		for _, replica := range shard.Replicas {
+			if leaders := leadersByStore[replica.Store]; shard.Leader != 0 && !slices.Contains(leaders, shard.Leader) {
+				leadersByStore[replica.Store], maxCount = append(leaders, shard.Leader), max(maxCount, int64(len(leaders)+1))
+			}
 		}
 	}
-	return least
+	return maxCount
 }
 
 // listQuorumDisks yields, for each shard, the disks of the quorum that comes first in the order of compare.

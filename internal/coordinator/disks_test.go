@@ -12,23 +12,31 @@ import (
 )
 
 func TestLimitingDiskIsTheFullestOfAQuorum(t *testing.T) {
-	const ok, low, full, exhausted = pb.DiskStatus_OK, pb.DiskStatus_LOW, pb.DiskStatus_FULL, pb.DiskStatus_EXHAUSTED
+	ok, low, full := &pb.DiskStatus{}, &pb.DiskStatus{Level: pb.DiskStatus_LOW}, &pb.DiskStatus{Level: pb.DiskStatus_FULL}
+	withoutIndexing, withoutDeletions := newFullDisk(0), newFullDisk(-1)
 	shards := []placement.Shard{{Replicas: []placement.Replica{{Store: 1}, {Store: 2}, {Store: 3}, {Store: 4, Learner: true}}}}
 	for name, test := range map[string]struct {
-		levels   []pb.DiskStatus_Level
-		expected pb.DiskStatus_Level
+		disks    []*pb.DiskStatus
+		expected *pb.DiskStatus
 	}{
-		"all are low":                   {[]pb.DiskStatus_Level{low, low, low}, ok},
-		"a minority is exhausted":       {[]pb.DiskStatus_Level{exhausted, ok, ok, exhausted}, ok},
-		"a majority is full":            {[]pb.DiskStatus_Level{exhausted, ok, full, ok}, full},
-		"one is exhausted and one down": {[]pb.DiskStatus_Level{exhausted, ok}, exhausted},
+		"all are low":                  {[]*pb.DiskStatus{low, low, low}, nil},
+		"a minority is full":           {[]*pb.DiskStatus{withoutIndexing, ok, ok, withoutIndexing}, nil},
+		"a majority is full":           {[]*pb.DiskStatus{withoutIndexing, ok, full, ok}, full},
+		"one is full and one down":     {[]*pb.DiskStatus{withoutIndexing, ok}, withoutIndexing},
+		"a minority rejects deletions": {[]*pb.DiskStatus{withoutDeletions, withoutIndexing, withoutIndexing}, withoutIndexing},
+		"a majority rejects deletions": {[]*pb.DiskStatus{withoutDeletions, withoutIndexing, withoutDeletions}, withoutDeletions},
 	} {
 		disks := map[uint64]*pb.DiskStatus{}
-		for index, level := range test.levels {
-			disks[uint64(index+1)] = &pb.DiskStatus{Level: level}
+		for index, disk := range test.disks {
+			disks[uint64(index+1)] = disk
 		}
-		require.Equal(t, test.expected, findLimitingDisk(disks, shards).GetLevel(), name)
+		require.Same(t, test.expected, findLimitingDisk(disks, shards), name)
 	}
+}
+
+// newFullDisk returns a disk without space for indexing.
+func newFullDisk(deletionSpareBytes int64) *pb.DiskStatus {
+	return &pb.DiskStatus{Level: pb.DiskStatus_FULL, IndexingSpareBytes: -1, DeletionSpareBytes: deletionSpareBytes}
 }
 
 func TestPinYieldsOnlyToADiskThatIsLowAndFilling(t *testing.T) {
@@ -67,12 +75,14 @@ func TestMoveIsCancelledOnceItsTargetRunsLowOnSpace(t *testing.T) {
 	require.NoError(t, b.running[2].ctx.Err())
 }
 
-func TestLimitingDiskRefusesDeletionsOnlyIfAQuorumNeedsSuchADisk(t *testing.T) {
-	shards := []placement.Shard{{Replicas: []placement.Replica{{Store: 1}, {Store: 2}, {Store: 3}}}}
-	disks := map[uint64]*pb.DiskStatus{1: {Level: pb.DiskStatus_EXHAUSTED, RefusesDeletions: true}, 2: {Level: pb.DiskStatus_EXHAUSTED}, 3: {Level: pb.DiskStatus_EXHAUSTED}}
-	require.False(t, findLimitingDisk(disks, shards).RefusesDeletions)
-	disks[3].RefusesDeletions = true
-	require.True(t, findLimitingDisk(disks, shards).RefusesDeletions)
+func TestDiskQuotaIsTheLeastSpaceOfAQuorum(t *testing.T) {
+	replicas := []placement.Replica{{Store: 1}, {Store: 2}, {Store: 3}}
+	shards := []placement.Shard{{Leader: 1, Replicas: replicas}, {Leader: 1, Replicas: replicas}, {Leader: 2, Replicas: replicas}, {Replicas: replicas}}
+	require.Nil(t, computeDiskQuota(nil, shards))
+	quota := computeDiskQuota(map[uint64]*pb.DiskStatus{
+		1: {IndexingSpareBytes: 10, DeletionSpareBytes: 200}, 2: {IndexingSpareBytes: 20, DeletionSpareBytes: 300}, 3: {IndexingSpareBytes: 30, DeletionSpareBytes: 100},
+	}, shards)
+	require.Equal(t, []int64{20, 200, 2}, []int64{quota.IndexingSpareBytes, quota.DeletionSpareBytes, quota.LeaderCount})
 }
 
 func TestStoreThatAloneRefusesDeletionsLosesItsLeaders(t *testing.T) {
@@ -80,10 +90,10 @@ func TestStoreThatAloneRefusesDeletionsLosesItsLeaders(t *testing.T) {
 	var stores []placement.Store
 	var replicas []placement.Replica
 	for nodeID := range uint64(3) {
-		b.heartbeats[nodeID] = heartbeat{disk: &pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED, RefusesDeletions: nodeID == 2}}
+		b.heartbeats[nodeID] = heartbeat{disk: newFullDisk(1 - int64(nodeID))}
 		stores, replicas = append(stores, placement.Store{ID: nodeID, State: placement.StoreLive}), append(replicas, placement.Replica{Store: nodeID})
 	}
-	b.limitingDisk.Store(b.heartbeats[0].disk)
+	b.diskQuota.Store(&pb.DiskQuota{LimitingDisk: b.heartbeats[0].disk})
 	b.weighDisks(stores, []placement.Shard{{Replicas: replicas}})
 	require.Equal(t, []bool{false, false, true}, []bool{stores[0].IsSlow, stores[1].IsSlow, stores[2].IsSlow})
 }

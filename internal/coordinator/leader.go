@@ -48,10 +48,8 @@ type leader struct {
 	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
 	limitSignal chan struct{}
 
-	// limitingDisk is the balancer's value for pb.HeartbeatResponse.
-	limitingDisk atomic.Pointer[pb.DiskStatus]
-	// quorumSpareBytes is another such value.
-	quorumSpareBytes atomic.Pointer[int64]
+	// diskQuota is the balancer's value for pb.HeartbeatResponse.
+	diskQuota atomic.Pointer[pb.DiskQuota]
 
 	// directoryMutex is held from reading the directory until its change is applied.
 	directoryMutex queue.LongMutex

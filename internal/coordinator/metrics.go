@@ -28,7 +28,7 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	cluster := l.buildStatus()
 	readNodeMetrics(scrape, cluster)
 	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
-	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.limitingDisk.Load() != nil)
+	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.diskQuota.Load().GetLimitingDisk() != nil)
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
 	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
 	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))

@@ -78,8 +78,7 @@ func (c *coordinator) Heartbeat(_ context.Context, request *pb.HeartbeatRequest)
 	response.RebuildAttempts = l.exchangeRebuildAttempts(request.Barriers.GetRebuildAttempts())
 	l.addSlowStores(response, nodeID)
 	response.CoordinatorGroup = l.replica.describeGroup()
-	response.LimitingDisk, response.TimestampLimit = l.limitingDisk.Load(), l.getRequestedLimit()
-	response.QuorumSpareBytes = l.quorumSpareBytes.Load()
+	response.DiskQuota, response.TimestampLimit = l.diskQuota.Load(), l.getRequestedLimit()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, l.replica.listShards(row, 1)...)
 	}

@@ -5,6 +5,8 @@ package diskspace
 import (
 	"io/fs"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // statBlockBytes is the unit of st_blocks.
@@ -17,4 +19,8 @@ func getAllocatedBytes(info fs.FileInfo) (byteCount int64, isKnown bool) {
 		return 0, false
 	}
 	return stat.Blocks * statBlockBytes, true
+}
+
+func truncateFile(file vfs.File, byteCount int64) error {
+	return syscall.Ftruncate(int(file.Fd()), byteCount)
 }

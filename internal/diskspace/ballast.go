@@ -2,77 +2,64 @@ package diskspace
 
 import (
 	"errors"
+	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// The ballast is an empty file with allocated blocks. Other programs can take the reserve,
-// but not those. Without it, as on a file system that cannot preallocate, a node on a full
-// disk waits for space.
-const (
-	ballastFileName = "BALLAST"
-	// ballastBytes holds the new segments of the log and the catalog at a start, and
-	// hours of elections and safe points.
-	ballastBytes = 32 << 20
-)
+const ballastFileName = "BALLAST"
 
-// GetEmergencyBytes returns how much may be written to commit entries that leaders accepted
-// before the disk filled. That includes the ballast, which a write releases when it needs to,
-// apart from the half that a start requires.
-func (b *Budget) GetEmergencyBytes() int64 {
-	if b == nil {
-		return unknownBytes
+// ballast holds a node's headroom in a file with allocated blocks and no content. Other programs
+// can take the free space, but not that. It is not safe for concurrent use.
+type ballast struct {
+	fs     vfs.FS
+	path   string
+	logger *slog.Logger
+	// allocatedBytes is measured, since the size of the file does not show it: a copy has no blocks.
+	allocatedBytes int64
+	// isUnsupported is set once the file system has failed to preallocate for another cause than space.
+	isUnsupported bool
+}
+
+// measureAllocation updates allocatedBytes. It returns false for a file that does not report its blocks.
+func (b *ballast) measureAllocation() (isKnown bool) {
+	b.allocatedBytes, isKnown = 0, true
+	if info, err := b.fs.Stat(b.path); err == nil {
+		b.allocatedBytes, isKnown = getAllocatedBytes(info)
 	}
-	return b.GetAvailableBytes() + b.allocatedBallastBytes.Load() - ballastBytes/2
+	return isKnown
 }
 
-func (b *Budget) getBallastPath() string { return b.fs.PathJoin(b.directory, ballastFileName) }
-
-// measureBallast reads how much the deletion of the ballast would free. The existence of the
-// file does not show that: its size is zero, so a copy of it has no blocks.
-func (b *Budget) measureBallast() {
-	var byteCount int64
-	if info, err := b.fs.Stat(b.getBallastPath()); err == nil {
-		byteCount = ballastBytes
-		if allocatedBytes, isKnown := getAllocatedBytes(info); isKnown {
-			byteCount = min(allocatedBytes, ballastBytes)
-		}
+func (b *ballast) editFile(edit func(vfs.File) error) error {
+	file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	b.allocatedBallastBytes.Store(byteCount)
+	return errors.Join(edit(file), file.Close())
 }
 
-func (b *Budget) releaseBallast() {
-	b.mutex.Lock()
-	b.removeBallast()
-	b.mutex.Unlock()
-	b.refreshAvailable()
-}
-
-// removeBallast must be called with the mutex held.
-func (b *Budget) removeBallast() (isRemoved bool) {
-	b.hasBallast = false
-	b.allocatedBallastBytes.Store(0)
-	return b.fs.Remove(b.getBallastPath()) == nil
-}
-
-// adjustBallast releases the ballast on a full disk, and allocates it once there is room
-// again. It reports whether it may have changed the free space. The caller holds the mutex.
-func (b *Budget) adjustBallast(availableBytes int64) (isChanged bool) {
-	switch {
-	case availableBytes < 2*minFloorBytes:
-		return b.removeBallast()
-	case !b.hasBallast && availableBytes >= minReserveBytes:
-		file, err := b.fs.OpenReadWrite(b.getBallastPath(), vfs.WriteCategoryUnspecified)
-		if b.hasBallast = err == nil; b.hasBallast {
-			err = errors.Join(file.Preallocate(0, ballastBytes), file.Close())
-			b.measureBallast()
-			if allocatedBytes := b.allocatedBallastBytes.Load(); allocatedBytes < ballastBytes {
-				b.logger.Warn("the ballast is not allocated; on a full disk, the node waits for space instead of starting or voting",
-					"path", b.getBallastPath(), "allocated_bytes", allocatedBytes, "expected_bytes", ballastBytes, "error", err)
-			}
-		}
-		return b.hasBallast
-	default:
-		return false
+// growTo allocates the first byteCount bytes.
+func (b *ballast) growTo(byteCount int64) {
+	if b.isUnsupported {
+		return
 	}
+	err := b.editFile(func(file vfs.File) error { return file.Preallocate(0, byteCount) })
+	isKnown := b.measureAllocation()
+	if b.isUnsupported = b.allocatedBytes < byteCount && !isOutOfSpace(err) && !errors.Is(err, syscall.EINTR); b.isUnsupported && isKnown {
+		b.logger.Warn("the ballast is not allocated; on a full disk, the node waits for space instead of starting or voting",
+			"path", b.path, "allocated_bytes", b.allocatedBytes, "expected_bytes", byteCount, "error", err)
+	}
+}
+
+// shrinkTo frees the blocks after the first byteCount bytes, or all blocks if that fails.
+func (b *ballast) shrinkTo(byteCount int64) {
+	// Only a truncation that lowers the size frees blocks, and growTo does not raise the size.
+	truncate := func(file vfs.File) error {
+		return errors.Join(truncateFile(file, b.allocatedBytes), truncateFile(file, byteCount))
+	}
+	if byteCount <= 0 || b.editFile(truncate) != nil {
+		_ = b.fs.Remove(b.path)
+	}
+	b.measureAllocation()
 }

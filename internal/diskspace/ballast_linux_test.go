@@ -31,20 +31,20 @@ type noPreallocationFile struct{ vfs.File }
 
 func (noPreallocationFile) Preallocate(int64, int64) error { return syscall.EOPNOTSUPP }
 
-func TestCopiedBallastAddsNoEmergencyBytes(t *testing.T) {
+func TestCopiedBallastAddsNoAvailableBytes(t *testing.T) {
 	const availableBytes = 9 << 20
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, ballastFileName), nil, 0o600))
-	budget := NewBudget(noPreallocationFS{vfs.Default, availableBytes}, directory, slog.New(slog.DiscardHandler))
-	require.EqualValues(t, availableBytes-ballastBytes/2, budget.GetEmergencyBytes())
+	budget := NewBudget(noPreallocationFS{vfs.Default, availableBytes}, directory, StoreHeadroomBytes, slog.New(slog.DiscardHandler))
+	require.EqualValues(t, availableBytes, budget.GetAvailableBytes())
 }
 
-func TestFailedPreallocationIsLoggedOnceAndAddsNoEmergencyBytes(t *testing.T) {
+func TestFailedPreallocationIsLoggedOnceAndAddsNoAvailableBytes(t *testing.T) {
 	const availableBytes = 1 << 30
 	var log strings.Builder
-	budget := NewBudget(noPreallocationFS{vfs.Default, availableBytes}, t.TempDir(), slog.New(slog.NewTextHandler(&log, nil)))
+	budget := NewBudget(noPreallocationFS{vfs.Default, availableBytes}, t.TempDir(), StoreHeadroomBytes, slog.New(slog.NewTextHandler(&log, nil)))
 	budget.refreshAvailable()
-	require.EqualValues(t, availableBytes-ballastBytes/2, budget.GetEmergencyBytes())
+	require.EqualValues(t, availableBytes, budget.GetAvailableBytes())
 	require.Equal(t, 1, strings.Count(log.String(), "the ballast is not allocated"))
 	require.Contains(t, log.String(), syscall.EOPNOTSUPP.Error())
 }

@@ -1,8 +1,8 @@
-// Package diskspace is the disk budget of a node. It keeps a reserve of free space, and
-// gives it only to the writers that finish accepted work or free space.
+// Package diskspace measures the disk space of a node, and keeps a part of it preallocated.
 //
-// Each writer asks under a Purpose. As the disk fills, the purposes are refused in order,
-// so that new work stops first and the node's control writes last.
+// The headroom is what a node needs to free space by itself: log entries for deletions, a flush,
+// and the rewrite of its largest file. It is preallocated, and a write takes from it only what the
+// file system lacks. The reserve, which includes the headroom, is the space that clients cannot fill.
 package diskspace
 
 import (
@@ -19,59 +19,48 @@ import (
 	"github.com/dustin/go-humanize"
 )
 
-// Purpose is what a write is for.
-type Purpose int
+// Priority selects the space that a write must leave available.
+type Priority int
 
-// The purposes, in the order in which they are refused.
+// The priorities, in the order in which a filling disk rejects them.
 const (
-	// Growth is taking over data from other nodes, and keeping garbage for pinned snapshots.
-	Growth Purpose = iota
-	// NewWork is a client's write.
-	NewWork
-	// Snapshot is an incoming copy of a shard, or what a compaction writes beyond what it frees.
-	Snapshot
-	// AcceptedWork is an observer's write.
-	AcceptedWork
-	// Replication is a follower's append of entries with data, or a deletion at any rate.
-	Replication
-	// Compaction is a merge of runs, or a collection whose output may not fit.
-	Compaction
-	// Deletion is a deletion of the limited amount that precedes the next removal of garbage.
+	// Rebalance is data from other nodes, and garbage that pinned snapshots keep.
+	Rebalance Priority = iota
+	// ClientWrite leaves the reserve.
+	ClientWrite
+	// Background is the work that accepted writes cause: observers' runs, compactions and repairs.
+	// It leaves the headroom.
+	Background
+	// Deletion leaves the space to rewrite any one file.
 	Deletion
-	// DeletionReplication replaces Replication while the cluster admits nothing but deletions.
-	DeletionReplication
-	// Flush writes a memtable, after which the log can be truncated and garbage removed.
-	Flush
-	// Reclamation is a compaction that is expected to free more than it writes. It may use the ballast.
+	// Reclamation is a flush, a compaction that frees space, or the snapshot that replaces a voter's files.
 	Reclamation
-	// Control is a follower's append of a small entry, as after an election.
-	Control
+	// Replication is an append to the Raft log. It leaves space for votes and the catalog.
+	Replication
 )
 
-// floorShares has the share of the reserve that each purpose leaves free.
-var floorShares = [...]float64{
-	Growth: 1.5, NewWork: 1, Snapshot: 1.0 / 2, AcceptedWork: 1.0 / 3, Replication: 1.0 / 4, Compaction: 1.0 / 6, Control: 0,
-}
-
-// fixedFloorBytes has the floors of the purposes that lead out of a full disk. They do not grow
-// with the reserve, so that a large disk that another program has nearly filled has a way out too.
-var fixedFloorBytes = [...]int64{Deletion: 24 << 20, DeletionReplication: 16 << 20, Flush: 12 << 20, Control: 0}
-
 const (
+	// StoreHeadroomBytes is the headroom of a store, apart from its largest file. It holds the flush of
+	// a memtable of the maximum size, and after the truncation of the log, the entries of deletions.
+	StoreHeadroomBytes = 64 << 20
+	// CoordinatorHeadroomBytes holds a coordinator's log and a copy of its state.
+	CoordinatorHeadroomBytes = 32 << 20
+	// MinStoreCapacityBytes is the least disk on which the reserve of an empty store has its usual share.
+	MinStoreCapacityBytes = maxReserveDivisor * 2 * StoreHeadroomBytes
+
 	// The reserve is standardReserveBytes, which holds a default log, the memtables and two
 	// collections. It is at least a twentieth of the capacity, so that a large disk gives
 	// time to react, and at most a third, so that a small one is usable.
 	standardReserveBytes                 = 8 << 30
 	minReserveDivisor, maxReserveDivisor = 20, 3
-	// minReserveBytes keeps a released ballast from admitting accepted work.
-	minReserveBytes = 4 * ballastBytes
-	// minFloorBytes is left to the writes that do not ask: votes and the catalog. Deleting
-	// a replica needs those.
-	minFloorBytes = 4 << 20
-	// criticalSpareBytes is the space for deletions below which their steps hold only a few requests.
-	criticalSpareBytes = 4 << 20
-	// refreshIntervalBytes is how much the node writes between two readings of the free space.
-	refreshIntervalBytes = minFloorBytes / 4
+
+	deletionFloorBytes, reclamationFloorBytes, replicationFloorBytes = 16 << 20, 8 << 20, 2 << 20
+
+	// unallocatedBytes is the free space that a growing ballast leaves to other processes.
+	unallocatedBytes = 32 << 20
+	// stepBytes is how much the node writes between two readings of the free space, and the least
+	// growth of the ballast.
+	stepBytes = 1 << 20
 	// pollInterval is how soon the node notices what other programs write or delete.
 	pollInterval = time.Second
 	// pollsPerMeasurement spaces the walks of the directory, each of which costs a system
@@ -81,37 +70,37 @@ const (
 	unknownBytes = math.MaxInt64 / 4
 )
 
-// ErrNoSpace is wrapped by every refusal of a Budget.
+// ErrNoSpace is wrapped by every rejection of a Budget.
 var ErrNoSpace = errors.New("not enough disk space")
 
-// Budget tracks the free space under one data directory. It is safe for concurrent use.
-// A nil Budget refuses nothing.
+// Budget tracks the space under one data directory. It is safe for concurrent use.
+// A nil Budget rejects nothing.
 type Budget struct {
-	fs        vfs.FS
-	directory string
-	logger    *slog.Logger
+	fs                vfs.FS
+	directory         string
+	baseHeadroomBytes int64
+	logger            *slog.Logger
 	// closed ends every wait.
 	closed chan struct{}
 
-	availableBytes, capacityBytes atomic.Int64
+	availableBytes, capacityBytes, largestFileBytes atomic.Int64
+	// flushBytes is the last argument of ReserveForFlushes.
+	flushBytes atomic.Int64
 	// unmeasuredBytes have been written since availableBytes was read.
 	unmeasuredBytes atomic.Int64
 	// totalsByPath is replaced by each walk of the directory.
 	totalsByPath atomic.Pointer[map[string]FileTotals]
-	// allocatedBallastBytes also counts the ballast of an earlier process.
-	allocatedBallastBytes atomic.Int64
-	// isDeletionOnly is the last argument of SetDeletionOnly.
-	isDeletionOnly atomic.Bool
 
-	mutex      sync.Mutex
-	hasBallast bool
+	mutex   sync.Mutex
+	ballast ballast
 }
 
-// NewBudget measures directory, which the caller must have locked. On a full disk it
-// releases the ballast, so that the node can start.
-func NewBudget(fs vfs.FS, directory string, logger *slog.Logger) *Budget {
-	b := &Budget{fs: fs, directory: directory, logger: logger, closed: make(chan struct{})}
-	b.measureBallast()
+// NewBudget measures directory, which the caller must have locked, and preallocates as much of the
+// headroom as fits. That is baseHeadroomBytes and the size of the largest file.
+func NewBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slog.Logger) *Budget {
+	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, closed: make(chan struct{})}
+	b.ballast = ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger}
+	b.ballast.measureAllocation()
 	b.measureCapacity()
 	return b
 }
@@ -119,16 +108,16 @@ func NewBudget(fs vfs.FS, directory string, logger *slog.Logger) *Budget {
 // Run follows the free space until ctx ends. From then on no write waits for space.
 func (b *Budget) Run(ctx context.Context) {
 	defer close(b.closed)
-	for pollCount := 1; b.awaitPoll(ctx.Done()); pollCount++ {
-		// Near the limits, space that another program takes or frees must change the reserve at once.
-		if pollCount%pollsPerMeasurement == 0 || b.GetSpareBytes(Growth) < 0 {
+	for pollCount := 1; b.waitForPoll(ctx.Done()); pollCount++ {
+		// Near the limits, space that another program takes or frees must change the reserve immediately.
+		if pollCount%pollsPerMeasurement == 0 || b.GetSpareBytes(Rebalance) < 0 {
 			b.measureCapacity()
 		}
 	}
 }
 
-// awaitPoll reads the free space after pollInterval. It returns false if cancelled or b closes first.
-func (b *Budget) awaitPoll(cancelled <-chan struct{}) bool {
+// waitForPoll reads the free space after pollInterval. It returns false if cancelled or b closes first.
+func (b *Budget) waitForPoll(cancelled <-chan struct{}) bool {
 	select {
 	case <-time.After(pollInterval):
 		b.refreshAvailable()
@@ -139,76 +128,55 @@ func (b *Budget) awaitPoll(cancelled <-chan struct{}) bool {
 	return false
 }
 
-// GetAvailableBytes returns the free space of the file system.
+// GetAvailableBytes returns the free space of the file system plus the preallocated headroom.
 func (b *Budget) GetAvailableBytes() int64 { return b.availableBytes.Load() }
 
-// GetCapacityBytes returns the size of the node's files plus the free space. Unlike the
+// GetCapacityBytes returns the size of the node's files plus the available space. Unlike the
 // size of the file system, it omits what other programs use.
 func (b *Budget) GetCapacityBytes() int64 { return b.capacityBytes.Load() }
 
-// GetReserveBytes returns the free space below which new work is refused.
+func (b *Budget) getHeadroomBytes() int64 { return b.baseHeadroomBytes + b.largestFileBytes.Load() }
+
+// ReserveForFlushes has byteCount preallocated beside the headroom, in place of the last call's.
+func (b *Budget) ReserveForFlushes(byteCount int64) { b.flushBytes.Store(byteCount) }
+
+// GetReserveBytes returns the available space below which clients' writes are rejected.
 func (b *Budget) GetReserveBytes() int64 {
-	capacity := b.GetCapacityBytes()
-	return max(min(standardReserveBytes, capacity/maxReserveDivisor), capacity/minReserveDivisor, minReserveBytes)
+	return max(b.GetNominalReserveBytes(), 2*b.getHeadroomBytes())
 }
 
-// GetSpareBytes returns how much may be written for purpose. It is negative once that is refused.
-func (b *Budget) GetSpareBytes(purpose Purpose) int64 {
+// GetNominalReserveBytes is GetReserveBytes for a node with only small files.
+func (b *Budget) GetNominalReserveBytes() int64 {
+	capacity := b.GetCapacityBytes()
+	return max(min(standardReserveBytes, capacity/maxReserveDivisor), capacity/minReserveDivisor, 2*b.baseHeadroomBytes)
+}
+
+// GetSpareBytes returns how much may be written with priority. It is negative once that is rejected.
+func (b *Budget) GetSpareBytes(priority Priority) int64 {
 	if b == nil {
 		return unknownBytes
 	}
-	spareBytes := b.GetAvailableBytes() - purpose.GetFloorBytes(b.GetReserveBytes())
-	switch {
-	case purpose == Reclamation:
-		return max(spareBytes, b.GetEmergencyBytes())
-	case purpose == AcceptedWork && b.allocatedBallastBytes.Load() < ballastBytes:
-		// The space of a released ballast is not for a backlog.
-		return spareBytes - ballastBytes/2
-	default:
-		return spareBytes
+	reserveBytes := b.GetReserveBytes()
+	floorBytes := [...]int64{
+		Rebalance: reserveBytes * 3 / 2, ClientWrite: reserveBytes, Background: reserveBytes / 2,
+		Deletion: deletionFloorBytes + b.largestFileBytes.Load(), Reclamation: reclamationFloorBytes, Replication: replicationFloorBytes,
 	}
+	return b.GetAvailableBytes() - floorBytes[priority]
 }
 
-// IsExhausted reports whether accepted work is refused.
-func (b *Budget) IsExhausted() bool { return b.GetSpareBytes(AcceptedWork) < 0 }
-
-// IsCritical reports whether deletions are refused, or nearly so. The node then frees whatever it
-// can at any cost in rewriting, since no further garbage can arise.
-func (b *Budget) IsCritical() bool { return b.GetSpareBytes(Deletion) < criticalSpareBytes }
-
-// SetDeletionOnly tells whether the cluster's leaders refuse all writes but deletions.
-func (b *Budget) SetDeletionOnly(isDeletionOnly bool) { b.isDeletionOnly.Store(isDeletionOnly) }
-
-// GetReplicationPurpose returns the purpose of a follower's append of entries with data.
-func (b *Budget) GetReplicationPurpose() Purpose {
-	if b != nil && b.isDeletionOnly.Load() {
-		return DeletionReplication
-	}
-	return Replication
-}
-
-// GetFloorBytes returns the space that the purpose leaves free on a disk with reserveBytes.
-func (p Purpose) GetFloorBytes(reserveBytes int64) int64 {
-	return max(int64(floorShares[p]*float64(reserveBytes)), fixedFloorBytes[p], minFloorBytes)
-}
-
-// CheckSpace returns an error that wraps ErrNoSpace unless byteCount may be written for
-// purpose. It does no I/O and reserves nothing: a long write asks again for each part.
-func (b *Budget) CheckSpace(purpose Purpose, byteCount int64) error {
-	if b.GetSpareBytes(purpose) >= byteCount {
+// CheckSpace returns an error that wraps ErrNoSpace unless byteCount may be written with
+// priority. It does no I/O and reserves nothing: a long write calls it for each part.
+func (b *Budget) CheckSpace(priority Priority, byteCount int64) error {
+	if b.GetSpareBytes(priority) >= byteCount {
 		return nil
 	}
 	return fmt.Errorf("%w: %s are available, and the reserve is %s", ErrNoSpace, humanize.IBytes(uint64(b.GetAvailableBytes())), humanize.IBytes(uint64(b.GetReserveBytes())))
 }
 
-// AwaitSpace returns nil once CheckSpace does, and context.Canceled if ctx or Run ends first.
-// It releases the ballast instead of waiting, since garbage is removed only after a flush.
-func (b *Budget) AwaitSpace(ctx context.Context, purpose Purpose, byteCount int64) error {
-	if b.GetSpareBytes(purpose) < byteCount {
-		b.releaseBallast()
-	}
-	for b.GetSpareBytes(purpose) < byteCount {
-		if !b.awaitPoll(ctx.Done()) {
+// WaitForSpace returns nil once CheckSpace does, and context.Canceled if ctx or Run ends first.
+func (b *Budget) WaitForSpace(ctx context.Context, priority Priority, byteCount int64) error {
+	for b.GetSpareBytes(priority) < byteCount {
+		if !b.waitForPoll(ctx.Done()) {
 			return context.Canceled
 		}
 	}
@@ -216,33 +184,46 @@ func (b *Budget) AwaitSpace(ctx context.Context, purpose Purpose, byteCount int6
 }
 
 func (b *Budget) recordWrite(byteCount int) {
-	if b.unmeasuredBytes.Add(int64(byteCount)) >= refreshIntervalBytes {
+	if b.unmeasuredBytes.Add(int64(byteCount)) >= stepBytes {
 		b.refreshAvailable()
 	}
 }
 
+// refreshAvailable reads the free space, and brings the ballast as close to the headroom as that allows.
 func (b *Budget) refreshAvailable() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.unmeasuredBytes.Store(0)
-	available := b.readAvailable()
-	if b.adjustBallast(available) {
-		available = b.readAvailable()
-	}
-	b.availableBytes.Store(available)
-}
-
-func (b *Budget) readAvailable() int64 {
 	usage, err := b.fs.GetDiskUsage(b.directory)
 	if err != nil || usage.TotalBytes == 0 {
-		return unknownBytes
+		b.availableBytes.Store(unknownBytes)
+		return
 	}
-	return int64(min(usage.AvailBytes, unknownBytes))
+	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.getHeadroomBytes()+b.flushBytes.Load()
+	b.availableBytes.Store(availableBytes)
+	if targetBytes := min(headroomBytes, availableBytes-unallocatedBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
+		b.ballast.growTo(targetBytes)
+	} else if b.ballast.allocatedBytes > headroomBytes*5/4 {
+		b.ballast.shrinkTo(headroomBytes)
+	}
+}
+
+// releaseHeadroom returns byteCount of the ballast to the file system. It returns false if none was left.
+func (b *Budget) releaseHeadroom(byteCount int64) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	previousBytes := b.ballast.allocatedBytes
+	if previousBytes > 0 {
+		b.ballast.shrinkTo(previousBytes - byteCount)
+	}
+	return b.ballast.allocatedBytes < previousBytes
 }
 
 func (b *Budget) measureCapacity() {
-	b.refreshAvailable()
 	totalsByPath := map[string]FileTotals{}
-	b.capacityBytes.Store(b.GetAvailableBytes() + measureDirectory(b.fs, b.directory, totalsByPath).ByteCount)
+	totals := measureDirectory(b.fs, b.directory, totalsByPath)
 	b.totalsByPath.Store(&totalsByPath)
+	b.largestFileBytes.Store(totals.largestFileBytes / stepBytes * stepBytes)
+	b.refreshAvailable()
+	b.capacityBytes.Store(b.GetAvailableBytes() + totals.ByteCount)
 }

@@ -2,107 +2,109 @@ package diskspace
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/limiteddisk"
 )
 
-// limitedFS has freeBytes for appends and the ballast. A write stores what fits.
-type limitedFS struct {
-	*vfs.MemFS
-	freeBytes atomic.Int64
+// runWithBudget gives test a running budget on a disk with freeBytes.
+func runWithBudget(t *testing.T, freeBytes int64, test func(*testing.T, *Budget, *limiteddisk.Disk)) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := limiteddisk.New(t, freeBytes)
+		budget := newTestBudget(disk.WrapFS(vfs.NewMem()), "/")
+		go budget.Run(t.Context())
+		test(t, budget, disk)
+	})
 }
 
-func newLimitedFS(freeBytes int64) *limitedFS {
-	fs := &limitedFS{MemFS: vfs.NewMem()}
-	fs.freeBytes.Store(freeBytes)
-	return fs
+func newTestBudget(fs vfs.FS, directory string) *Budget {
+	return NewBudget(fs, directory, StoreHeadroomBytes, slog.New(slog.DiscardHandler))
 }
 
-func (f *limitedFS) newBudget() *Budget { return NewBudget(f, "/", slog.New(slog.DiscardHandler)) }
-
-func (f *limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	return vfs.DiskUsage{AvailBytes: uint64(f.freeBytes.Load()), TotalBytes: 1 << 50}, nil
+func writeFile(t *testing.T, budget *Budget, path string, byteCount int) {
+	file, err := budget.GetFS().Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(make([]byte, byteCount))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
-func (f *limitedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.MemFS.OpenReadWrite(name, category, options...)
-	return limitedFile{file, f}, err
-}
-
-// Remove is called only for the ballast.
-func (f *limitedFS) Remove(name string) error {
-	err := f.MemFS.Remove(name)
-	if err == nil {
-		f.freeBytes.Add(ballastBytes)
-	}
-	return err
-}
-
-type limitedFile struct {
-	vfs.File
-	fs *limitedFS
-}
-
-func (f limitedFile) Preallocate(_, length int64) error {
-	f.fs.freeBytes.Add(-length)
-	return nil
-}
-
-func (f limitedFile) Write(data []byte) (int, error) {
-	count, err := f.File.Write(data[:min(int64(len(data)), f.fs.freeBytes.Load())])
-	if f.fs.freeBytes.Add(-int64(count)); count < len(data) {
-		err = syscall.ENOSPC
-	}
-	return count, err
+func waitForMeasurement() {
+	time.Sleep(pollsPerMeasurement * pollInterval)
+	synctest.Wait()
 }
 
 func TestReserveFollowsCapacityAndNotTheFileSystem(t *testing.T) {
-	for capacityBytes, expected := range map[int64]int64{300 << 20: minReserveBytes, 1500 << 20: 500 << 20, 100 << 30: standardReserveBytes, 2000 << 30: 100 << 30} {
-		require.Equal(t, expected, newLimitedFS(capacityBytes+ballastBytes).newBudget().GetReserveBytes())
+	for capacityBytes, expected := range map[int64]int64{300 << 20: 128 << 20, 1500 << 20: 500 << 20, 100 << 30: standardReserveBytes, 2000 << 30: 100 << 30} {
+		runWithBudget(t, capacityBytes, func(t *testing.T, budget *Budget, _ *limiteddisk.Disk) {
+			require.Equal(t, expected, budget.GetReserveBytes())
+		})
 	}
 }
 
-func TestUnknownFreeSpaceRefusesNothing(t *testing.T) {
-	require.NoError(t, NewBudget(vfs.NewMem(), "/", nil).CheckSpace(Growth, 1<<40))
-	require.NoError(t, (*Budget)(nil).CheckSpace(Growth, 1<<40))
+func TestUnknownFreeSpaceRejectsNothing(t *testing.T) {
+	require.NoError(t, newTestBudget(vfs.NewMem(), "/").CheckSpace(Rebalance, 1<<40))
+	require.NoError(t, (*Budget)(nil).CheckSpace(Rebalance, 1<<40))
 }
 
-func TestBallastLetsANodeStartOnAFullDisk(t *testing.T) {
-	fs := newLimitedFS(1 << 30)
-	fs.newBudget()
-	fs.freeBytes.Store(0)
-	budget := fs.newBudget()
-	require.NoError(t, budget.CheckSpace(Control, 1<<20))
-	require.ErrorIs(t, budget.CheckSpace(AcceptedWork, 0), ErrNoSpace)
+func TestHeadroomFollowsTheLargestFile(t *testing.T) {
+	runWithBudget(t, MinStoreCapacityBytes, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
+		const fileBytes = 40 << 20
+		writeFile(t, budget, "/large", fileBytes)
+		waitForMeasurement()
+		disk.SetFreeBytes(0)
+		waitForMeasurement()
+		require.InDelta(t, StoreHeadroomBytes+fileBytes, budget.GetAvailableBytes(), stepBytes)
+		for priority := range Replication {
+			require.Less(t, budget.GetSpareBytes(priority), budget.GetSpareBytes(priority+1))
+		}
+		require.Positive(t, budget.GetSpareBytes(Deletion))
+		require.Greater(t, budget.GetSpareBytes(Reclamation)-budget.GetSpareBytes(Deletion), int64(fileBytes))
 
-	fs.freeBytes.Store(1 << 30)
-	budget.refreshAvailable()
-	require.EqualValues(t, 1<<30-ballastBytes, budget.GetAvailableBytes())
-}
-
-func TestFlushTakesTheBallastThatABacklogCannot(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fs := newLimitedFS(1 << 30)
-		fs.newBudget()
-		fs.freeBytes.Store(12 << 20)
-		budget := fs.newBudget()
-		ctx, cancel := context.WithTimeout(t.Context(), pollInterval/2)
-		defer cancel()
-		require.NoError(t, budget.AwaitSpace(ctx, Flush, 1<<20))
-		require.ErrorIs(t, budget.CheckSpace(AcceptedWork, 0), ErrNoSpace)
+		require.NoError(t, budget.GetFS().Remove("/large"))
+		waitForMeasurement()
+		require.InDelta(t, StoreHeadroomBytes, disk.GetBallastBytes(), stepBytes)
 	})
+}
+
+// Failure: the first write releases the whole ballast, and the other program takes that too.
+func TestSmallWritesSucceedWhileAnotherProgramTakesAllFreeSpace(t *testing.T) {
+	runWithBudget(t, 1<<30, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
+		for index := range 100 {
+			disk.SetFreeBytes(0)
+			writeFile(t, budget, fmt.Sprint("/small", index), 100)
+			require.Greater(t, disk.GetBallastBytes(), int64(StoreHeadroomBytes-2<<20))
+		}
+		disk.SetFreeBytes(1 << 30)
+		waitForMeasurement()
+		require.GreaterOrEqual(t, disk.GetBallastBytes(), int64(StoreHeadroomBytes))
+	})
+}
+
+// Earlier releases allocated 32 MiB in the same way.
+func TestSmallerBallastOfEarlierProcessIsUsableOnFullDisk(t *testing.T) {
+	disk := limiteddisk.New(t, 1<<30)
+	fs := disk.WrapFS(vfs.NewMem())
+	NewBudget(fs, "/", 32<<20, slog.New(slog.DiscardHandler))
+	disk.SetFreeBytes(0)
+	budget := newTestBudget(fs, "/")
+	require.NoError(t, budget.CheckSpace(Replication, 20<<20))
+	require.ErrorIs(t, budget.CheckSpace(Background, 0), ErrNoSpace)
+	writeFile(t, budget, "/segment", 20<<20)
 }
 
 func TestWriteWaitsForSpaceAndContinuesWhereItStopped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := newLimitedFS(4)
-		budget := fs.newBudget()
+		fs, disk := vfs.NewMem(), limiteddisk.New(t, 4)
+		budget := newTestBudget(disk.WrapFS(fs), "/")
 		ctx, cancel := context.WithCancel(t.Context())
 		go budget.Run(ctx)
 		file, err := budget.GetFS().OpenReadWrite("/file", vfs.WriteCategoryUnspecified)
@@ -117,7 +119,7 @@ func TestWriteWaitsForSpaceAndContinuesWhereItStopped(t *testing.T) {
 			require.Empty(t, results)
 		}
 		startWrite()
-		fs.freeBytes.Store(6)
+		disk.SetFreeBytes(6)
 		require.NoError(t, <-results)
 		content, err := fs.UnsafeGetFileDataBuffer("/file")
 		require.NoError(t, err)

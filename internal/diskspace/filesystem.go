@@ -8,27 +8,37 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// GetFS returns the file system for all of the node's writes. It keeps b current, and
-// repeats an operation that fails for lack of space until it succeeds or Run ends.
+// minReleaseBytes covers the metadata of a write, and the blocks that it fills in part.
+const minReleaseBytes = 16 << 10
+
+// GetFS returns the file system for all of the node's writes. It keeps b current. An operation
+// that fails for lack of space is repeated with space from the headroom, and without that until
+// it succeeds or Run ends.
 //
 // A failed sync is never repeated: the kernel may have dropped the pages.
 func (b *Budget) GetFS() vfs.FS { return waitingFS{b.fs, b} }
 
-func (b *Budget) retryWhileFull(operation func() error) error {
-	for attempt := 0; ; attempt++ {
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// retryWhileFull releases little more than the byteCount that operation writes, since a program
+// that continues to fill the disk takes the rest.
+func (b *Budget) retryWhileFull(byteCount int, operation func() error) error {
+	releaseBytes, hasWaited := int64(byteCount+minReleaseBytes), false
+	for {
 		err := operation()
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		if !isOutOfSpace(err) {
 			return err
 		}
-		switch attempt {
-		case 0:
-			// This may release the ballast.
-			b.refreshAvailable()
+		if b.releaseHeadroom(releaseBytes) {
+			releaseBytes = min(2*releaseBytes, unknownBytes)
 			continue
-		case 1:
+		}
+		if !hasWaited {
 			b.logger.Warn("the disk is full; a write waits for space", "error", err)
 		}
-		if !b.awaitPoll(nil) {
+		if hasWaited = true; !b.waitForPoll(nil) {
 			return err
 		}
 	}
@@ -49,7 +59,7 @@ func (f waitingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, op
 
 func (f waitingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 	file := waitingFile{budget: f.budget}
-	err := f.budget.retryWhileFull(func() (err error) {
+	err := f.budget.retryWhileFull(0, func() (err error) {
 		file.File, err = open()
 		return err
 	})
@@ -60,11 +70,11 @@ func (f waitingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 }
 
 func (f waitingFS) Rename(oldName, newName string) error {
-	return f.budget.retryWhileFull(func() error { return f.FS.Rename(oldName, newName) })
+	return f.budget.retryWhileFull(0, func() error { return f.FS.Rename(oldName, newName) })
 }
 
 func (f waitingFS) MkdirAll(directory string, permissions os.FileMode) error {
-	return f.budget.retryWhileFull(func() error { return f.FS.MkdirAll(directory, permissions) })
+	return f.budget.retryWhileFull(0, func() error { return f.FS.MkdirAll(directory, permissions) })
 }
 
 func (f waitingFS) Remove(name string) error {
@@ -78,16 +88,16 @@ type waitingFile struct {
 }
 
 func (f waitingFile) Write(data []byte) (int, error) {
-	return f.writeAll(func(doneCount int) (int, error) { return f.File.Write(data[doneCount:]) })
+	return f.writeAll(len(data), func(doneCount int) (int, error) { return f.File.Write(data[doneCount:]) })
 }
 
 func (f waitingFile) WriteAt(data []byte, offset int64) (int, error) {
-	return f.writeAll(func(doneCount int) (int, error) { return f.File.WriteAt(data[doneCount:], offset+int64(doneCount)) })
+	return f.writeAll(len(data), func(doneCount int) (int, error) { return f.File.WriteAt(data[doneCount:], offset+int64(doneCount)) })
 }
 
 // writeAll continues after the bytes that a failed write has stored.
-func (f waitingFile) writeAll(writeRest func(doneCount int) (int, error)) (doneCount int, err error) {
-	err = f.budget.retryWhileFull(func() error {
+func (f waitingFile) writeAll(byteCount int, writeRest func(doneCount int) (int, error)) (doneCount int, err error) {
+	err = f.budget.retryWhileFull(byteCount, func() error {
 		count, err := writeRest(doneCount)
 		doneCount += count
 		return err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
@@ -26,7 +25,7 @@ func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (
 	view := t.OpenView()
 	defer view.Close()
 	frozen := View{Schema: view.Schema, memtables: view.memtables[:int(mark)-t.flushedCount]}
-	writer := t.Directory.NewFlushWriter(ctx, diskspace.Flush, view.Partitions, lower)
+	writer := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, view.Partitions, lower)
 	if err := frozen.Visit(IteratorOptions{}, writer.AddEntry); err != nil {
 		writer.Abort()
 		return nil, err
@@ -50,8 +49,8 @@ type FlushWriter struct {
 }
 
 // NewFlushWriter returns a writer for keys from lower on, in a tree that has partitions.
-func (d *Directory) NewFlushWriter(ctx context.Context, purpose diskspace.Purpose, partitions Partitions, lower []byte) *FlushWriter {
-	return &FlushWriter{d.NewRunWriter(ctx, purpose, 0), partitions, lower, partitions.getUpper(0)}
+func (d *Directory) NewFlushWriter(ctx context.Context, policy table.WritePolicy, partitions Partitions, lower []byte) *FlushWriter {
+	return &FlushWriter{d.NewRunWriter(ctx, policy, 0), partitions, lower, partitions.getUpper(0)}
 }
 
 // AddEntry appends an entry whose key is above all earlier ones.

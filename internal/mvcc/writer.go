@@ -151,8 +151,5 @@ func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, 
 
 // IsObserved reports whether committing the mutation notifies column's observer.
 func IsObserved(column *pb.ObservedColumn, row []byte, mutation Mutation) bool {
-	return mutation.CanNotify() && bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
+	return (mutation.WritesCell() || mutation.Operation == OperationNotify) && bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
 }
-
-// CanNotify reports whether the mutation notifies the observers of its column, if there are any.
-func (m Mutation) CanNotify() bool { return m.WritesCell() || m.Operation == OperationNotify }

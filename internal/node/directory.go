@@ -53,11 +53,6 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: nonce.New()}
 		err = errors.Join(n.writeIdentity(), raftlog.SyncAncestors(n.FS, n.DataDirectory))
 		n.isNew = true
-	} else if err == nil && n.identity.FormatVersion < FormatVersion {
-		// Each version includes the older ones, so this atomic write is the whole migration. It
-		// precedes all other writes, which an older release might misread.
-		n.identity.FormatVersion = FormatVersion
-		err = n.writeIdentity()
 	}
 	if err != nil {
 		return nil, errors.Join(err, directoryLock.Close())
@@ -144,6 +139,16 @@ func computeIdentityChecksum(identity *pb.NodeIdentity) uint32 {
 func (n *Node) writeIdentity() error {
 	n.identity.Checksum = new(computeIdentityChecksum(n.identity))
 	return n.WriteFile(identityFileName, []byte(protojson.Format(n.identity)+"\n"))
+}
+
+// upgradeFormat is the whole migration, since each version includes the older ones. Its atomic
+// write precedes all other writes, which an older release might misread.
+func (n *Node) upgradeFormat() error {
+	if n.identity.FormatVersion == FormatVersion {
+		return nil
+	}
+	n.identity.FormatVersion = FormatVersion
+	return n.writeIdentity()
 }
 
 // IsNew reports whether this process has created the node's identity.

@@ -83,7 +83,7 @@ const (
 type logSpace struct{ disk *diskspace.Budget }
 
 func (s logSpace) HasLogSpace(byteCount int64) bool {
-	return s.disk.GetSpareBytes(diskspace.Control) >= byteCount
+	return s.disk.GetSpareBytes(diskspace.Replication) >= byteCount
 }
 
 func (s logSpace) GetMaxRetentionBytes() int64 {

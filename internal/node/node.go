@@ -44,7 +44,9 @@ type Config struct {
 	// LogRetentionBytes is how much Raft log is kept for lagging replicas. Each
 	// role has its own default.
 	LogRetentionBytes int64
-	Logger            *slog.Logger
+	// HeadroomBytes is the argument of diskspace.NewBudget. The default suits a coordinator.
+	HeadroomBytes int64
+	Logger        *slog.Logger
 	// MemoryBudget sizes the caches and queues.
 	MemoryBudget memory.Budget
 	// Monitor, if not nil, receives the metrics and the readiness check.
@@ -126,12 +128,15 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 		return err
 	}
 	defer func() { _ = directoryLock.Close() }()
-	n.Disk = diskspace.NewBudget(n.FS, n.DataDirectory, n.Logger)
+	n.Disk = diskspace.NewBudget(n.FS, n.DataDirectory, cmp.Or(n.HeadroomBytes, diskspace.CoordinatorHeadroomBytes), n.Logger)
 	n.FS = n.Disk.GetFS()
 	diskContext, closeDisk := context.WithCancel(ctx)
 	defer closeDisk()
 	go n.Disk.Run(diskContext)
 	n.Monitor.AddSource(n.readDiskMetrics)
+	if err := n.upgradeFormat(); err != nil {
+		return err
+	}
 	if err := n.readLostWrites(); err != nil {
 		return err
 	}

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -22,14 +22,17 @@ import (
 
 // newStore connects the components, from the lowest layer up. It does no I/O.
 func newStore(ctx context.Context, n *node.Node, config Config, router *routing.Router) *store {
-	splitBytes, logRetentionBytes := admission.GetDefaultSizes(n.Disk, config.MemoryBytes)
+	splitBytes, logRetentionBytes := storage.GetDefaultSizes(n.Disk, config.MemoryBytes)
 	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, logRetentionBytes)
 	s := &store{node: n, config: config, ctx: ctx, router: router, barriers: barrierState{signal: make(chan struct{}, 1)}, heartbeatSignal: make(chan struct{}, 1)}
 	s.engine = storage.NewEngine(ctx, storage.Config{
 		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
 		Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, OpenLog: n.OpenLog, SyncDirectory: n.SyncDirectory, Fail: n.Fail,
 	})
-	s.admission = admission.NewController(admission.Config{StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine})
+	s.admission = admission.NewController(admission.Config{
+		StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine, FindShardID: router.FindCachedShardID,
+		ListLockingTransactions: func() map[uint64]bool { return s.leaders.ListLockingTransactions() },
+	})
 	s.pipeline = commit.NewPipeline(ctx, commit.Config{
 		ProposeAll: func(proposals []multiraft.Proposal) { s.host.ProposeAll(proposals) }, GetSchedule: router.GetSchedule, Tasks: &s.tasks,
 	})
@@ -50,7 +53,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		ConfirmAll: func(confirmations []multiraft.Confirmation) { s.host.ConfirmAll(confirmations) },
 	})
 	s.dispatcher = dispatch.NewDispatcher(dispatch.Config{
-		MaxBacklog: config.MaxBacklog, MemoryBudget: n.MemoryBudget, Replicas: s.replicas, Leaders: s.leaders, Admission: s.admission, Router: router, Events: &s.events,
+		MaxBacklog: config.MaxBacklog, Replicas: s.replicas, Leaders: s.leaders, Admission: s.admission, Router: router, Events: &s.events,
 	})
 	s.resharder = &reshard.Resharder{NodeID: n.GetID(), Replicas: s.replicas, Engine: s.engine, Router: router, Logger: n.Logger}
 	return s

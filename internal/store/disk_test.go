@@ -14,7 +14,9 @@ import (
 // setAvailableBytes takes values under 384 MiB, for which the reserve is 128 MiB.
 func (f *fixture) setAvailableBytes(byteCount int64) {
 	f.disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(byteCount), TotalBytes: 1 << 40})
-	f.waitUntil("the budget has the free space", func() bool { return f.node.Disk.GetSpareBytes(diskspace.NewWork) == byteCount-128<<20 })
+	f.waitUntil("the budget has the free space", func() bool {
+		return f.node.Disk.GetAvailableBytes() == byteCount && f.node.Disk.GetNominalReserveBytes() == 128<<20
+	})
 }
 
 func TestCompactionWithoutSpaceIsDiscardedAndDoesNotStopTheStore(t *testing.T) {
@@ -27,7 +29,7 @@ func TestCompactionWithoutSpaceIsDiscardedAndDoesNotStopTheStore(t *testing.T) {
 	require.NoError(t, f.ctx.Err())
 	f.waitForFileCount(1)
 
-	f.setAvailableBytes(30 << 20)
+	f.setAvailableBytes(70 << 20)
 	require.NoError(t, collectGarbage(f.getReplica("a")))
 	require.Equal(t, []string{"a=new"}, f.listVersions("a"))
 }
@@ -47,7 +49,7 @@ func TestCompactionOfSharedFilesLeavesSpaceForAcceptedWork(t *testing.T) {
 func TestFlushThatWaitsForSpaceDoesNotBlockDestruction(t *testing.T) {
 	f := startFixture(t)
 	f.setCells("x", "a")
-	f.setAvailableBytes(10 << 20)
+	f.setAvailableBytes(6 << 20)
 	r, result := f.getReplica("a"), make(chan error, 1)
 	go func() { result <- r.WriteCheckpoint() }()
 	f.waitUntil("the flush has begun", func() bool { return r.Storage.Tree.GetStatus().ActiveBytes == 0 })
@@ -61,7 +63,7 @@ func TestExhaustedStoreLeadsOnlyIfAQuorumIsExhausted(t *testing.T) {
 	f := startFixture(t)
 	f.setAvailableBytes(40 << 20)
 	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a"), 0), "disk is full")
-	f.admission.SetLimitingDisk(&pb.DiskStatus{Level: pb.DiskStatus_EXHAUSTED})
+	f.admission.SetDiskQuota(&pb.DiskQuota{LimitingDisk: f.admission.GetDiskStatus()})
 	require.NotContains(t, fmt.Sprint(f.checkLeadershipOffer([]byte("a"), 0)), "disk is full")
 	f.setAvailableBytes(20 << 20)
 	require.ErrorContains(t, f.checkLeadershipOffer([]byte("a"), 0), "disk is full")

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -74,7 +75,7 @@ func (f *fixture) startStore() {
 		}
 		return nil
 	}))
-	config := node.Config{DataDirectory: "/data", FS: fs, ListenAddress: "127.0.0.1:0", LogRetentionBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	config := node.Config{DataDirectory: "/data", FS: fs, ListenAddress: "127.0.0.1:0", LogRetentionBytes: 1 << 20, HeadroomBytes: diskspace.StoreHeadroomBytes, Logger: slog.New(slog.DiscardHandler)}
 	ctx, cancel := context.WithCancel(context.Background())
 	started, result := make(chan *store), make(chan error, 1)
 	go func() {

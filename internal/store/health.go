@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 
@@ -18,17 +17,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// isTooFullToLead decides both to hand leaders over and to refuse them, so that no store does the one
-// without the other.
-func (s *store) isTooFullToLead() bool {
-	// Once a quorum is exhausted, any store that takes deletions is as good a leader as there is.
-	isAmongBest := s.admission.GetLimitingDisk().GetLevel() == pb.DiskStatus_EXHAUSTED && s.admission.CanStoreDeletions()
-	return admission.GetDiskLevel(s.node.Disk, 0) == pb.DiskStatus_EXHAUSTED && !isAmongBest
-}
-
 func (s *store) sampleNodeHealth() health.NodeSample {
 	sample := s.node.GetHealthSample()
-	sample.IsDiskFull = s.isTooFullToLead()
+	sample.IsDiskFull = !s.admission.CanLead()
 	return sample
 }
 

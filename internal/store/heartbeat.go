@@ -166,8 +166,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	if response.TimestampLimit != 0 {
 		h.answeredHeartbeatCount.Add(1)
 	}
-	h.admission.SetLimitingDisk(response.LimitingDisk)
-	h.admission.SetQuorumSpareBytes(response.QuorumSpareBytes)
+	h.admission.SetDiskQuota(response.DiskQuota)
 	return response, nil
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // stallCheckDuration exceeds the time after which a leader that applies nothing is stalled.
@@ -85,22 +83,4 @@ func TestLeaderOfEndedTermIsNotBuilt(t *testing.T) {
 	require.True(t, r.Group.HasEndedLeadership(term))
 	require.NoError(t, r.BecomeLeader(term))
 	require.Nil(t, leader.FindByReplica(r))
-}
-
-// Failure: every replica keeps all notifications of a commit in memory until the leader spills them.
-func TestNotificationsOfOneCommitStayWithinTheBacklogLimit(t *testing.T) {
-	f := startFixture(t)
-	f.dispatcher.MaxBacklog = 100
-	f.applyCommand("a", newObserveCommand("observer"))
-	command := f.newCommit("a", mvcc.OperationSet, "x")
-	lock, previousRow := command.GetLocking().Locks[0], []byte("a")
-	for index := range 10 * f.dispatcher.MaxBacklog {
-		row := fmt.Appendf(nil, "b%04d", index)
-		lock.Rows = mvcc.Batch(lock.Rows).Append(previousRow, row, mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn)}))
-		previousRow = row
-	}
-	f.applyCommand("a", command)
-	knownbug.ExpectFailure(t, "large-commit-exceeds-notification-memory", func(t require.TestingT) {
-		require.LessOrEqual(t, len(f.getReplica("a").GetWriter().ListNotifications()), 2*f.dispatcher.MaxBacklog)
-	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -100,26 +101,20 @@ func TestTombstonesAreCollectedBelowSixthOfReserve(t *testing.T) {
 	require.Equal(t, []string{"a=x"}, f.listVersions("a"))
 }
 
-func TestDeletionsBelowQuarterOfReserveWaitForTheSafePointAcrossRestarts(t *testing.T) {
+func TestDeletionsLeaveSpaceForTheMemtablesAndTheLargestFile(t *testing.T) {
 	f := startFixture(t)
-	f.setAvailableBytes(30 << 20)
-	f.finishStorageJobs()
-	require.True(t, f.admission.HasSpaceForDeletions())
-	// The limit is a quarter of the 6 MiB above the floor.
+	f.setAvailableBytes(25 << 20)
+	require.True(t, f.admission.IsAdmitting(admission.Reclaim))
 	f.setCells(newIncompressibleValue(2<<20), "a")
-	require.False(t, f.admission.HasSpaceForDeletions())
+	require.False(t, f.admission.IsAdmitting(admission.Reclaim))
 	f.finishStorageJobs()
-	require.Zero(t, f.engine.Directory.GetMemtableBytes(), "the disk might not hold a larger memtable")
+	require.Zero(t, f.engine.Directory.GetMemtableBytes())
 
 	f.cyclePower()
-	f.setAvailableBytes(30 << 20)
-	f.finishStorageJobs()
-	require.True(t, f.admission.GetDiskStatus().RefusesDeletions)
-	f.advanceSafePoint("a")
-	f.finishStorageJobs()
-	require.True(t, f.admission.HasSpaceForDeletions())
-	f.setAvailableBytes(23 << 20)
-	require.False(t, f.admission.HasSpaceForDeletions())
+	f.setAvailableBytes(25 << 20)
+	require.False(t, f.admission.IsAdmitting(admission.Reclaim))
+	f.setAvailableBytes(27 << 20)
+	require.True(t, f.admission.IsAdmitting(admission.Reclaim))
 }
 
 func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {
@@ -130,13 +125,13 @@ func TestOutputOfRunningCompactionIsOverhead(t *testing.T) {
 	f.advanceSafePoint("a")
 	r := f.getReplica("a")
 	require.NoError(t, r.WriteCheckpoint())
-	f.setAvailableBytes(60 << 20)
 	require.Less(t, f.engine.Directory.GetOverheadBytes(), int64(100))
 
 	var overheadBytes int64
 	f.injector.Store(new(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileSyncData && f.disk.PathDir(operation.Path) == runDirectory {
 			overheadBytes = f.engine.Directory.GetOverheadBytes()
+			return diskspace.ErrNoSpace
 		}
 		return nil
 	}))

@@ -176,8 +176,8 @@ func TestLaggingCopyIsDestroyedOnlyIfThatMakesRoomForItsSnapshot(t *testing.T) {
 	f := startFixture(t)
 	f.writeFiles(1<<20, "a")
 	snapshot := f.openSnapshot()
-	// A snapshot leaves half of the reserve, 64 MiB.
-	for _, availableBytes := range []int64{63 << 20, 64<<20 + 1000} {
+	// A voter's snapshot leaves 8 MiB.
+	for _, availableBytes := range []int64{7 << 20, 8<<20 + 1000} {
 		require.NotNil(t, f.getReplica("a"))
 		f.setAvailableBytes(availableBytes)
 		_, err := f.offerSnapshot(snapshot)

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // writeSparseGarbage writes one file of 1.5 MB, and deletes each 32nd of its rows. It returns
@@ -33,7 +33,7 @@ func TestSparseGarbageIsFreedOnDiskThatRefusesDeletions(t *testing.T) {
 	collectedBytes := f.writeSparseGarbage()
 	f.setAvailableBytes(23 << 20)
 	f.finishStorageJobs()
-	require.False(t, f.admission.HasSpaceForDeletions())
+	require.False(t, f.admission.IsAdmitting(admission.Reclaim))
 	require.Less(t, f.getReplica("a").Storage.Tree.GetStatus().DiskBytes, collectedBytes)
 }
 
@@ -44,16 +44,4 @@ func TestGarbageOfFilesThatTwoShardsShareIsFreedOnDiskThatRefusesDeletions(t *te
 	f.setAvailableBytes(20 << 20)
 	f.tasks.Go(f.newScheduler().Run)
 	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
-}
-
-// Failure: a file is rewritten only as a whole, and the disk has 1 MiB for that.
-func TestGarbageIsFreedFromFileThatExceedsFreeSpace(t *testing.T) {
-	f := startFixture(t)
-	collectedBytes := f.writeSparseGarbage()
-	f.setAvailableBytes(5 << 20)
-	f.finishStorageJobs()
-	require.False(t, f.admission.HasSpaceForDeletions())
-	knownbug.ExpectFailure(t, "sparse-garbage-stays-on-exhausted-disk", func(t require.TestingT) {
-		require.Less(t, f.getReplica("a").Storage.Tree.GetStatus().DiskBytes, collectedBytes)
-	})
 }

@@ -12,15 +12,17 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
+	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/events"
@@ -88,8 +90,11 @@ type store struct {
 func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Node.MemoryBudget.GetBytes()/2)
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
-	config.Node.DefersRaftLog = true
+	config.Node.DefersRaftLog, config.Node.HeadroomBytes = true, diskspace.StoreHeadroomBytes
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
+		if capacityBytes := n.Disk.GetCapacityBytes(); n.GetClusterID() == 0 && capacityBytes < diskspace.MinStoreCapacityBytes {
+			return fmt.Errorf("data directory %s has %d MiB of disk space available, and a new store needs %d MiB", n.DataDirectory, capacityBytes>>20, diskspace.MinStoreCapacityBytes>>20)
+		}
 		router, err := routing.New(config.Coordinators, n.DialOptions)
 		if err != nil {
 			return err

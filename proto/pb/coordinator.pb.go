@@ -29,8 +29,6 @@ const (
 	DiskStatus_LOW DiskStatus_Level = 1
 	// Only the reserve is left, for accepted work and deletions.
 	DiskStatus_FULL DiskStatus_Level = 2
-	// The rest of the reserve is for compactions and elections.
-	DiskStatus_EXHAUSTED DiskStatus_Level = 3
 )
 
 // Enum value maps for DiskStatus_Level.
@@ -39,13 +37,11 @@ var (
 		0: "OK",
 		1: "LOW",
 		2: "FULL",
-		3: "EXHAUSTED",
 	}
 	DiskStatus_Level_value = map[string]int32{
-		"OK":        0,
-		"LOW":       1,
-		"FULL":      2,
-		"EXHAUSTED": 3,
+		"OK":   0,
+		"LOW":  1,
+		"FULL": 2,
 	}
 )
 
@@ -947,10 +943,11 @@ type DiskStatus struct {
 	OverheadBytes int64 `protobuf:"varint,160,opt,name=overhead_bytes,json=overheadBytes,proto3" json:"overhead_bytes,omitempty"`
 	// Set until the store has opened its engine, and deleted the files that a crash left.
 	IsOverheadUnknown bool `protobuf:"varint,161,opt,name=is_overhead_unknown,json=isOverheadUnknown,proto3" json:"is_overhead_unknown,omitempty"`
-	// The store takes no deletion until it has removed garbage, or gets space.
-	RefusesDeletions bool `protobuf:"varint,162,opt,name=refuses_deletions,json=refusesDeletions,proto3" json:"refuses_deletions,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The space for the runs of observers, and for deletions. Those are rejected while it is negative.
+	IndexingSpareBytes int64 `protobuf:"varint,9,opt,name=indexing_spare_bytes,json=indexingSpareBytes,proto3" json:"indexing_spare_bytes,omitempty"`
+	DeletionSpareBytes int64 `protobuf:"varint,10,opt,name=deletion_spare_bytes,json=deletionSpareBytes,proto3" json:"deletion_spare_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *DiskStatus) Reset() {
@@ -1053,11 +1050,90 @@ func (x *DiskStatus) GetIsOverheadUnknown() bool {
 	return false
 }
 
-func (x *DiskStatus) GetRefusesDeletions() bool {
+func (x *DiskStatus) GetIndexingSpareBytes() int64 {
 	if x != nil {
-		return x.RefusesDeletions
+		return x.IndexingSpareBytes
 	}
-	return false
+	return 0
+}
+
+func (x *DiskStatus) GetDeletionSpareBytes() int64 {
+	if x != nil {
+		return x.DeletionSpareBytes
+	}
+	return 0
+}
+
+// DiskQuota is the space of the disks that the shards need for their quorums.
+type DiskQuota struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The fullest of them, if that is FULL.
+	LimitingDisk *DiskStatus `protobuf:"bytes,1,opt,name=limiting_disk,json=limitingDisk,proto3" json:"limiting_disk,omitempty"`
+	// The least of their values in DiskStatus.
+	IndexingSpareBytes int64 `protobuf:"varint,2,opt,name=indexing_spare_bytes,json=indexingSpareBytes,proto3" json:"indexing_spare_bytes,omitempty"`
+	DeletionSpareBytes int64 `protobuf:"varint,3,opt,name=deletion_spare_bytes,json=deletionSpareBytes,proto3" json:"deletion_spare_bytes,omitempty"`
+	// The greatest number of stores that lead the shards of one disk.
+	LeaderCount   int64 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskQuota) Reset() {
+	*x = DiskQuota{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskQuota) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskQuota) ProtoMessage() {}
+
+func (x *DiskQuota) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskQuota.ProtoReflect.Descriptor instead.
+func (*DiskQuota) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DiskQuota) GetLimitingDisk() *DiskStatus {
+	if x != nil {
+		return x.LimitingDisk
+	}
+	return nil
+}
+
+func (x *DiskQuota) GetIndexingSpareBytes() int64 {
+	if x != nil {
+		return x.IndexingSpareBytes
+	}
+	return 0
+}
+
+func (x *DiskQuota) GetDeletionSpareBytes() int64 {
+	if x != nil {
+		return x.DeletionSpareBytes
+	}
+	return 0
+}
+
+func (x *DiskQuota) GetLeaderCount() int64 {
+	if x != nil {
+		return x.LeaderCount
+	}
+	return 0
 }
 
 type HeartbeatRequest struct {
@@ -1102,7 +1178,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1190,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[12]
+	mi := &file_cutwater_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1203,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatRequest) GetCoordinatorPosition() *CoordinatorPosition {
@@ -1277,10 +1353,8 @@ type HeartbeatResponse struct {
 	CurrentShards []*ShardDescriptor `protobuf:"bytes,4,rep,name=current_shards,json=currentShards,proto3" json:"current_shards,omitempty"`
 	// The shard with which the cluster began, if this store was a member.
 	FirstShard *ShardDescriptor `protobuf:"bytes,5,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	// The fullest disk that a shard needs for its quorum, if that is FULL or worse.
-	LimitingDisk *DiskStatus `protobuf:"bytes,33,opt,name=limiting_disk,json=limitingDisk,proto3" json:"limiting_disk,omitempty"`
-	// The space that a quorum of each shard has above the level EXHAUSTED. Unset if that is unknown.
-	QuorumSpareBytes *int64 `protobuf:"varint,240,opt,name=quorum_spare_bytes,json=quorumSpareBytes,proto3,oneof" json:"quorum_spare_bytes,omitempty"`
+	// Unset until the leader has measured the disks.
+	DiskQuota *DiskQuota `protobuf:"bytes,34,opt,name=disk_quota,json=diskQuota,proto3" json:"disk_quota,omitempty"`
 	// If not empty, why the store is to lead no shard.
 	SlowCause string `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
 	// The stores whose shards the other replicas are to take over.
@@ -1297,7 +1371,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1383,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[13]
+	mi := &file_cutwater_coordinator_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1396,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatResponse) GetRebuildAttempts() *RebuildAttempts {
@@ -1374,18 +1448,11 @@ func (x *HeartbeatResponse) GetFirstShard() *ShardDescriptor {
 	return nil
 }
 
-func (x *HeartbeatResponse) GetLimitingDisk() *DiskStatus {
+func (x *HeartbeatResponse) GetDiskQuota() *DiskQuota {
 	if x != nil {
-		return x.LimitingDisk
+		return x.DiskQuota
 	}
 	return nil
-}
-
-func (x *HeartbeatResponse) GetQuorumSpareBytes() int64 {
-	if x != nil && x.QuorumSpareBytes != nil {
-		return *x.QuorumSpareBytes
-	}
-	return 0
 }
 
 func (x *HeartbeatResponse) GetSlowCause() string {
@@ -1453,7 +1520,7 @@ type AssignmentRequest struct {
 
 func (x *AssignmentRequest) Reset() {
 	*x = AssignmentRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1532,7 @@ func (x *AssignmentRequest) String() string {
 func (*AssignmentRequest) ProtoMessage() {}
 
 func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[14]
+	mi := &file_cutwater_coordinator_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1545,7 @@ func (x *AssignmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentRequest.ProtoReflect.Descriptor instead.
 func (*AssignmentRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AssignmentRequest) GetWorkerId() uint64 {
@@ -1557,7 +1624,7 @@ type StoreLoad struct {
 
 func (x *StoreLoad) Reset() {
 	*x = StoreLoad{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1636,7 @@ func (x *StoreLoad) String() string {
 func (*StoreLoad) ProtoMessage() {}
 
 func (x *StoreLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[15]
+	mi := &file_cutwater_coordinator_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1649,7 @@ func (x *StoreLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreLoad.ProtoReflect.Descriptor instead.
 func (*StoreLoad) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreLoad) GetNodeId() uint64 {
@@ -1621,7 +1688,7 @@ type AssignmentResponse struct {
 
 func (x *AssignmentResponse) Reset() {
 	*x = AssignmentResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1700,7 @@ func (x *AssignmentResponse) String() string {
 func (*AssignmentResponse) ProtoMessage() {}
 
 func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[16]
+	mi := &file_cutwater_coordinator_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1713,7 @@ func (x *AssignmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssignmentResponse.ProtoReflect.Descriptor instead.
 func (*AssignmentResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
@@ -1690,7 +1757,7 @@ type PinRequest struct {
 
 func (x *PinRequest) Reset() {
 	*x = PinRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1769,7 @@ func (x *PinRequest) String() string {
 func (*PinRequest) ProtoMessage() {}
 
 func (x *PinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[17]
+	mi := &file_cutwater_coordinator_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1782,7 @@ func (x *PinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinRequest.ProtoReflect.Descriptor instead.
 func (*PinRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinRequest) GetPinId() uint64 {
@@ -1748,7 +1815,7 @@ type AdvanceOracleRequest struct {
 
 func (x *AdvanceOracleRequest) Reset() {
 	*x = AdvanceOracleRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1827,7 @@ func (x *AdvanceOracleRequest) String() string {
 func (*AdvanceOracleRequest) ProtoMessage() {}
 
 func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[18]
+	mi := &file_cutwater_coordinator_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1840,7 @@ func (x *AdvanceOracleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceOracleRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceOracleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
@@ -1792,7 +1859,7 @@ type StartHistoryRequest struct {
 
 func (x *StartHistoryRequest) Reset() {
 	*x = StartHistoryRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1871,7 @@ func (x *StartHistoryRequest) String() string {
 func (*StartHistoryRequest) ProtoMessage() {}
 
 func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[19]
+	mi := &file_cutwater_coordinator_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1884,7 @@ func (x *StartHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartHistoryRequest.ProtoReflect.Descriptor instead.
 func (*StartHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StartHistoryRequest) GetTimestamp() uint64 {
@@ -1838,7 +1905,7 @@ type RetireStoreRequest struct {
 
 func (x *RetireStoreRequest) Reset() {
 	*x = RetireStoreRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1917,7 @@ func (x *RetireStoreRequest) String() string {
 func (*RetireStoreRequest) ProtoMessage() {}
 
 func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[20]
+	mi := &file_cutwater_coordinator_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1930,7 @@ func (x *RetireStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireStoreRequest.ProtoReflect.Descriptor instead.
 func (*RetireStoreRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireStoreRequest) GetName() string {
@@ -1889,7 +1956,7 @@ type AdmitMoveRequest struct {
 
 func (x *AdmitMoveRequest) Reset() {
 	*x = AdmitMoveRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1968,7 @@ func (x *AdmitMoveRequest) String() string {
 func (*AdmitMoveRequest) ProtoMessage() {}
 
 func (x *AdmitMoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[21]
+	mi := &file_cutwater_coordinator_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1981,7 @@ func (x *AdmitMoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmitMoveRequest.ProtoReflect.Descriptor instead.
 func (*AdmitMoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AdmitMoveRequest) GetToNodeId() uint64 {
@@ -1934,7 +2001,7 @@ type FenceStoresRequest struct {
 
 func (x *FenceStoresRequest) Reset() {
 	*x = FenceStoresRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1946,7 +2013,7 @@ func (x *FenceStoresRequest) String() string {
 func (*FenceStoresRequest) ProtoMessage() {}
 
 func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[22]
+	mi := &file_cutwater_coordinator_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1959,7 +2026,7 @@ func (x *FenceStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresRequest.ProtoReflect.Descriptor instead.
 func (*FenceStoresRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FenceStoresRequest) GetNodeIds() []uint64 {
@@ -1979,7 +2046,7 @@ type FenceStoresResponse struct {
 
 func (x *FenceStoresResponse) Reset() {
 	*x = FenceStoresResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2058,7 @@ func (x *FenceStoresResponse) String() string {
 func (*FenceStoresResponse) ProtoMessage() {}
 
 func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[23]
+	mi := &file_cutwater_coordinator_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2071,7 @@ func (x *FenceStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceStoresResponse.ProtoReflect.Descriptor instead.
 func (*FenceStoresResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FenceStoresResponse) GetTimestamp() uint64 {
@@ -2024,7 +2091,7 @@ type ShardTerms struct {
 
 func (x *ShardTerms) Reset() {
 	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2103,7 @@ func (x *ShardTerms) String() string {
 func (*ShardTerms) ProtoMessage() {}
 
 func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[24]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2116,7 @@ func (x *ShardTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
 func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShardTerms) GetTerms() map[uint64]uint64 {
@@ -2068,7 +2135,7 @@ type RegisteredShards struct {
 
 func (x *RegisteredShards) Reset() {
 	*x = RegisteredShards{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2147,7 @@ func (x *RegisteredShards) String() string {
 func (*RegisteredShards) ProtoMessage() {}
 
 func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2160,7 @@ func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisteredShards.ProtoReflect.Descriptor instead.
 func (*RegisteredShards) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RegisteredShards) GetShards() []*ShardDescriptor {
@@ -2116,7 +2183,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2195,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2208,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PeerMembership) GetMembership() *Membership {
@@ -2178,7 +2245,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2257,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2270,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -2237,7 +2304,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2249,7 +2316,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2262,7 +2329,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -2283,7 +2350,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2362,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2375,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -2334,7 +2401,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2413,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2426,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -2411,7 +2478,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2490,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2503,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -2523,7 +2590,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2602,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2615,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -2607,7 +2674,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2619,7 +2686,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2632,7 +2699,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -2686,7 +2753,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2765,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2778,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -2773,7 +2840,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2852,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2865,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -2860,7 +2927,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2872,7 +2939,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2885,7 +2952,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -3061,7 +3128,7 @@ type CollectorState struct {
 
 func (x *CollectorState) Reset() {
 	*x = CollectorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3073,7 +3140,7 @@ func (x *CollectorState) String() string {
 func (*CollectorState) ProtoMessage() {}
 
 func (x *CollectorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3086,7 +3153,7 @@ func (x *CollectorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
 func (*CollectorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *CollectorState) GetElapsedNs() int64 {
@@ -3141,7 +3208,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3153,7 +3220,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3166,7 +3233,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -3227,7 +3294,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[39]
+	mi := &file_cutwater_coordinator_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3239,7 +3306,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[39]
+	mi := &file_cutwater_coordinator_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3252,7 +3319,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -3392,7 +3459,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[48]
+	mi := &file_cutwater_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3471,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[48]
+	mi := &file_cutwater_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3484,7 @@ func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState_Sample.ProtoReflect.Descriptor instead.
 func (*CollectorState_Sample) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37, 0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *CollectorState_Sample) GetElapsedNs() int64 {
@@ -3511,7 +3578,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fis_restoring\x18\a \x01(\bR\visRestoring\x12&\n" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\xe8\x03\n" +
+	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\x9d\x04\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -3526,13 +3593,19 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tlog_bytes\x18\a \x01(\x03R\blogBytes\x12$\n" +
 	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\x12&\n" +
 	"\x0eoverhead_bytes\x18\xa0\x01 \x01(\x03R\roverheadBytes\x12/\n" +
-	"\x13is_overhead_unknown\x18\xa1\x01 \x01(\bR\x11isOverheadUnknown\x12,\n" +
-	"\x11refuses_deletions\x18\xa2\x01 \x01(\bR\x10refusesDeletions\"1\n" +
+	"\x13is_overhead_unknown\x18\xa1\x01 \x01(\bR\x11isOverheadUnknown\x120\n" +
+	"\x14indexing_spare_bytes\x18\t \x01(\x03R\x12indexingSpareBytes\x120\n" +
+	"\x14deletion_spare_bytes\x18\n" +
+	" \x01(\x03R\x12deletionSpareBytes\"(\n" +
 	"\x05Level\x12\x06\n" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +
-	"\x04FULL\x10\x02\x12\r\n" +
-	"\tEXHAUSTED\x10\x03\"\xac\b\n" +
+	"\x04FULL\x10\x02\"\x04\b\x03\x10\x03J\x06\b\xa2\x01\x10\xa3\x01\"\xcd\x01\n" +
+	"\tDiskQuota\x129\n" +
+	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
+	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
+	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xac\b\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -3562,7 +3635,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\x9f\x06\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\xdb\x05\n" +
 	"\x11HeartbeatResponse\x12E\n" +
 	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
@@ -3572,9 +3645,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12@\n" +
 	"\x0ecurrent_shards\x18\x04 \x03(\v2\x19.cutwater.ShardDescriptorR\rcurrentShards\x12:\n" +
 	"\vfirst_shard\x18\x05 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
-	"firstShard\x129\n" +
-	"\rlimiting_disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x122\n" +
-	"\x12quorum_spare_bytes\x18\xf0\x01 \x01(\x03H\x00R\x10quorumSpareBytes\x88\x01\x01\x12\x1d\n" +
+	"firstShard\x122\n" +
+	"\n" +
+	"disk_quota\x18\" \x01(\v2\x13.cutwater.DiskQuotaR\tdiskQuota\x12\x1d\n" +
 	"\n" +
 	"slow_cause\x18F \x01(\tR\tslowCause\x12\"\n" +
 	"\rslow_node_ids\x18G \x03(\x06R\vslowNodeIds\x120\n" +
@@ -3583,8 +3656,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroupB\x15\n" +
-	"\x13_quorum_spare_bytes\"\xff\x02\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroupJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xff\x02\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -3824,7 +3896,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),            // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                    // 1: cutwater.Empty
@@ -3839,189 +3911,191 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*AllocateShardIDResponse)(nil),  // 10: cutwater.AllocateShardIDResponse
 	(*ShardReport)(nil),              // 11: cutwater.ShardReport
 	(*DiskStatus)(nil),               // 12: cutwater.DiskStatus
-	(*HeartbeatRequest)(nil),         // 13: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 14: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),        // 15: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),                // 16: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),       // 17: cutwater.AssignmentResponse
-	(*PinRequest)(nil),               // 18: cutwater.PinRequest
-	(*AdvanceOracleRequest)(nil),     // 19: cutwater.AdvanceOracleRequest
-	(*StartHistoryRequest)(nil),      // 20: cutwater.StartHistoryRequest
-	(*RetireStoreRequest)(nil),       // 21: cutwater.RetireStoreRequest
-	(*AdmitMoveRequest)(nil),         // 22: cutwater.AdmitMoveRequest
-	(*FenceStoresRequest)(nil),       // 23: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),      // 24: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),               // 25: cutwater.ShardTerms
-	(*RegisteredShards)(nil),         // 26: cutwater.RegisteredShards
-	(*PeerMembership)(nil),           // 27: cutwater.PeerMembership
-	(*IncarnationRequest)(nil),       // 28: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),      // 29: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),         // 30: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),             // 31: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),            // 32: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),             // 33: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),        // 34: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),              // 35: cutwater.StoreStatus
-	(*ShardStatus)(nil),              // 36: cutwater.ShardStatus
-	(*CoordinatorState)(nil),         // 37: cutwater.CoordinatorState
-	(*CollectorState)(nil),           // 38: cutwater.CollectorState
-	(*Rebuild)(nil),                  // 39: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),       // 40: cutwater.CoordinatorCommand
-	nil,                              // 41: cutwater.HeartbeatRequest.EventsEntry
-	nil,                              // 42: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                              // 43: cutwater.ShardTerms.TermsEntry
-	nil,                              // 44: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                              // 45: cutwater.StoreStatus.EventsEntry
-	nil,                              // 46: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                              // 47: cutwater.CoordinatorState.ShardCommitsEntry
-	nil,                              // 48: cutwater.CoordinatorState.StoreIncarnationsEntry
-	(*CollectorState_Sample)(nil),    // 49: cutwater.CollectorState.Sample
-	nil,                              // 50: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*CoordinatorGroup)(nil),         // 51: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),      // 52: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),            // 53: cutwater.ShardLocation
-	(*History)(nil),                  // 54: cutwater.History
-	(*ShardDescriptor)(nil),          // 55: cutwater.ShardDescriptor
-	(*Membership)(nil),               // 56: cutwater.Membership
-	(*LinkFault)(nil),                // 57: cutwater.LinkFault
-	(*OracleEpoch)(nil),              // 58: cutwater.OracleEpoch
-	(*TermCommand)(nil),              // 59: cutwater.TermCommand
-	(*RegisterCommitsRequest)(nil),   // 60: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),              // 61: cutwater.ShardCommit
-	(*TimestampRequest)(nil),         // 62: cutwater.TimestampRequest
-	(*CreateCheckpointRequest)(nil),  // 63: cutwater.CreateCheckpointRequest
-	(*CheckTimestampRequest)(nil),    // 64: cutwater.CheckTimestampRequest
-	(*LinkReport)(nil),               // 65: cutwater.LinkReport
-	(*TimestampResponse)(nil),        // 66: cutwater.TimestampResponse
-	(*CreateCheckpointResponse)(nil), // 67: cutwater.CreateCheckpointResponse
-	(*CheckTimestampResponse)(nil),   // 68: cutwater.CheckTimestampResponse
-	(*RegisterCommitsResponse)(nil),  // 69: cutwater.RegisterCommitsResponse
+	(*DiskQuota)(nil),                // 13: cutwater.DiskQuota
+	(*HeartbeatRequest)(nil),         // 14: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),        // 15: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),        // 16: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),                // 17: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),       // 18: cutwater.AssignmentResponse
+	(*PinRequest)(nil),               // 19: cutwater.PinRequest
+	(*AdvanceOracleRequest)(nil),     // 20: cutwater.AdvanceOracleRequest
+	(*StartHistoryRequest)(nil),      // 21: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),       // 22: cutwater.RetireStoreRequest
+	(*AdmitMoveRequest)(nil),         // 23: cutwater.AdmitMoveRequest
+	(*FenceStoresRequest)(nil),       // 24: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),      // 25: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),               // 26: cutwater.ShardTerms
+	(*RegisteredShards)(nil),         // 27: cutwater.RegisteredShards
+	(*PeerMembership)(nil),           // 28: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),       // 29: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),      // 30: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),         // 31: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),             // 32: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),            // 33: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),             // 34: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),        // 35: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),              // 36: cutwater.StoreStatus
+	(*ShardStatus)(nil),              // 37: cutwater.ShardStatus
+	(*CoordinatorState)(nil),         // 38: cutwater.CoordinatorState
+	(*CollectorState)(nil),           // 39: cutwater.CollectorState
+	(*Rebuild)(nil),                  // 40: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),       // 41: cutwater.CoordinatorCommand
+	nil,                              // 42: cutwater.HeartbeatRequest.EventsEntry
+	nil,                              // 43: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                              // 44: cutwater.ShardTerms.TermsEntry
+	nil,                              // 45: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                              // 46: cutwater.StoreStatus.EventsEntry
+	nil,                              // 47: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                              // 48: cutwater.CoordinatorState.ShardCommitsEntry
+	nil,                              // 49: cutwater.CoordinatorState.StoreIncarnationsEntry
+	(*CollectorState_Sample)(nil),    // 50: cutwater.CollectorState.Sample
+	nil,                              // 51: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*CoordinatorGroup)(nil),         // 52: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),      // 53: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),            // 54: cutwater.ShardLocation
+	(*History)(nil),                  // 55: cutwater.History
+	(*ShardDescriptor)(nil),          // 56: cutwater.ShardDescriptor
+	(*Membership)(nil),               // 57: cutwater.Membership
+	(*LinkFault)(nil),                // 58: cutwater.LinkFault
+	(*OracleEpoch)(nil),              // 59: cutwater.OracleEpoch
+	(*TermCommand)(nil),              // 60: cutwater.TermCommand
+	(*RegisterCommitsRequest)(nil),   // 61: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),              // 62: cutwater.ShardCommit
+	(*TimestampRequest)(nil),         // 63: cutwater.TimestampRequest
+	(*CreateCheckpointRequest)(nil),  // 64: cutwater.CreateCheckpointRequest
+	(*CheckTimestampRequest)(nil),    // 65: cutwater.CheckTimestampRequest
+	(*LinkReport)(nil),               // 66: cutwater.LinkReport
+	(*TimestampResponse)(nil),        // 67: cutwater.TimestampResponse
+	(*CreateCheckpointResponse)(nil), // 68: cutwater.CreateCheckpointResponse
+	(*CheckTimestampResponse)(nil),   // 69: cutwater.CheckTimestampResponse
+	(*RegisterCommitsResponse)(nil),  // 70: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	31, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	32, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	51, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	52, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	52, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	53, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	6,  // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
 	4,  // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	53, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	54, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	7,  // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	54, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	55, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	55, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	56, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,  // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	52, // 12: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,  // 13: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	11, // 14: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	41, // 15: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	42, // 16: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 17: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	31, // 18: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	12, // 19: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 20: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	51, // 21: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	6,  // 22: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	52, // 23: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,  // 24: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	55, // 25: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	55, // 26: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	12, // 27: cutwater.HeartbeatResponse.limiting_disk:type_name -> cutwater.DiskStatus
-	51, // 28: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	16, // 29: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 30: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,  // 31: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	54, // 32: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	43, // 33: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	55, // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	56, // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	44, // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	34, // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	35, // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	36, // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	33, // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	18, // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	57, // 42: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	54, // 43: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 44: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 45: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 46: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	45, // 47: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12, // 48: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 49: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11, // 50: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	56, // 51: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,  // 52: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	55, // 53: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	55, // 54: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	46, // 55: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	47, // 56: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39, // 57: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	48, // 58: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	58, // 59: cutwater.CoordinatorState.oracle_epochs:type_name -> cutwater.OracleEpoch
-	59, // 60: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	55, // 61: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 62: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	49, // 63: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 64: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	55, // 65: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	55, // 66: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	50, // 67: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	60, // 68: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39, // 69: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	28, // 70: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	58, // 71: cutwater.CoordinatorCommand.oracle_epoch:type_name -> cutwater.OracleEpoch
-	55, // 72: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 73: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	61, // 74: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,  // 75: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	62, // 76: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,  // 77: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 78: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	13, // 79: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	15, // 80: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	18, // 81: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	19, // 82: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	63, // 83: cutwater.Coordinator.CreateCheckpoint:input_type -> cutwater.CreateCheckpointRequest
-	64, // 84: cutwater.Coordinator.CheckTimestamp:input_type -> cutwater.CheckTimestampRequest
-	20, // 85: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	21, // 86: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	23, // 87: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	22, // 88: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	25, // 89: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	60, // 90: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26, // 91: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 92: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	65, // 93: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28, // 94: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	28, // 95: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 96: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 97: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	66, // 98: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,  // 99: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10, // 100: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	14, // 101: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	17, // 102: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 103: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 104: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	67, // 105: cutwater.Coordinator.CreateCheckpoint:output_type -> cutwater.CreateCheckpointResponse
-	68, // 106: cutwater.Coordinator.CheckTimestamp:output_type -> cutwater.CheckTimestampResponse
-	1,  // 107: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 108: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	24, // 109: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 110: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	25, // 111: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	69, // 112: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26, // 113: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27, // 114: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 115: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29, // 116: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	29, // 117: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32, // 118: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	97, // [97:119] is the sub-list for method output_type
-	75, // [75:97] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	12, // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
+	53, // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,  // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11, // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	42, // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	43, // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	32, // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12, // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	52, // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	6,  // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	53, // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,  // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	56, // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	56, // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13, // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	52, // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17, // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,  // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	55, // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	44, // 34: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	56, // 35: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	57, // 36: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	45, // 37: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	35, // 38: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	36, // 39: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	37, // 40: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	34, // 41: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19, // 42: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	58, // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	55, // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,  // 45: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 46: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 47: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	46, // 48: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12, // 49: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 50: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11, // 51: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	57, // 52: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,  // 53: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	56, // 54: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	56, // 55: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	47, // 56: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	48, // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	40, // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	49, // 59: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	59, // 60: cutwater.CoordinatorState.oracle_epochs:type_name -> cutwater.OracleEpoch
+	60, // 61: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	56, // 62: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	39, // 63: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	50, // 64: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 65: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	56, // 66: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	56, // 67: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	51, // 68: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	61, // 69: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	40, // 70: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	29, // 71: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	59, // 72: cutwater.CoordinatorCommand.oracle_epoch:type_name -> cutwater.OracleEpoch
+	56, // 73: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	39, // 74: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	62, // 75: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,  // 76: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	63, // 77: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,  // 78: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 79: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	14, // 80: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16, // 81: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19, // 82: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	20, // 83: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	64, // 84: cutwater.Coordinator.CreateCheckpoint:input_type -> cutwater.CreateCheckpointRequest
+	65, // 85: cutwater.Coordinator.CheckTimestamp:input_type -> cutwater.CheckTimestampRequest
+	21, // 86: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22, // 87: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24, // 88: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23, // 89: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	26, // 90: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	61, // 91: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	27, // 92: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 93: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	66, // 94: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	29, // 95: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	29, // 96: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 97: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 98: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	67, // 99: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,  // 100: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10, // 101: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	15, // 102: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18, // 103: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 104: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 105: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	68, // 106: cutwater.Coordinator.CreateCheckpoint:output_type -> cutwater.CreateCheckpointResponse
+	69, // 107: cutwater.Coordinator.CheckTimestamp:output_type -> cutwater.CheckTimestampResponse
+	1,  // 108: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 109: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25, // 110: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 111: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	26, // 112: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	70, // 113: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	27, // 114: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	28, // 115: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 116: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	30, // 117: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	30, // 118: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	33, // 119: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	98, // [98:120] is the sub-list for method output_type
+	76, // [76:98] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -4035,14 +4109,13 @@ func file_cutwater_coordinator_proto_init() {
 	file_cutwater_shard_proto_init()
 	file_cutwater_store_proto_init()
 	file_cutwater_timestamp_proto_init()
-	file_cutwater_coordinator_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

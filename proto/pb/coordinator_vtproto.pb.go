@@ -314,7 +314,8 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.RunFileCount = m.RunFileCount
 	r.OverheadBytes = m.OverheadBytes
 	r.IsOverheadUnknown = m.IsOverheadUnknown
-	r.RefusesDeletions = m.RefusesDeletions
+	r.IndexingSpareBytes = m.IndexingSpareBytes
+	r.DeletionSpareBytes = m.DeletionSpareBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -323,6 +324,26 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 }
 
 func (m *DiskStatus) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *DiskQuota) CloneVT() *DiskQuota {
+	if m == nil {
+		return (*DiskQuota)(nil)
+	}
+	r := new(DiskQuota)
+	r.LimitingDisk = m.LimitingDisk.CloneVT()
+	r.IndexingSpareBytes = m.IndexingSpareBytes
+	r.DeletionSpareBytes = m.DeletionSpareBytes
+	r.LeaderCount = m.LeaderCount
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *DiskQuota) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -404,7 +425,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.Term = m.Term
 	r.Directory = m.Directory.CloneVT()
 	r.FirstShard = m.FirstShard.CloneVT()
-	r.LimitingDisk = m.LimitingDisk.CloneVT()
+	r.DiskQuota = m.DiskQuota.CloneVT()
 	r.SlowCause = m.SlowCause
 	r.Generation = m.Generation
 	r.TimestampLimit = m.TimestampLimit
@@ -415,10 +436,6 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.CurrentShards = tmpContainer
-	}
-	if rhs := m.QuorumSpareBytes; rhs != nil {
-		tmpVal := *rhs
-		r.QuorumSpareBytes = &tmpVal
 	}
 	if rhs := m.SlowNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1603,13 +1620,16 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 	if this.RunFileCount != that.RunFileCount {
 		return false
 	}
+	if this.IndexingSpareBytes != that.IndexingSpareBytes {
+		return false
+	}
+	if this.DeletionSpareBytes != that.DeletionSpareBytes {
+		return false
+	}
 	if this.OverheadBytes != that.OverheadBytes {
 		return false
 	}
 	if this.IsOverheadUnknown != that.IsOverheadUnknown {
-		return false
-	}
-	if this.RefusesDeletions != that.RefusesDeletions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1617,6 +1637,34 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 
 func (this *DiskStatus) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*DiskStatus)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *DiskQuota) EqualVT(that *DiskQuota) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if !this.LimitingDisk.EqualVT(that.LimitingDisk) {
+		return false
+	}
+	if this.IndexingSpareBytes != that.IndexingSpareBytes {
+		return false
+	}
+	if this.DeletionSpareBytes != that.DeletionSpareBytes {
+		return false
+	}
+	if this.LeaderCount != that.LeaderCount {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *DiskQuota) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*DiskQuota)
 	if !ok {
 		return false
 	}
@@ -1782,7 +1830,7 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	if !this.FirstShard.EqualVT(that.FirstShard) {
 		return false
 	}
-	if !this.LimitingDisk.EqualVT(that.LimitingDisk) {
+	if !this.DiskQuota.EqualVT(that.DiskQuota) {
 		return false
 	}
 	if this.Generation != that.Generation {
@@ -1819,9 +1867,6 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 		return false
 	}
 	if !this.RebuildAttempts.EqualVT(that.RebuildAttempts) {
-		return false
-	}
-	if p, q := this.QuorumSpareBytes, that.QuorumSpareBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3781,18 +3826,6 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RefusesDeletions {
-		i--
-		if m.RefusesDeletions {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.IsOverheadUnknown {
 		i--
 		if m.IsOverheadUnknown {
@@ -3811,6 +3844,16 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.DeletionSpareBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionSpareBytes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.IndexingSpareBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexingSpareBytes))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.RunFileCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunFileCount))
@@ -3853,6 +3896,64 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Level))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *DiskQuota) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *DiskQuota) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *DiskQuota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaderCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCount))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.DeletionSpareBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionSpareBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.IndexingSpareBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IndexingSpareBytes))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.LimitingDisk != nil {
+		size, err := m.LimitingDisk.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4114,13 +4215,6 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuorumSpareBytes != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuorumSpareBytes))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.RebuildAttempts != nil {
 		size, err := m.RebuildAttempts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4202,8 +4296,8 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.LimitingDisk != nil {
-		size, err := m.LimitingDisk.MarshalToSizedBufferVT(dAtA[:i])
+	if m.DiskQuota != nil {
+		size, err := m.DiskQuota.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -4212,7 +4306,7 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0x8a
+		dAtA[i] = 0x92
 	}
 	if m.FirstShard != nil {
 		size, err := m.FirstShard.MarshalToSizedBufferVT(dAtA[:i])
@@ -6551,14 +6645,40 @@ func (m *DiskStatus) SizeVT() (n int) {
 	if m.RunFileCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RunFileCount))
 	}
+	if m.IndexingSpareBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexingSpareBytes))
+	}
+	if m.DeletionSpareBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionSpareBytes))
+	}
 	if m.OverheadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadBytes))
 	}
 	if m.IsOverheadUnknown {
 		n += 3
 	}
-	if m.RefusesDeletions {
-		n += 3
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *DiskQuota) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.LimitingDisk != nil {
+		l = m.LimitingDisk.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IndexingSpareBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IndexingSpareBytes))
+	}
+	if m.DeletionSpareBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionSpareBytes))
+	}
+	if m.LeaderCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6682,8 +6802,8 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 		l = m.FirstShard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.LimitingDisk != nil {
-		l = m.LimitingDisk.SizeVT()
+	if m.DiskQuota != nil {
+		l = m.DiskQuota.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Generation != 0 {
@@ -6713,9 +6833,6 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.RebuildAttempts != nil {
 		l = m.RebuildAttempts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.QuorumSpareBytes != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuorumSpareBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9589,6 +9706,44 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexingSpareBytes", wireType)
+			}
+			m.IndexingSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexingSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionSpareBytes", wireType)
+			}
+			m.DeletionSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverheadBytes", wireType)
@@ -9628,11 +9783,62 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverheadUnknown = bool(v != 0)
-		case 162:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusesDeletions", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			var v int
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DiskQuota) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DiskQuota: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DiskQuota: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitingDisk", wireType)
+			}
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9642,12 +9848,85 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.RefusesDeletions = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LimitingDisk == nil {
+				m.LimitingDisk = &DiskStatus{}
+			}
+			if err := m.LimitingDisk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexingSpareBytes", wireType)
+			}
+			m.IndexingSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexingSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionSpareBytes", wireType)
+			}
+			m.DeletionSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCount", wireType)
+			}
+			m.LeaderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10548,9 +10827,9 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 33:
+		case 34:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LimitingDisk", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskQuota", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10577,10 +10856,10 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.LimitingDisk == nil {
-				m.LimitingDisk = &DiskStatus{}
+			if m.DiskQuota == nil {
+				m.DiskQuota = &DiskQuota{}
 			}
-			if err := m.LimitingDisk.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DiskQuota.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10866,26 +11145,6 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuorumSpareBytes", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QuorumSpareBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18109,6 +18368,44 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexingSpareBytes", wireType)
+			}
+			m.IndexingSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexingSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionSpareBytes", wireType)
+			}
+			m.DeletionSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverheadBytes", wireType)
@@ -18148,11 +18445,62 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverheadUnknown = bool(v != 0)
-		case 162:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RefusesDeletions", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			var v int
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *DiskQuota) UnmarshalVTUnsafe(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: DiskQuota: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: DiskQuota: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitingDisk", wireType)
+			}
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18162,12 +18510,85 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.RefusesDeletions = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LimitingDisk == nil {
+				m.LimitingDisk = &DiskStatus{}
+			}
+			if err := m.LimitingDisk.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IndexingSpareBytes", wireType)
+			}
+			m.IndexingSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IndexingSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletionSpareBytes", wireType)
+			}
+			m.DeletionSpareBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletionSpareBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaderCount", wireType)
+			}
+			m.LeaderCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaderCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19071,9 +19492,9 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 33:
+		case 34:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LimitingDisk", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskQuota", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -19100,10 +19521,10 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.LimitingDisk == nil {
-				m.LimitingDisk = &DiskStatus{}
+			if m.DiskQuota == nil {
+				m.DiskQuota = &DiskQuota{}
 			}
-			if err := m.LimitingDisk.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.DiskQuota.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -19393,26 +19814,6 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 240:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuorumSpareBytes", wireType)
-			}
-			var v int64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QuorumSpareBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

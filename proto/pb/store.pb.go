@@ -145,7 +145,7 @@ func (x ConditionalWriteResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConditionalWriteResponse_Outcome.Descriptor instead.
 func (ConditionalWriteResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type DecideRequest_Action int32
@@ -202,7 +202,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -255,7 +255,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14, 0}
 }
 
 type InspectRequest_Subject int32
@@ -304,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30, 0}
 }
 
 type RequestBatch struct {
@@ -1273,10 +1273,10 @@ type Failure struct {
 	Conflicts []*Cell `protobuf:"bytes,4,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// For OVERLOADED: the cause is a lack of disk space.
 	IsDiskFull bool `protobuf:"varint,30,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
-	// With is_disk_full: the cause is the size of the transaction, not a disk level.
-	IsTooLargeForDisk bool `protobuf:"varint,31,opt,name=is_too_large_for_disk,json=isTooLargeForDisk,proto3" json:"is_too_large_for_disk,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The transaction may be admitted in smaller parts. Without is_disk_full, the limit is that of memory.
+	IsTooLarge    bool `protobuf:"varint,31,opt,name=is_too_large,json=isTooLarge,proto3" json:"is_too_large,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -1344,9 +1344,9 @@ func (x *Failure) GetIsDiskFull() bool {
 	return false
 }
 
-func (x *Failure) GetIsTooLargeForDisk() bool {
+func (x *Failure) GetIsTooLarge() bool {
 	if x != nil {
-		return x.IsTooLargeForDisk
+		return x.IsTooLarge
 	}
 	return false
 }
@@ -1825,10 +1825,8 @@ type PrewriteRequest struct {
 	FirstStartTimestamp uint64 `protobuf:"varint,16,opt,name=first_start_timestamp,json=firstStartTimestamp,proto3" json:"first_start_timestamp,omitempty"`
 	// The size of the rows of all prewrites of the transaction.
 	TransactionBytes int64 `protobuf:"varint,240,opt,name=transaction_bytes,json=transactionBytes,proto3" json:"transaction_bytes,omitempty"`
-	// The columns that all prewrites of the transaction set, delete or notify. A small one omits them.
-	ColumnKeys    []*ColumnKeys `protobuf:"bytes,241,rep,name=column_keys,json=columnKeys,proto3" json:"column_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PrewriteRequest) Reset() {
@@ -1917,83 +1915,6 @@ func (x *PrewriteRequest) GetTransactionBytes() int64 {
 	return 0
 }
 
-func (x *PrewriteRequest) GetColumnKeys() []*ColumnKeys {
-	if x != nil {
-		return x.ColumnKeys
-	}
-	return nil
-}
-
-// ColumnKeys counts the rows in which a transaction notifies the observers of a column.
-type ColumnKeys struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in ObservedColumn. An empty table_prefix stands for all columns without an entry.
-	TablePrefix   []byte `protobuf:"bytes,1,opt,name=table_prefix,json=tablePrefix,proto3" json:"table_prefix,omitempty"`
-	Column        []byte `protobuf:"bytes,2,opt,name=column,proto3" json:"column,omitempty"`
-	RowCount      int64  `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	RowKeyBytes   int64  `protobuf:"varint,4,opt,name=row_key_bytes,json=rowKeyBytes,proto3" json:"row_key_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ColumnKeys) Reset() {
-	*x = ColumnKeys{}
-	mi := &file_cutwater_store_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ColumnKeys) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ColumnKeys) ProtoMessage() {}
-
-func (x *ColumnKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ColumnKeys.ProtoReflect.Descriptor instead.
-func (*ColumnKeys) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *ColumnKeys) GetTablePrefix() []byte {
-	if x != nil {
-		return x.TablePrefix
-	}
-	return nil
-}
-
-func (x *ColumnKeys) GetColumn() []byte {
-	if x != nil {
-		return x.Column
-	}
-	return nil
-}
-
-func (x *ColumnKeys) GetRowCount() int64 {
-	if x != nil {
-		return x.RowCount
-	}
-	return 0
-}
-
-func (x *ColumnKeys) GetRowKeyBytes() int64 {
-	if x != nil {
-		return x.RowKeyBytes
-	}
-	return 0
-}
-
 // ConditionalWriteRequest commits, without a transaction, each value whose version number
 // is greater than that of the value in its cell. Each row takes effect on its own.
 type ConditionalWriteRequest struct {
@@ -2017,7 +1938,7 @@ type ConditionalWriteRequest struct {
 
 func (x *ConditionalWriteRequest) Reset() {
 	*x = ConditionalWriteRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +1950,7 @@ func (x *ConditionalWriteRequest) String() string {
 func (*ConditionalWriteRequest) ProtoMessage() {}
 
 func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +1963,7 @@ func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalWriteRequest.ProtoReflect.Descriptor instead.
 func (*ConditionalWriteRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConditionalWriteRequest) GetRows() []byte {
@@ -2101,7 +2022,7 @@ type ConditionalWriteResponse struct {
 
 func (x *ConditionalWriteResponse) Reset() {
 	*x = ConditionalWriteResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2034,7 @@ func (x *ConditionalWriteResponse) String() string {
 func (*ConditionalWriteResponse) ProtoMessage() {}
 
 func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2047,7 @@ func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalWriteResponse.ProtoReflect.Descriptor instead.
 func (*ConditionalWriteResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ConditionalWriteResponse) GetOutcomes() []ConditionalWriteResponse_Outcome {
@@ -2162,7 +2083,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2095,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2108,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -2226,7 +2147,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2159,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2172,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -2294,7 +2215,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2306,7 +2227,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2319,7 +2240,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -2351,7 +2272,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2363,7 +2284,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2376,7 +2297,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -2423,7 +2344,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2356,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2369,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -2504,7 +2425,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2516,7 +2437,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2529,7 +2450,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -2576,7 +2497,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2509,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2522,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -2622,7 +2543,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2555,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2568,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -2682,7 +2603,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2694,7 +2615,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2707,7 +2628,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DescribeRequest) GetListsReplicas() bool {
@@ -2739,7 +2660,7 @@ type CoordinatorGroup struct {
 
 func (x *CoordinatorGroup) Reset() {
 	*x = CoordinatorGroup{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2751,7 +2672,7 @@ func (x *CoordinatorGroup) String() string {
 func (*CoordinatorGroup) ProtoMessage() {}
 
 func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2764,7 +2685,7 @@ func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorGroup.ProtoReflect.Descriptor instead.
 func (*CoordinatorGroup) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CoordinatorGroup) GetClusterId() uint64 {
@@ -2819,7 +2740,7 @@ type StoreDescription struct {
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2752,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2765,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StoreDescription) GetCoordinatorPosition() *CoordinatorPosition {
@@ -2929,7 +2850,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +2862,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +2875,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -2997,7 +2918,7 @@ type SalvageRequest struct {
 
 func (x *SalvageRequest) Reset() {
 	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3009,7 +2930,7 @@ func (x *SalvageRequest) String() string {
 func (*SalvageRequest) ProtoMessage() {}
 
 func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3022,7 +2943,7 @@ func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
 func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SalvageRequest) GetSource() *ShardDescriptor {
@@ -3083,7 +3004,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3016,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3029,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -3149,7 +3070,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3082,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3095,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -3215,7 +3136,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3148,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3161,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -3274,7 +3195,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3207,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3220,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -3388,7 +3309,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3321,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3334,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -3459,7 +3380,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3471,7 +3392,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3484,7 +3405,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -3535,7 +3456,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3468,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3481,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -3632,7 +3553,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3644,7 +3565,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3657,7 +3578,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -3700,7 +3621,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3633,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3646,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SampleRequest) GetEpoch() uint64 {
@@ -3755,7 +3676,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3767,7 +3688,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3780,7 +3701,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SampleResponse) GetLoadRows() [][]byte {
@@ -3814,7 +3735,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3747,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3760,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -3859,7 +3780,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3871,7 +3792,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3884,7 +3805,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -3909,7 +3830,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3921,7 +3842,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3934,7 +3855,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -3975,7 +3896,7 @@ type AwaitMovesRequest struct {
 
 func (x *AwaitMovesRequest) Reset() {
 	*x = AwaitMovesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +3908,7 @@ func (x *AwaitMovesRequest) String() string {
 func (*AwaitMovesRequest) ProtoMessage() {}
 
 func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +3921,7 @@ func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 type TransferLeaderRequest struct {
@@ -4012,7 +3933,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +3945,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +3958,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -4061,7 +3982,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +3994,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4007,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -4126,7 +4047,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4059,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4072,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -4186,7 +4107,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4119,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4132,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -4239,7 +4160,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4251,7 +4172,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4264,7 +4185,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -4285,7 +4206,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4297,7 +4218,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4310,7 +4231,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -4406,15 +4327,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tcut_range\x18Q \x01(\v2\x1a.cutwater.CutRangeResponseR\bcutRange\x12<\n" +
 	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\x120\n" +
 	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\x12)\n" +
-	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"\x83\x03\n" +
+	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"\xf3\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
 	"\tlocations\x18\x03 \x03(\v2\x17.cutwater.ShardLocationR\tlocations\x12,\n" +
 	"\tconflicts\x18\x04 \x03(\v2\x0e.cutwater.CellR\tconflicts\x12 \n" +
 	"\fis_disk_full\x18\x1e \x01(\bR\n" +
-	"isDiskFull\x120\n" +
-	"\x15is_too_large_for_disk\x18\x1f \x01(\bR\x11isTooLargeForDisk\"y\n" +
+	"isDiskFull\x12 \n" +
+	"\fis_too_large\x18\x1f \x01(\bR\n" +
+	"isTooLarge\"y\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0f\n" +
 	"\vWRONG_STORE\x10\x01\x12\v\n" +
@@ -4466,7 +4388,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\x84\x03\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xd4\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
@@ -4477,15 +4399,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +
 	"freesSpace\x122\n" +
 	"\x15first_start_timestamp\x18\x10 \x01(\x04R\x13firstStartTimestamp\x12,\n" +
-	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytes\x126\n" +
-	"\vcolumn_keys\x18\xf1\x01 \x03(\v2\x14.cutwater.ColumnKeysR\n" +
-	"columnKeys\"\x88\x01\n" +
-	"\n" +
-	"ColumnKeys\x12!\n" +
-	"\ftable_prefix\x18\x01 \x01(\fR\vtablePrefix\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\fR\x06column\x12\x1b\n" +
-	"\trow_count\x18\x03 \x01(\x03R\browCount\x12\"\n" +
-	"\rrow_key_bytes\x18\x04 \x01(\x03R\vrowKeyBytes\"\xe7\x01\n" +
+	"\x11transaction_bytes\x18\xf0\x01 \x01(\x03R\x10transactionBytesJ\x06\b\xf1\x01\x10\xf2\x01\"\xe7\x01\n" +
 	"\x17ConditionalWriteRequest\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12%\n" +
 	"\x0eversion_offset\x18\x02 \x01(\rR\rversionOffset\x12#\n" +
@@ -4707,7 +4621,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -4725,158 +4639,156 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*ReadRequest)(nil),                   // 13: cutwater.ReadRequest
 	(*ReadResponse)(nil),                  // 14: cutwater.ReadResponse
 	(*PrewriteRequest)(nil),               // 15: cutwater.PrewriteRequest
-	(*ColumnKeys)(nil),                    // 16: cutwater.ColumnKeys
-	(*ConditionalWriteRequest)(nil),       // 17: cutwater.ConditionalWriteRequest
-	(*ConditionalWriteResponse)(nil),      // 18: cutwater.ConditionalWriteResponse
-	(*DecideRequest)(nil),                 // 19: cutwater.DecideRequest
-	(*DecideResponse)(nil),                // 20: cutwater.DecideResponse
-	(*ResolveRequest)(nil),                // 21: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),                  // 22: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),                 // 23: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),                   // 24: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),             // 25: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),            // 26: cutwater.FinishClaimRequest
-	(*DescribeRequest)(nil),               // 27: cutwater.DescribeRequest
-	(*CoordinatorGroup)(nil),              // 28: cutwater.CoordinatorGroup
-	(*StoreDescription)(nil),              // 29: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),            // 30: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),                // 31: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil),         // 32: cutwater.HandOverClaimsRequest
-	(*AwaitRetryRequest)(nil),             // 33: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),               // 34: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),              // 35: cutwater.ProgressResponse
-	(*InspectRequest)(nil),                // 36: cutwater.InspectRequest
-	(*InspectResponse)(nil),               // 37: cutwater.InspectResponse
-	(*InspectedEntry)(nil),                // 38: cutwater.InspectedEntry
-	(*BlockedRow)(nil),                    // 39: cutwater.BlockedRow
-	(*SampleRequest)(nil),                 // 40: cutwater.SampleRequest
-	(*SampleResponse)(nil),                // 41: cutwater.SampleResponse
-	(*SplitRequest)(nil),                  // 42: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 43: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 44: cutwater.MoveRequest
-	(*AwaitMovesRequest)(nil),             // 45: cutwater.AwaitMovesRequest
-	(*TransferLeaderRequest)(nil),         // 46: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 47: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 48: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 49: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 50: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 51: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 52: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 53: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 54: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 55: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 56: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 57: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 58: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 59: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 60: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 61: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 62: cutwater.ShardDescriptor
-	(*BulkScanResponse)(nil),              // 63: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 64: cutwater.CutRangeResponse
-	(*CoordinatorPosition)(nil),           // 65: cutwater.CoordinatorPosition
-	(*ShardState)(nil),                    // 66: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 67: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 68: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 69: cutwater.TimestampResponse
+	(*ConditionalWriteRequest)(nil),       // 16: cutwater.ConditionalWriteRequest
+	(*ConditionalWriteResponse)(nil),      // 17: cutwater.ConditionalWriteResponse
+	(*DecideRequest)(nil),                 // 18: cutwater.DecideRequest
+	(*DecideResponse)(nil),                // 19: cutwater.DecideResponse
+	(*ResolveRequest)(nil),                // 20: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),                  // 21: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),                 // 22: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),                   // 23: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),             // 24: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),            // 25: cutwater.FinishClaimRequest
+	(*DescribeRequest)(nil),               // 26: cutwater.DescribeRequest
+	(*CoordinatorGroup)(nil),              // 27: cutwater.CoordinatorGroup
+	(*StoreDescription)(nil),              // 28: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),            // 29: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),                // 30: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil),         // 31: cutwater.HandOverClaimsRequest
+	(*AwaitRetryRequest)(nil),             // 32: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 33: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 34: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 35: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 36: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 37: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 38: cutwater.BlockedRow
+	(*SampleRequest)(nil),                 // 39: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 40: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 41: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 42: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 43: cutwater.MoveRequest
+	(*AwaitMovesRequest)(nil),             // 44: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 45: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 46: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 47: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 48: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 49: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 50: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 51: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 52: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 53: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 54: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 55: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 56: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 57: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 58: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 59: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 60: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 61: cutwater.ShardDescriptor
+	(*BulkScanResponse)(nil),              // 62: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 63: cutwater.CutRangeResponse
+	(*CoordinatorPosition)(nil),           // 64: cutwater.CoordinatorPosition
+	(*ShardState)(nil),                    // 65: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 66: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 67: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 68: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
 	8,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
 	13, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
 	15, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	17, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
-	19, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	21, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	26, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	34, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	52, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	53, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	42, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	43, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	54, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	44, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	46, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	55, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	33, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	56, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	36, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	48, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	50, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	57, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	58, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	59, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	60, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	40, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	45, // 27: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
-	22, // 28: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	25, // 29: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	61, // 30: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	55, // 31: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	32, // 32: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	27, // 33: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	62, // 34: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	31, // 35: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	16, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
+	18, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	20, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	25, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	33, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	51, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	52, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	41, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	42, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	53, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	43, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	45, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	54, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	32, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	55, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	35, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	47, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	49, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	56, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	57, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	58, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	59, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	39, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	44, // 27: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	21, // 28: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	24, // 29: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	60, // 30: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	54, // 31: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	31, // 32: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	26, // 33: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	61, // 34: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	30, // 35: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
 	9,  // 36: cutwater.Response.failure:type_name -> cutwater.Failure
 	14, // 37: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	18, // 38: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	20, // 39: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	35, // 40: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	23, // 41: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	62, // 42: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	37, // 43: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	49, // 44: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	51, // 45: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	63, // 46: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	64, // 47: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	29, // 48: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	41, // 49: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	17, // 38: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	19, // 39: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	34, // 40: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	22, // 41: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	61, // 42: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	36, // 43: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	48, // 44: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	50, // 45: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	62, // 46: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	63, // 47: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	28, // 48: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	40, // 49: cutwater.Response.sample:type_name -> cutwater.SampleResponse
 	0,  // 50: cutwater.Failure.code:type_name -> cutwater.Failure.Code
 	10, // 51: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
 	11, // 52: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	62, // 53: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	61, // 53: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
 	11, // 54: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
 	12, // 55: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
 	11, // 56: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
 	12, // 57: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
 	11, // 58: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	16, // 59: cutwater.PrewriteRequest.column_keys:type_name -> cutwater.ColumnKeys
-	1,  // 60: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 61: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 62: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	24, // 63: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	11, // 64: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	24, // 65: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	28, // 66: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	65, // 67: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	30, // 68: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	28, // 69: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	66, // 70: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	62, // 71: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	62, // 72: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	52, // 73: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	56, // 74: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	26, // 75: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	39, // 76: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 77: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	38, // 78: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	52, // 79: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	38, // 80: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	38, // 81: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	56, // 82: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	62, // 83: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	67, // 84: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	47, // 85: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	57, // 86: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 87: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	68, // 88: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 89: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	69, // 90: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	89, // [89:91] is the sub-list for method output_type
-	87, // [87:89] is the sub-list for method input_type
-	87, // [87:87] is the sub-list for extension type_name
-	87, // [87:87] is the sub-list for extension extendee
-	0,  // [0:87] is the sub-list for field type_name
+	1,  // 59: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 60: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 61: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	23, // 62: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	11, // 63: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	23, // 64: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	27, // 65: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	64, // 66: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	29, // 67: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	27, // 68: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	65, // 69: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	61, // 70: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	61, // 71: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	51, // 72: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	55, // 73: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	25, // 74: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	38, // 75: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 76: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	37, // 77: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	51, // 78: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	37, // 79: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	37, // 80: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	55, // 81: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	61, // 82: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	66, // 83: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	46, // 84: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	56, // 85: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 86: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	67, // 87: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 88: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	68, // 89: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	88, // [88:90] is the sub-list for method output_type
+	86, // [86:88] is the sub-list for method input_type
+	86, // [86:86] is the sub-list for extension type_name
+	86, // [86:86] is the sub-list for extension extendee
+	0,  // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4931,7 +4843,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -463,7 +463,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.IsDiskFull = m.IsDiskFull
-	r.IsTooLargeForDisk = m.IsTooLargeForDisk
+	r.IsTooLarge = m.IsTooLarge
 	if rhs := m.Locations; rhs != nil {
 		tmpContainer := make([]*ShardLocation, len(rhs))
 		for k, v := range rhs {
@@ -677,13 +677,6 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 		copy(tmpContainer, rhs)
 		r.DrainedObservers = tmpContainer
 	}
-	if rhs := m.ColumnKeys; rhs != nil {
-		tmpContainer := make([]*ColumnKeys, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.ColumnKeys = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -692,34 +685,6 @@ func (m *PrewriteRequest) CloneVT() *PrewriteRequest {
 }
 
 func (m *PrewriteRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ColumnKeys) CloneVT() *ColumnKeys {
-	if m == nil {
-		return (*ColumnKeys)(nil)
-	}
-	r := new(ColumnKeys)
-	r.RowCount = m.RowCount
-	r.RowKeyBytes = m.RowKeyBytes
-	if rhs := m.TablePrefix; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.TablePrefix = tmpBytes
-	}
-	if rhs := m.Column; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.Column = tmpBytes
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ColumnKeys) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -2683,7 +2648,7 @@ func (this *Failure) EqualVT(that *Failure) bool {
 	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
-	if this.IsTooLargeForDisk != that.IsTooLargeForDisk {
+	if this.IsTooLarge != that.IsTooLarge {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2939,56 +2904,11 @@ func (this *PrewriteRequest) EqualVT(that *PrewriteRequest) bool {
 	if this.TransactionBytes != that.TransactionBytes {
 		return false
 	}
-	if len(this.ColumnKeys) != len(that.ColumnKeys) {
-		return false
-	}
-	for i, vx := range this.ColumnKeys {
-		vy := that.ColumnKeys[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ColumnKeys{}
-			}
-			if q == nil {
-				q = &ColumnKeys{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *PrewriteRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PrewriteRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ColumnKeys) EqualVT(that *ColumnKeys) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if string(this.TablePrefix) != string(that.TablePrefix) {
-		return false
-	}
-	if string(this.Column) != string(that.Column) {
-		return false
-	}
-	if this.RowCount != that.RowCount {
-		return false
-	}
-	if this.RowKeyBytes != that.RowKeyBytes {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ColumnKeys) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ColumnKeys)
 	if !ok {
 		return false
 	}
@@ -5271,9 +5191,9 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsTooLargeForDisk {
+	if m.IsTooLarge {
 		i--
-		if m.IsTooLargeForDisk {
+		if m.IsTooLarge {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -5771,20 +5691,6 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ColumnKeys) > 0 {
-		for iNdEx := len(m.ColumnKeys) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ColumnKeys[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0xf
-			i--
-			dAtA[i] = 0x8a
-		}
-	}
 	if m.TransactionBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TransactionBytes))
 		i--
@@ -5848,63 +5754,6 @@ func (m *PrewriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimestamp))
 		i--
 		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ColumnKeys) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ColumnKeys) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ColumnKeys) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RowKeyBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowKeyBytes))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.RowCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowCount))
-		i--
-		dAtA[i] = 0x18
-	}
-	if len(m.Column) > 0 {
-		i -= len(m.Column)
-		copy(dAtA[i:], m.Column)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Column)))
-		i--
-		dAtA[i] = 0x12
-	}
-	if len(m.TablePrefix) > 0 {
-		i -= len(m.TablePrefix)
-		copy(dAtA[i:], m.TablePrefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TablePrefix)))
-		i--
-		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -8595,7 +8444,7 @@ func (m *Failure) SizeVT() (n int) {
 	if m.IsDiskFull {
 		n += 3
 	}
-	if m.IsTooLargeForDisk {
+	if m.IsTooLarge {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8800,36 +8649,6 @@ func (m *PrewriteRequest) SizeVT() (n int) {
 	}
 	if m.TransactionBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TransactionBytes))
-	}
-	if len(m.ColumnKeys) > 0 {
-		for _, e := range m.ColumnKeys {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ColumnKeys) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.TablePrefix)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.Column)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.RowCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowCount))
-	}
-	if m.RowKeyBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowKeyBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12244,7 +12063,7 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 			m.IsDiskFull = bool(v != 0)
 		case 31:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTooLargeForDisk", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTooLarge", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -12261,7 +12080,7 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsTooLargeForDisk = bool(v != 0)
+			m.IsTooLarge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13576,197 +13395,6 @@ func (m *PrewriteRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TransactionBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 241:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ColumnKeys", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ColumnKeys = append(m.ColumnKeys, &ColumnKeys{})
-			if err := m.ColumnKeys[len(m.ColumnKeys)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ColumnKeys) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ColumnKeys: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ColumnKeys: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TablePrefix", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TablePrefix = append(m.TablePrefix[:0], dAtA[iNdEx:postIndex]...)
-			if m.TablePrefix == nil {
-				m.TablePrefix = []byte{}
-			}
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Column", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Column = append(m.Column[:0], dAtA[iNdEx:postIndex]...)
-			if m.Column == nil {
-				m.Column = []byte{}
-			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowCount", wireType)
-			}
-			m.RowCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RowCount |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowKeyBytes", wireType)
-			}
-			m.RowKeyBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RowKeyBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21308,7 +20936,7 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsDiskFull = bool(v != 0)
 		case 31:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsTooLargeForDisk", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTooLarge", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -21325,7 +20953,7 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsTooLargeForDisk = bool(v != 0)
+			m.IsTooLarge = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22613,191 +22241,6 @@ func (m *PrewriteRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TransactionBytes |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 241:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ColumnKeys", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ColumnKeys = append(m.ColumnKeys, &ColumnKeys{})
-			if err := m.ColumnKeys[len(m.ColumnKeys)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ColumnKeys) UnmarshalVTUnsafe(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ColumnKeys: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ColumnKeys: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TablePrefix", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TablePrefix = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 2:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Column", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Column = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowCount", wireType)
-			}
-			m.RowCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RowCount |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowKeyBytes", wireType)
-			}
-			m.RowKeyBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RowKeyBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -11,12 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// A store of a run has little data, and so the least reserve, 128 MiB.
-const (
-	// fullDiskBytes refuses new work only, and exhaustedDiskBytes all but flushes and elections.
-	fullDiskBytes      = 100 << 20
-	exhaustedDiskBytes = 20 << 20
-)
+// fullDiskBytes of free space reject new work only. A store of a run has little data, and so a
+// reserve of about 128 MiB, of which it has preallocated half.
+const fullDiskBytes = 36 << 20
 
 func listOverloadFaults() []sustainedFault {
 	return []sustainedFault{
@@ -68,7 +65,7 @@ func (r *run) checkOneFullDisk() error {
 		return err
 	}
 	store := r.cluster.processes[name]
-	defer limitDisks(exhaustedDiskBytes, store)()
+	defer limitDisks(1, store)()
 	return runSteps(
 		func() error { return r.restartStores(store) },
 		r.checkProgress,

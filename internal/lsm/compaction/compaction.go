@@ -35,7 +35,7 @@ type Compaction struct {
 	// view has the partitions as they were planned.
 	view        *lsm.View
 	maxRunCount int
-	purpose     diskspace.Purpose
+	priority    diskspace.Priority
 	// collector has no filter in a merge or a pruning.
 	collector Collector
 	// pruner is nil except in a pruning.
@@ -161,7 +161,7 @@ func (c *Compaction) startRun(ctx context.Context) (err error) {
 		err = c.finishFile()
 	}
 	if c.writer == nil {
-		c.writer = directory.NewRunWriter(ctx, c.purpose, c.collector.Timestamp)
+		c.writer = directory.NewRunWriter(ctx, table.WritePolicy{Priority: c.priority, IsThrottled: true}, c.collector.Timestamp)
 	}
 	return err
 }
@@ -175,12 +175,9 @@ func (c *Compaction) finishFile() error {
 	return err
 }
 
-// HasTasks reports whether the compaction changes or inspects any partition. Call it after Write.
-func (c *Compaction) HasTasks() bool { return len(c.tasks) > 0 }
-
-// MeasureFiles returns the size of the new files, the inputs' share of their files, and
-// the size of the files that Install would free, because no other run uses them.
-func (c *Compaction) MeasureFiles() (writtenBytes, inputBytes, freedBytes int64) {
+// measureInputs returns the inputs' share of their files, and the size of the files that Install
+// would free, because no other run uses them.
+func (c *Compaction) measureInputs() (inputBytes, freedBytes int64) {
 	replacedBytes := map[*table.File]int64{}
 	for _, t := range c.tasks {
 		inputBytes += t.inputs.CountDiskBytes()
@@ -193,7 +190,7 @@ func (c *Compaction) MeasureFiles() (writtenBytes, inputBytes, freedBytes int64)
 			freedBytes += f.DiskBytes
 		}
 	}
-	return c.outputs.CountDiskBytes(), inputBytes, freedBytes
+	return inputBytes, freedBytes
 }
 
 // Install applies the result of Write. Like lsm.Tree.Flush, it needs one caller at a time.

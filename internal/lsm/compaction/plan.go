@@ -58,13 +58,13 @@ func needsSplit(p *lsm.Partition, partitionBytes int64) bool {
 }
 
 func newCompaction(tree *lsm.Tree, collector Collector) *Compaction {
-	return &Compaction{tree: tree, view: tree.OpenFlushedView(), maxRunCount: getMaxRunCount(tree), purpose: diskspace.Compaction, collector: collector}
+	return &Compaction{tree: tree, view: tree.OpenFlushedView(), maxRunCount: getMaxRunCount(tree), priority: diskspace.Background, collector: collector}
 }
 
 // addRewrites adds a task for each partition that has inputs, until the batch is
 // full. On a nearly full disk it takes one partition only.
 func (c *Compaction) addRewrites(selectInputs func(partitionIndex int) table.Runs) *Compaction {
-	limitBytes := min(MaxBatchBytes, c.tree.Directory.Options.Disk.GetSpareBytes(diskspace.Compaction)/2)
+	limitBytes := min(MaxBatchBytes, c.tree.Directory.Options.Disk.GetSpareBytes(diskspace.Background)/2)
 	for index := range c.view.Partitions {
 		if inputs := selectInputs(index); len(inputs) > 0 {
 			if limitBytes -= inputs.Summarize().Total.ByteCount; limitBytes < 0 && len(c.tasks) > 0 {
@@ -95,13 +95,14 @@ func PlanCollection(tree *lsm.Tree, collector Collector, keys ...[]byte) *Compac
 		}
 	}
 	if c.addRewrites(func(index int) table.Runs { return inputs[index] }); c.isReclamation() {
-		c.purpose = diskspace.Reclamation
+		c.priority = diskspace.Reclamation
 	}
 	return c
 }
 
 // isReclamation reports whether the estimated output of a collection fits on the disk, and is
-// smaller than the files that the collection frees.
+// smaller than the files that the collection frees. One that drops most of its input counts too, since
+// it is a step toward freeing the files that it shares with other partitions.
 func (c *Compaction) isReclamation() bool {
 	var outputBytes int64
 	for _, t := range c.tasks {
@@ -111,8 +112,8 @@ func (c *Compaction) isReclamation() bool {
 		}
 		outputBytes += int64((1 - estimate.ByteShare) * float64(t.inputs.CountDiskBytes()))
 	}
-	_, _, freedBytes := c.MeasureFiles()
-	return outputBytes < min(freedBytes, c.tree.Directory.Options.Disk.GetSpareBytes(diskspace.Reclamation))
+	inputBytes, freedBytes := c.measureInputs()
+	return outputBytes < min(max(freedBytes, inputBytes/2), c.tree.Directory.Options.Disk.GetSpareBytes(diskspace.Reclamation))
 }
 
 // PlanInspection returns a compaction that writes no file. It splits the partitions that

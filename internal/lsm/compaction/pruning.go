@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// minPrunedShare is the least share of a file that its pruning must free, and
-	// minCriticalPrunedShare that on a critical disk.
-	minPrunedShare, minCriticalPrunedShare = 1.0 / 16, 1.0 / 1024
+	// preferredPrunedShare is the least share of a file that its pruning should free. Without such a
+	// file, a disk that takes only deletions accepts minPrunedShare.
+	preferredPrunedShare, minPrunedShare = 1.0 / 16, 1.0 / 1024
 	// maxPruningReadFactor bounds the bytes that a pruning reads for each byte of its inputs,
 	// since it reads the whole partitions that a file spans.
 	maxPruningReadFactor = 256
@@ -25,10 +25,10 @@ const (
 // single files of the partitions that have keys, without the garbage for which
 // Collector.IsPrunable holds. It needs space only for the rest of one file, and then frees that
 // file, whereas a collection frees a flush file only with the last partition that uses it.
-// Write selects the files, and may find none.
+// Write selects the files, and returns diskspace.ErrNoSpace if it finds none.
 func PlanPruning(tree *lsm.Tree, collector Collector, keys ...[]byte) *Compaction {
 	c := newCompaction(tree, Collector{})
-	c.purpose = diskspace.Reclamation
+	c.priority = diskspace.Reclamation
 	c.pruner = &pruner{collector: collector, options: &tree.Directory.Options, partitions: c.view.Partitions, keys: keys}
 	return c
 }
@@ -120,22 +120,23 @@ func (p *pruner) estimateRemainder(ctx context.Context, candidate *pruningCandid
 	return int64(byteCount), nil
 }
 
-// selectTasks returns the tasks for a batch of files with garbage, whose remainders fit on the disk.
-func (p *pruner) selectTasks(ctx context.Context) (tasks []task, err error) {
+func (p *pruner) selectTasks(ctx context.Context) ([]task, error) {
+	tasks, err := p.selectFiles(ctx, preferredPrunedShare)
+	if err == nil && len(tasks) == 0 && p.options.Disk.GetSpareBytes(diskspace.Background) < 0 {
+		tasks, err = p.selectFiles(ctx, minPrunedShare)
+	}
+	if err == nil && len(tasks) == 0 {
+		return nil, diskspace.ErrNoSpace
+	}
+	return tasks, err
+}
+
+// selectFiles returns the tasks for a batch of files with minShare of garbage, whose remainders fit on the disk.
+func (p *pruner) selectFiles(ctx context.Context, minShare float64) (tasks []task, err error) {
 	isSelected := map[*table.File]bool{}
 	var batchBytes int64
-	disk, minShare := p.options.Disk, minPrunedShare
-	sharedLimitBytes := max(disk.GetSpareBytes(diskspace.AcceptedWork), disk.GetSpareBytes(diskspace.Deletion)/2)
-	if disk.IsCritical() {
-		minShare, sharedLimitBytes = minCriticalPrunedShare, disk.GetSpareBytes(diskspace.DeletionReplication)
-	}
 	for _, candidate := range p.listCandidates() {
-		limitBytes := disk.GetSpareBytes(diskspace.Reclamation)
-		// A file that a split has shared stays until the other tree has rewritten its runs too. The
-		// remainder includes those runs, so the space for them is left after this step.
-		if candidate.runs.Summarize().Total.ByteCount < candidate.file.LiveBytes.Load() {
-			limitBytes = sharedLimitBytes
-		}
+		limitBytes := p.options.Disk.GetSpareBytes(diskspace.Reclamation)
 		if len(isSelected) > 0 {
 			// The output must be small enough for a later pruning.
 			if limitBytes = min(MaxBatchBytes, limitBytes/2) - batchBytes; candidate.file.DiskBytes > limitBytes {

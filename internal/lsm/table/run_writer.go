@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -17,9 +16,9 @@ type RunWriter struct {
 }
 
 // NewRunWriter is CreateFile for several runs.
-func (d *Directory) NewRunWriter(ctx context.Context, purpose diskspace.Purpose, collectedTimestamp uint64) *RunWriter {
+func (d *Directory) NewRunWriter(ctx context.Context, policy WritePolicy, collectedTimestamp uint64) *RunWriter {
 	writer := d.CreateFile(ctx, collectedTimestamp)
-	writer.purpose = purpose
+	writer.policy = policy
 	return &RunWriter{Writer: writer}
 }
 

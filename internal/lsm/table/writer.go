@@ -24,6 +24,18 @@ const maxUnsyncedBytes = 4 << 20
 // third of the time at most, however slow it is.
 const compactionPauseFactor = 2
 
+// WritePolicy says how a Writer shares the space and the time of the disk.
+type WritePolicy struct {
+	Priority                   diskspace.Priority
+	WaitsForSpace, IsThrottled bool
+}
+
+// The policies of flushes and of received snapshots.
+var (
+	FlushPolicy    = WritePolicy{Priority: diskspace.Reclamation, WaitsForSpace: true}
+	SnapshotPolicy = WritePolicy{Priority: diskspace.Reclamation}
+)
+
 // Writer writes one run. Call Finish or Abort.
 type Writer struct {
 	ctx           context.Context
@@ -35,7 +47,7 @@ type Writer struct {
 	// countedBytes is the writer's part of Directory.fileBytes.
 	countedBytes int64
 
-	purpose    diskspace.Purpose
+	policy     WritePolicy
 	blockBytes int
 	// Keys at or below collectedTimestamp do not count as uncollected.
 	collectedTimestamp uint64
@@ -56,9 +68,9 @@ type Writer struct {
 }
 
 // CreateFile starts a run whose keys have been collected up to collectedTimestamp,
-// which may be zero. Cancelling ctx makes the writer fail. Its purpose is diskspace.Snapshot.
+// which may be zero. Cancelling ctx makes the writer fail. It has SnapshotPolicy.
 func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *Writer {
-	w := &Writer{ctx: ctx, directory: d, purpose: diskspace.Snapshot, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.Options.BlockBytes}
+	w := &Writer{ctx: ctx, directory: d, policy: SnapshotPolicy, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.Options.BlockBytes}
 	// Collected runs are most of the data, and larger blocks compress better.
 	if collectedTimestamp != 0 {
 		w.blockBytes *= 2
@@ -138,14 +150,14 @@ func (w *Writer) setCountedBytes(byteCount int64) {
 }
 
 func (w *Writer) requestSpace(byteCount int64) error {
-	if w.purpose == diskspace.Flush {
-		return w.directory.Options.Disk.AwaitSpace(w.ctx, w.purpose, byteCount)
+	if w.policy.WaitsForSpace {
+		return w.directory.Options.Disk.WaitForSpace(w.ctx, w.policy.Priority, byteCount)
 	}
-	return w.directory.Options.Disk.CheckSpace(w.purpose, byteCount)
+	return w.directory.Options.Disk.CheckSpace(w.policy.Priority, byteCount)
 }
 
 func (w *Writer) syncOutput() error {
-	if w.purpose != diskspace.Compaction && w.purpose != diskspace.Reclamation {
+	if !w.policy.IsThrottled {
 		return w.output.SyncData()
 	}
 	w.directory.compactionSyncMutex.Lock()

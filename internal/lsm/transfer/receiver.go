@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
@@ -187,7 +186,7 @@ func (r *Receiver) OpenPartitions(descriptors []lsm.PartitionDescriptor, lower [
 		}
 	}
 	partitions, err := r.directory.OpenPartitions(descriptors)
-	r.entries = r.directory.NewFlushWriter(r.ctx, diskspace.Snapshot, partitions, lower)
+	r.entries = r.directory.NewFlushWriter(r.ctx, table.SnapshotPolicy, partitions, lower)
 	return err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -14,7 +15,7 @@ import (
 
 // startBackfill continues each backfill whose queue has room. The caller has locked the indexes.
 func (d *Dispatcher) startBackfill(l *leader.Leader, queues *notification.Queues) {
-	if steps := queues.PlanBackfills(); len(steps) > 0 && d.Admission.AdmitBulkWork() == nil {
+	if steps := queues.PlanBackfills(); len(steps) > 0 && d.Admission.IsAdmitting(admission.Bulk) {
 		l.RecordRequest()
 		l.StartJob(leader.JobBackfill, func() {
 			for _, step := range steps {

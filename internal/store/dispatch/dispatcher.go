@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/notification"
@@ -20,13 +19,12 @@ import (
 // Config has the dependencies of a Dispatcher.
 type Config struct {
 	// MaxBacklog is the number of notified rows at which a queue spills or throttles writes.
-	MaxBacklog   int
-	MemoryBudget memory.Budget
-	Replicas     *replica.Set
-	Leaders      *leader.Set
-	Admission    *admission.Controller
-	Router       *routing.Router
-	Events       *events.Counters
+	MaxBacklog int
+	Replicas   *replica.Set
+	Leaders    *leader.Set
+	Admission  *admission.Controller
+	Router     *routing.Router
+	Events     *events.Counters
 }
 
 // Dispatcher serves the notifications of all shards that one store leads.
@@ -60,6 +58,7 @@ func (d *Dispatcher) MaintainQueues(pass leader.MaintenancePass) {
 		d.queueMemoryLimit = d.getQueueMemoryLimit()
 	}
 	d.claims.Expire(pass.Time)
+	backlogRowCount := 0
 	for _, l := range pass.Leaders {
 		state := l.Replica.GetState()
 		queues := l.LockIndexes().Notifications
@@ -70,7 +69,11 @@ func (d *Dispatcher) MaintainQueues(pass leader.MaintenancePass) {
 		if !replica.IsRestoring(state) {
 			d.startBackfill(l, queues)
 		}
+		backlogRowCount += queues.CountThrottlingRows()
 		l.UnlockIndexes()
+	}
+	if pass.IsFull {
+		d.Admission.SetBacklog(int64(backlogRowCount))
 	}
 }
 
@@ -91,10 +94,7 @@ func (d *Dispatcher) getWaiters(observer string) *claimWaiters {
 	return value.(*claimWaiters)
 }
 
-// notificationBudgetDivisor gives notifications an eighth of the store's memory budget.
-const notificationBudgetDivisor = 8
-
-// getQueueMemoryLimit divides that share among the queues that the store's replicas can have.
+// getQueueMemoryLimit divides the memory for notifications among the queues that the store's replicas can have.
 // Followers count too: their leaders, on stores with as many replicas, apply the same limit.
 func (d *Dispatcher) getQueueMemoryLimit() int64 {
 	queueCount := int64(0)
@@ -106,5 +106,5 @@ func (d *Dispatcher) getQueueMemoryLimit() int64 {
 			}
 		}
 	}
-	return d.MemoryBudget.GetBytes() / notificationBudgetDivisor / max(queueCount, 1)
+	return d.Admission.GetNotificationMemoryBytes() / max(queueCount, 1)
 }

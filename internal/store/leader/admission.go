@@ -1,59 +1,111 @@
 package leader
 
 import (
+	"errors"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// admitWrite is the admission of every client write: it returns an OVERLOADED failure if rows must
-// not be written now. usesReserve and freesSpace are as in admission.Controller.CheckWriteSpace. The
-// backlog limits of drainedObservers do not apply. The caller does not hold the mutex.
-func (l *Leader) admitWrite(rows mvcc.Batch, usesReserve, freesSpace bool, drainedObservers ...string) error {
-	err := l.set.Admission.CheckWriteSpace(rows, usesReserve, freesSpace)
-	if err == nil {
-		err = l.checkBacklogs(rows, drainedObservers)
+// admitWrite sets the reservation of a prewrite or a conditional write, whose rows are valid.
+// The caller does not hold the mutex.
+func (l *Leader) admitWrite(c *Call, rows mvcc.Batch, rowCount int) (err error) {
+	request := admission.Request{Class: getWriteClass(c.Request), ByteCount: int64(len(rows)), Notifications: l.measureNotifications(rows)}
+	if prewrite := c.GetPrewrite(); prewrite != nil {
+		request.Transaction = admission.Transaction{
+			StartTimestamp: prewrite.StartTimestamp, PrimaryRow: prewrite.PrimaryRow, ByteCount: prewrite.TransactionBytes,
+			DrainedObservers: prewrite.DrainedObservers, StartRow: c.Start, EndRow: c.End,
+		}
 	}
-	if err != nil {
+	// The backlog of a frozen shard must not hide the failure of AdmitCall.
+	if request.Notifications.ThrottledCount > 0 && !l.isFrozen {
+		drainedObservers, isBulk, deadline := request.Transaction.DrainedObservers, c.GetConditionalWrite().GetIsBulk(), c.Deadline
+		request.AdmitToShard = func() error {
+			if err := l.checkBacklogs(rows, drainedObservers); err != nil || !isBulk {
+				return err
+			}
+			return l.admitBulkWrite(deadline, rows, rowCount)
+		}
+	}
+	if c.Reservation, err = l.set.Admission.Admit(request); err != nil && !errors.Is(err, pb.ErrPending) {
 		l.set.Events.Record(events.Overload, 1)
 	}
 	return err
 }
 
-// checkBacklogs refuses writes that make work for observers while the engine's compactions
-// lag, or an observer that throttles writes does. An observer's own writes end its lag, so
-// its backlog never refuses them, even if they notify it. Nor does it refuse a correction of
-// the rows on which it has failed.
-func (l *Leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error {
+func getWriteClass(request *pb.Request) admission.Class {
+	prewrite := request.GetPrewrite()
+	switch {
+	case request.GetConditionalWrite().GetUsesDiskReserve():
+		// No observer writes conditionally, so the reserve is for deletions.
+		return admission.Reclaim
+	case prewrite == nil || (!prewrite.UsesDiskReserve && hasMutation(prewrite.Rows, addsData)):
+		return admission.Normal
+	case prewrite.FreesSpace:
+		return admission.Reclaim
+	default:
+		return admission.Indexing
+	}
+}
+
+func (l *Leader) measureNotifications(rows mvcc.Batch) (total admission.Notifications) {
 	for _, column := range l.Replica.GetState().ObservedColumns {
-		l.mutex.Lock()
-		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && l.indexes.Notifications.IsFull(column.Observer) &&
-			admission.HasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool {
-				return mvcc.IsObserved(column, row, mutation) && !l.indexes.Notifications.HasFailedRow(column.Observer, row)
-			})
-		l.mutex.Unlock()
-		if (!isFull && !l.set.Engine.IsCompactionLagging()) || !notifiesObserver(rows, column) {
+		if !notification.HasTableRows(l.Shard, column) {
 			continue
 		}
+		hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool {
+			if mvcc.IsObserved(column, row, mutation) {
+				memoryBytes, diskBytes := notification.EstimateSize(column.Observer, row)
+				total.MemoryBytes, total.DiskBytes = total.MemoryBytes+memoryBytes, total.DiskBytes+diskBytes
+				if column.ThrottlesWrites {
+					total.ThrottledCount++
+				}
+			}
+			return false
+		})
+	}
+	return total
+}
+
+// checkBacklogs rejects writes that notify an observer that throttles writes, while its backlog is
+// full. An observer's own writes end its lag, so its backlog never rejects them, even if they notify
+// it. Nor does it reject a correction of the rows on which it has failed.
+func (l *Leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	queues := l.indexes.Notifications
+	for _, column := range l.Replica.GetState().ObservedColumns {
+		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && queues.IsFull(column.Observer) &&
+			hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool {
+				return mvcc.IsObserved(column, row, mutation) && !queues.HasFailedRow(column.Observer, row)
+			})
 		if isFull {
-			return l.refuseForBacklog(column.Observer, drainedObservers)
+			queues.RecordWaitingObservers(column.Observer, drainedObservers)
+			return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, %s", l.Shard.Id, queues.DescribeBacklog(column.Observer))
 		}
-		return l.set.Admission.NewCompactionLagFailure()
 	}
 	return nil
 }
 
-// refuseForBacklog records that drainedObservers wait for observer, and returns the failure.
-func (l *Leader) refuseForBacklog(observer string, drainedObservers []string) error {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.indexes.Notifications.RecordWaitingObservers(observer, drainedObservers)
-	return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, %s", l.Shard.Id, l.indexes.Notifications.DescribeBacklog(observer))
+func notifiesObserver(rows mvcc.Batch, column *pb.ObservedColumn) bool {
+	return hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool { return mvcc.IsObserved(column, row, mutation) })
 }
 
-func notifiesObserver(rows mvcc.Batch, column *pb.ObservedColumn) bool {
-	return admission.HasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool { return mvcc.IsObserved(column, row, mutation) })
+func addsData(_ []byte, mutation mvcc.Mutation) bool {
+	return mutation.Operation != mvcc.OperationDelete && mutation.Operation != mvcc.OperationReadLock
+}
+
+func hasMutation(rows mvcc.Batch, matches func(row []byte, mutation mvcc.Mutation) bool) bool {
+	for row, mutations := range rows.All() {
+		for mutation := range mutations.All() {
+			if matches(row, mutation) {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -17,14 +17,14 @@ const bulkQueueDelay = 500 * time.Millisecond
 
 // admitBulkWrite waits for room in the window of each observer that throttles writes to
 // rows. The caller does not hold the mutex.
-func (l *Leader) admitBulkWrite(c Call, rows mvcc.Batch, rowCount int) error {
+func (l *Leader) admitBulkWrite(deadline time.Time, rows mvcc.Batch, rowCount int) error {
 	schedule := l.set.Router.GetSchedule()
 	for _, column := range l.Replica.GetState().ObservedColumns {
 		if !column.ThrottlesWrites || !notifiesObserver(rows, column) {
 			continue
 		}
 		for !l.tryAdmitBulkRows(column.Observer, rowCount, schedule) {
-			if time.Now().After(c.Deadline) {
+			if time.Now().After(deadline) {
 				return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, observer %q has no capacity for bulk writes: earlier rows are not processed yet", l.Shard.Id, column.Observer)
 			}
 			if rpc.Sleep(l.Context, schedule.GetTickDelay(time.Now())) != nil {

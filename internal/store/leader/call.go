@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -20,6 +21,8 @@ type Call struct {
 	Batch ReadBatch
 	// AdmittedRestore is the result of AdmitCall.
 	AdmittedRestore *pb.RestoreState
+	// Reservation is that of an admitted write. Stream.Respond releases it.
+	Reservation admission.Reservation
 	// IsInline is set while a write runs on the goroutine that reads Stream. That goroutine
 	// calls commit.Pipeline.Flush afterwards.
 	IsInline bool

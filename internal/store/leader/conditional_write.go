@@ -12,18 +12,14 @@ import (
 )
 
 // newConditionalWrite validates and admits a request.
-func (l *Leader) newConditionalWrite(c Call, request *pb.ConditionalWriteRequest) (concurrency.Operation, error) {
+func (l *Leader) newConditionalWrite(c *Call, request *pb.ConditionalWriteRequest) (concurrency.Operation, error) {
 	span, err := mvcc.Batch(request.Rows).Validate(c.Start, c.End)
 	if err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: %v", err)
 	}
 	operation, err := concurrency.NewConditionalWrite(request, span)
 	if err == nil {
-		// No observer writes conditionally, so the reserve is for deletions.
-		err = l.admitWrite(request.Rows, request.UsesDiskReserve, request.UsesDiskReserve)
-	}
-	if err == nil && request.IsBulk {
-		err = l.admitBulkWrite(c, request.Rows, span.RowCount)
+		err = l.admitWrite(c, request.Rows, span.RowCount)
 	}
 	if err != nil {
 		return nil, err

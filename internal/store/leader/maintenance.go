@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -84,8 +85,8 @@ func (l *Leader) runMaintenance(now time.Time) {
 	l.reads.mutex.Lock()
 	defer l.reads.mutex.Unlock()
 	l.reads.load.update(now)
-	// A rollup only makes reads faster, and so gets no space of an exhausted disk.
-	if len(l.reads.rollups) > 0 && l.reads.stableTimestamp != 0 && l.set.Admission.CheckDisks(pb.DiskStatus_EXHAUSTED) == nil {
+	// A rollup only makes reads faster, and so gets none of the space for deletions.
+	if len(l.reads.rollups) > 0 && l.reads.stableTimestamp != 0 && l.set.Admission.IsAdmitting(admission.Indexing) {
 		l.StartJob(jobRollUp, l.writeRollups)
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // newPrewrite validates and admits a request.
-func (l *Leader) newPrewrite(c Call, request *pb.PrewriteRequest) (concurrency.Operation, error) {
+func (l *Leader) newPrewrite(c *Call, request *pb.PrewriteRequest) (concurrency.Operation, error) {
 	span, err := mvcc.Batch(request.Rows).Validate(c.Start, c.End)
 	if err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "prewrite: %v", err)
@@ -16,7 +16,7 @@ func (l *Leader) newPrewrite(c Call, request *pb.PrewriteRequest) (concurrency.O
 	if primary, others := lock.Partition(lock.PrimaryRow, mvcc.GetSuccessor(lock.PrimaryRow)); primary != nil && others != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "prewrite: primary row %q must have a request of its own", lock.PrimaryRow)
 	}
-	if err := l.admitWrite(lock.Rows, request.UsesDiskReserve, request.FreesSpace, request.DrainedObservers...); err != nil {
+	if err := l.admitWrite(c, lock.Rows, span.RowCount); err != nil {
 		return nil, err
 	}
 	l.sampleWrites(lock)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -75,9 +76,11 @@ func (l *Leader) ImportChunk(c Call, command *pb.ImportCommand) error {
 	if err := mvcc.ValidateChunk(command.Chunk, c.Start, c.End); err != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "import: %v", err)
 	}
-	if err := l.set.Admission.AdmitBulkWork(); err != nil {
+	reservation, err := l.set.Admission.Admit(admission.Request{Class: admission.Bulk, ByteCount: int64(command.Chunk.SizeVT())})
+	if err != nil {
 		return err
 	}
+	defer reservation.Release()
 	return l.Propose(&pb.Command{Effect: &pb.Command_Import{Import: command}})
 }
 

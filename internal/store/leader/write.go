@@ -2,8 +2,10 @@ package leader
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
@@ -15,7 +17,15 @@ import (
 // ServeWrite evaluates an admitted prewrite, decision, resolution or conditional write, and
 // submits its change. It responds to the call, possibly after it has returned.
 func (l *Leader) ServeWrite(c Call) {
-	operation, err := l.newOperation(c)
+	operation, err := l.newOperation(&c)
+	if errors.Is(err, pb.ErrPending) {
+		// The delayed response does not retain the rows.
+		rejected := Call{Request: &pb.Request{Id: c.Id}, Stream: c.Stream}
+		time.AfterFunc(admission.RetryDelay, func() { rejected.Stream.Respond(rejected, nil, pb.ErrPending) })
+		return
+	} else if err == nil {
+		c.AdmittedRestore, err = l.AdmitCall(c)
+	}
 	if err != nil {
 		c.Stream.Respond(c, nil, err)
 		return
@@ -30,7 +40,7 @@ func (l *Leader) ServeWrite(c Call) {
 	})
 }
 
-func (l *Leader) newOperation(c Call) (concurrency.Operation, error) {
+func (l *Leader) newOperation(c *Call) (concurrency.Operation, error) {
 	switch body := c.Body.(type) {
 	case *pb.Request_Prewrite:
 		return l.newPrewrite(c, body.Prewrite)

@@ -14,6 +14,22 @@ const (
 	stepWeightDivisor = 8
 )
 
+// EstimateSize returns the memory of one notification, and its size in a checkpoint.
+func EstimateSize(observer string, row []byte) (memoryBytes, diskBytes int64) {
+	const framingBytes = 16
+	return int64(memoryPerWeight * (len(row) + notificationOverhead)), int64(len(row) + len(observer) + framingBytes)
+}
+
+// CountThrottlingRows counts the rows that wait for observers that throttle writes, and are not blocked.
+func (s *Queues) CountThrottlingRows() (rowCount int) {
+	for _, column := range s.Columns {
+		if q := s.byObserver[column.Observer]; q != nil && column.ThrottlesWrites {
+			rowCount += len(q.rows) - len(q.blocked) - q.backfilledCount
+		}
+	}
+	return rowCount
+}
+
 // SetMemoryLimit bounds the memory of each observer's queue, in addition to the backlog limit.
 func (s *Queues) SetMemoryLimit(byteCount int64) {
 	s.maxWeight = int(max(byteCount/memoryPerWeight, minWeightLimit))

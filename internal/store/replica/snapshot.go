@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -77,8 +76,7 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 // FreeSpaceForSnapshot deletes the replica that the snapshot would replace, if the disk
 // holds only one of the two. The sender's log no longer reaches that replica, so a majority
 // has committed more than it has. The restart record keeps the bounds of its promises.
-func (s *Set) FreeSpaceForSnapshot(shard *pb.ShardDescriptor, bulkBytes int64) {
-	lackingBytes := bulkBytes - s.Engine.Disk.GetSpareBytes(diskspace.Snapshot)
+func (s *Set) FreeSpaceForSnapshot(shard *pb.ShardDescriptor, lackingBytes int64) {
 	if r := s.FindShardReplica(shard); r != nil && lackingBytes > 0 && lackingBytes <= r.Storage.Tree.GetStatus().DiskBytes {
 		s.destroyReplicaAndLog(r, 0, nil, func() bool { return s.findMergeTarget(r) == nil && !r.isSalvageSource.Load() }, s.host.DiscardLog)
 	}

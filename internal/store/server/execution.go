@@ -16,11 +16,11 @@ const (
 	scopeStore scope = iota
 	// scopeLeader needs the leader of the request's rows, even if it is frozen or not ready.
 	scopeLeader
-	// scopeShard and the following ones also need leader.Leader.AdmitCall.
+	// scopeShard and scopeScan also need leader.Leader.AdmitCall.
 	scopeShard
 	// scopeScan is repeated by the client if a restore has advanced during the request.
 	scopeScan
-	// scopeWrite has no function: leader.Leader.ServeWrite responds once the write is applied.
+	// scopeWrite has no function: leader.Leader.ServeWrite admits the write, and responds once it is applied.
 	scopeWrite
 )
 
@@ -38,7 +38,7 @@ type call struct {
 	leader *leader.Leader
 }
 
-// executeCall is the path of every admitted request. l is the result of leader.Set.FindLeader.
+// executeCall is the path of every request. l is the result of leader.Set.FindLeader.
 func (s *clientStream) executeCall(c leader.Call, l *leader.Leader) {
 	h, isKnown := handlers[reflect.TypeOf(c.Body)]
 	if !isKnown {
@@ -47,7 +47,7 @@ func (s *clientStream) executeCall(c leader.Call, l *leader.Leader) {
 	var err error
 	if h.scope >= scopeLeader && l == nil {
 		err = pb.ErrWrongStore
-	} else if h.scope >= scopeShard {
+	} else if h.scope == scopeShard || h.scope == scopeScan {
 		c.AdmittedRestore, err = l.AdmitCall(c)
 	}
 	switch {
@@ -66,7 +66,7 @@ func (s *clientStream) executeCall(c leader.Call, l *leader.Leader) {
 
 // Respond implements leader.Stream. It is called once for each call.
 func (s *clientStream) Respond(c leader.Call, response *pb.Response, err error) {
-	s.server.Admission.ReleaseWriteMemory(c.Request)
+	c.Reservation.Release()
 	if err != nil {
 		response = &pb.Response{Failure: s.server.newFailure(c.Start, err)}
 	} else if c.GetRead() != nil {

@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -27,9 +26,6 @@ func (s *clientStream) scheduleRequests(requests []*pb.Request) {
 	defer s.server.Pipeline.Flush()
 	writes, gets := map[*leader.Leader][]*pb.Request{}, map[*leader.Leader][]*pb.Request{}
 	for _, request := range requests {
-		if !s.admitRequest(request, deadline) {
-			continue
-		}
 		switch l := s.server.Leaders.FindLeader(request); {
 		case l != nil && l.IsReady() && isSmallWrite(request):
 			writes[l] = append(writes[l], request)
@@ -57,21 +53,6 @@ func (s *clientStream) scheduleRequests(requests []*pb.Request) {
 
 func (s *clientStream) newCall(request *pb.Request, deadline time.Time) leader.Call {
 	return leader.Call{Request: request, Context: s.ctx, Stream: s, Deadline: deadline}
-}
-
-// admitRequest reserves the memory and disk space of request, or else responds to it.
-func (s *clientStream) admitRequest(request *pb.Request, deadline time.Time) bool {
-	if err := s.server.Admission.AdmitTransaction(request, s.server); err != nil {
-		// The delayed response does not retain the rows.
-		rejected := s.newCall(&pb.Request{Id: request.Id}, deadline)
-		time.AfterFunc(admission.RetryDelay, func() { s.Respond(rejected, nil, err) })
-		return false
-	}
-	if !s.server.Admission.ReserveWriteMemory(request) {
-		s.Respond(s.newCall(request, deadline), nil, pb.ErrPending)
-		return false
-	}
-	return true
 }
 
 func isSmallWrite(request *pb.Request) bool {

@@ -8,8 +8,8 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -76,20 +76,4 @@ func (s *Server) locateRows(row []byte) []*pb.ShardLocation {
 		locations = append(locations, &pb.ShardLocation{Shard: r.GetShard(), LeaderNodeId: r.Group.GetLeaderNodeID()})
 	}
 	return locations
-}
-
-// FindShardState implements admission.Shards.
-func (s *Server) FindShardState(row []byte) *pb.ShardState {
-	if r := s.Replicas.FindReplica(row); r != nil {
-		return r.GetState()
-	}
-	return nil
-}
-
-// FindCachedShardID implements admission.Shards.
-func (s *Server) FindCachedShardID(row []byte) uint64 { return s.Router.FindCachedShardID(row) }
-
-// ListLockingTransactions implements admission.Shards.
-func (s *Server) ListLockingTransactions() map[uint64]bool {
-	return s.Leaders.ListLockingTransactions()
 }

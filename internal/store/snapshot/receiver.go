@@ -24,8 +24,8 @@ const maxConcurrentSnapshots = 4
 type Target interface {
 	// CheckSnapshot fails if a snapshot with state cannot become the replica id now.
 	CheckSnapshot(id raftlog.ID, state *pb.ShardState) error
-	// FreeSpaceForSnapshot is called when the disk cannot hold a snapshot of bulkBytes.
-	FreeSpaceForSnapshot(shard *pb.ShardDescriptor, bulkBytes int64)
+	// FreeSpaceForSnapshot is called when the disk lacks lackingBytes for a snapshot.
+	FreeSpaceForSnapshot(shard *pb.ShardDescriptor, lackingBytes int64)
 	// InstallSnapshot makes a received snapshot durable, and starts its replica.
 	InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error
 }
@@ -66,9 +66,11 @@ type transferSink struct {
 	*Receiver
 	id raftlog.ID
 	// checkpoint has the state of the header, until the sender's final one arrives.
-	checkpoint  *pb.Checkpoint
-	staging     *staging
-	resumeToken []byte
+	checkpoint   *pb.Checkpoint
+	staging      *staging
+	resumeToken  []byte
+	disk         *diskspace.Budget
+	diskPriority diskspace.Priority
 	// fileIndex and runList collect the parts in which they arrive.
 	fileIndex []byte
 	runList   pb.RunList
@@ -83,6 +85,11 @@ func (r *Receiver) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.Snapsho
 	}
 	if err := r.Target.CheckSnapshot(sink.id, sink.checkpoint.State); err != nil {
 		return nil, err
+	}
+	// A voter may use the headroom: full disks keep a short log, and it must catch up there too.
+	sink.disk, sink.diskPriority = r.Engine.Disk, diskspace.Reclamation
+	if sink.checkpoint.State.Shard.Membership.FindReplica(sink.id.Replica).GetIsLearner() {
+		sink.diskPriority = diskspace.Background
 	}
 	select {
 	case r.slots <- struct{}{}:
@@ -105,9 +112,9 @@ func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err 
 	if sink.staging, missingBytes, err = sink.staged.begin(origin, bulkBytes, transfer.NewReceiver(sink.ctx, sink.Engine.Directory), canResume); err != nil {
 		return err
 	}
-	if err := sink.Engine.Disk.CheckSpace(diskspace.Snapshot, missingBytes); err != nil {
+	if err := sink.disk.CheckSpace(sink.diskPriority, missingBytes); err != nil {
 		sink.staging.discard()
-		sink.Target.FreeSpaceForSnapshot(sink.checkpoint.State.Shard, bulkBytes)
+		sink.Target.FreeSpaceForSnapshot(sink.checkpoint.State.Shard, bulkBytes-sink.disk.GetSpareBytes(sink.diskPriority))
 		return err
 	}
 	return sink.useReceiver(0, func(receiver *transfer.Receiver) error {
@@ -121,7 +128,10 @@ func (sink *transferSink) GetResumeToken() []byte { return sink.resumeToken }
 
 // useReceiver gives the space back at once if it has run out.
 func (sink *transferSink) useReceiver(byteCount int, use func(*transfer.Receiver) error) error {
-	err := sink.staging.useReceiver(byteCount, use)
+	err := sink.disk.CheckSpace(sink.diskPriority, int64(byteCount))
+	if err == nil {
+		err = sink.staging.useReceiver(byteCount, use)
+	}
 	if errors.Is(err, diskspace.ErrNoSpace) {
 		sink.staging.discard()
 	}

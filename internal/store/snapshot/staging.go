@@ -6,12 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/store/admission"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -198,7 +197,7 @@ func (t *stagingTable) discardIdle(lifetime time.Duration) {
 // ExpireStagedFiles runs until the store stops.
 func (r *Receiver) ExpireStagedFiles() {
 	rpc.Repeat(r.ctx, stagingExpiryInterval, func() {
-		if admission.GetDiskLevel(r.Engine.Disk, 0) == pb.DiskStatus_OK {
+		if r.Engine.Disk.GetSpareBytes(diskspace.Rebalance) >= 0 {
 			r.DiscardIdleTransfers(stagingLifetime)
 		} else {
 			r.DiscardIdleTransfers(lowDiskStagingLifetime)

@@ -7,7 +7,6 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/events"
 )
 
@@ -22,14 +21,14 @@ func (s *Shard) PauseCollections() (resume func()) {
 }
 
 func (s *Shard) inspectPartitions() error {
-	_, err := s.compact(func(collector compaction.Collector) *compaction.Compaction {
+	_, err := s.runCompaction(func(collector compaction.Collector) *compaction.Compaction {
 		return compaction.PlanInspection(s.Tree, collector)
 	})
 	return err
 }
 
 func (s *Shard) mergeRuns() error {
-	_, err := s.compact(func(compaction.Collector) *compaction.Compaction { return compaction.PlanMerge(s.Tree) })
+	_, err := s.runCompaction(func(compaction.Collector) *compaction.Compaction { return compaction.PlanMerge(s.Tree) })
 	return err
 }
 
@@ -46,7 +45,7 @@ func (s *Shard) removeGarbage(due []*compaction.PartitionStatus) error {
 			batchCount, batchDiskBytes = index+1, batchDiskBytes+p.DiskBytes
 		}
 	}
-	if s.engine.Disk.GetSpareBytes(diskspace.Snapshot) < batchDiskBytes {
+	if s.engine.Disk.GetSpareBytes(diskspace.Background) < batchDiskBytes {
 		if err := s.pruneFiles(keys); !errors.Is(err, diskspace.ErrNoSpace) {
 			return err
 		}
@@ -57,22 +56,15 @@ func (s *Shard) removeGarbage(due []*compaction.PartitionStatus) error {
 // pruneFiles rewrites some files of the partitions that have keys. It returns
 // diskspace.ErrNoSpace if none of those with garbage fits.
 func (s *Shard) pruneFiles(keys [][]byte) error {
-	plan := func(collector compaction.Collector) *compaction.Compaction {
+	_, err := s.runCompaction(func(collector compaction.Collector) *compaction.Compaction {
 		return compaction.PlanPruning(s.Tree, collector, keys...)
-	}
-	// A pruning has checked the space for the files that it does not free.
-	_, err := s.runCompaction(plan, func(planned *compaction.Compaction) error {
-		if !planned.HasTasks() {
-			return diskspace.ErrNoSpace
-		}
-		return nil
 	})
 	return err
 }
 
 // CollectPartitions rewrites some of the partitions that have keys, without their garbage.
 func (s *Shard) CollectPartitions(keys ...[]byte) error {
-	droppedCount, err := s.compact(func(collector compaction.Collector) *compaction.Compaction {
+	droppedCount, err := s.runCompaction(func(collector compaction.Collector) *compaction.Compaction {
 		return compaction.PlanCollection(s.Tree, collector, keys...)
 	})
 	if err == nil && s.source.IsLeader() {
@@ -82,23 +74,14 @@ func (s *Shard) CollectPartitions(keys ...[]byte) error {
 	return err
 }
 
-func (s *Shard) compact(plan func(compaction.Collector) *compaction.Compaction) (droppedCount int64, err error) {
-	return s.runCompaction(plan, func(planned *compaction.Compaction) error {
-		return admission.CheckCompactionGrowth(s.engine.Disk, planned)
-	})
-}
-
 // runCompaction gives plan the safe point of the runs on disk. The applied one may be ahead of
-// them, and a restart would return to theirs. An error of checkOutput discards the compaction.
-func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compaction, checkOutput func(*compaction.Compaction) error) (droppedCount int64, err error) {
+// them, and a restart would return to theirs.
+func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compaction) (droppedCount int64, err error) {
 	s.catalogMutex.Lock()
 	ctx, planned := s.rangeContext, plan(newCollector(s.storedState.Load()))
 	s.catalogMutex.Unlock()
 	defer planned.Close()
 	if droppedCount, err = planned.Write(ctx); err != nil {
-		return 0, err
-	}
-	if err := checkOutput(planned); err != nil {
 		return 0, err
 	}
 	s.catalogMutex.Lock()

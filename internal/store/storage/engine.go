@@ -136,14 +136,6 @@ func (e *Engine) GetFileUsage() (dataBytes, runFileCount int64) {
 	return e.Disk.GetFileTotals(engineDirectoryName).ByteCount, e.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount
 }
 
-// GetUnexaminedBytes returns the flushed writes that a stored safe point has yet to pass.
-func (e *Engine) GetUnexaminedBytes() (byteCount int64, isKnown bool) {
-	if totals := e.totals.Load(); totals != nil {
-		return totals.unexaminedBytes, true
-	}
-	return 0, false
-}
-
 // IsCompactionLagging reports whether a partition has OverloadRunCount runs that wait for a merge.
 func (e *Engine) IsCompactionLagging() bool { return e.isCompactionLagging.Load() }
 

@@ -12,9 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/store/admission"
 	"github.com/cutwater/cutwater/internal/store/events"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -80,6 +78,7 @@ func (s *Scheduler) StartDueJobs() (shardCount int) {
 	for _, shard := range s.listShards() {
 		shards = append(shards, shardStatus{shard, shard.Tree.GetStatus()})
 	}
+	s.engine.reserveFlushSpace()
 	s.startFlushes(shards)
 	s.startCompactions(shards)
 	return len(shards)
@@ -106,7 +105,7 @@ func (s *Scheduler) startJob(slots chan struct{}, isRunning *atomic.Bool, job fu
 func (s *Scheduler) startFlushes(shards []shardStatus) {
 	slices.SortFunc(shards, func(first, second shardStatus) int { return cmp.Compare(second.ActiveBytes, first.ActiveBytes) })
 	flushBytes, _ := s.engine.getMemtableLimits()
-	excessBytes := -min(flushBytes, max(admission.GetDiskFlushBytes(s.engine.Disk), SmallMemtableBytes))
+	excessBytes := -min(flushBytes, s.engine.getDiskFlushBytes())
 	for _, shard := range shards {
 		excessBytes += shard.ActiveBytes
 	}
@@ -146,10 +145,15 @@ func (s *Scheduler) startCompactions(shards []shardStatus) {
 	}
 	// A collection makes a merge needless, and so comes first. But it takes long, so the two
 	// alternate in a replica, and one slot stays free for merges.
+	collectionSlotCount := cap(s.compactionSlots) - 1
+	if s.garbageShare == criticalDiskGarbageShare {
+		// The headroom holds the output of one.
+		collectionSlotCount = 1
+	}
 	for _, collection := range s.due {
 		shard := s.measured[collection.shardIndex].Shard
 		isPaused := shard.transferCount.Load() > 0 && s.garbageShare == maxGarbageShare
-		if isAvailable[shard] && !isPaused && len(s.compactionSlots) < cap(s.compactionSlots)-1 && (!shard.wasCollecting || !shard.stats.needsMerge) {
+		if isAvailable[shard] && !isPaused && len(s.compactionSlots) < collectionSlotCount && (!shard.wasCollecting || !shard.stats.needsMerge) {
 			due := s.listDuePartitions(collection.shardIndex)
 			start(shard, true, func() error { return shard.removeGarbage(due) })
 		}
@@ -164,12 +168,7 @@ func (s *Scheduler) startCompactions(shards []shardStatus) {
 }
 
 func (s *Scheduler) updateStats(shards []shardStatus) {
-	changeCount, garbageShare := s.engine.Directory.GetChangeCount(), maxGarbageShare
-	if s.engine.Disk.IsCritical() {
-		garbageShare = criticalDiskGarbageShare
-	} else if admission.GetDiskLevel(s.engine.Disk, 0) != pb.DiskStatus_OK {
-		garbageShare = lowDiskGarbageShare
-	}
+	changeCount, garbageShare := s.engine.Directory.GetChangeCount(), s.engine.getGarbageShare()
 	hasNewReplica := slices.ContainsFunc(shards, func(shard shardStatus) bool { return shard.stats.partitions == nil })
 	if changeCount == s.changeCount && garbageShare == s.garbageShare && !hasNewReplica {
 		return

@@ -30,8 +30,8 @@ func TestShardElectsLeaderAfterSnapshotWithoutSpaceWhileStoreIsDown(t *testing.T
 		writeRows("missed", 8)
 		stopped.Stop()
 
-		// A snapshot leaves 64 MiB free. This one has about 1.25 MiB, and the old replica 1 MiB.
-		lagging.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 64<<20 + 640<<10, TotalBytes: 1 << 40})
+		// A voter's snapshot leaves 8 MiB free. This one has about 1.25 MiB, and the old replica 1 MiB.
+		lagging.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 8<<20 + 640<<10, TotalBytes: 1 << 40})
 		lagging.Start()
 		f.WaitForMessages("the leader offers a snapshot", 1, func(m fixture.Message) bool { return m.OffersSnapshot(fixture.FirstShardID) })
 		time.Sleep(5 * time.Second)

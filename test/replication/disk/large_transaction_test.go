@@ -13,12 +13,11 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
 // setAvailableMebibytes sets the free space of each store, and waits for the heartbeats. Under
-// 384 MiB, a disk is full at 128 MiB and exhausted at 43 MiB.
+// 384 MiB, a disk is full at 128 MiB, and takes only deletions below 64 MiB.
 func setAvailableMebibytes(f *fixture.Fixture, mebibyteCounts ...uint64) {
 	for index, node := range f.StoreNodes {
 		node.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: mebibyteCounts[index] << 20, TotalBytes: 1 << 40})
@@ -128,18 +127,18 @@ func processBacklog(f *fixture.Fixture, o observer.Observer, rowCount int, avail
 	}
 }
 
-// With 45 MiB free, a run may write about 5 MiB.
+// With 85 MiB free, a run may write about 5 MiB.
 func TestObserverBatchThatIsTooLargeForTheDisksIsBisected(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
-		require.NoError(t, processBacklog(f, newExpandingObserver(2), 4, 45)())
+		require.NoError(t, processBacklog(f, newExpandingObserver(2), 4, 85)())
 	})
 }
 
 func TestObserverRowThatIsTooLargeForTheDisksWaitsForSpace(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
-		waitForRows := processBacklog(f, newExpandingObserver(6), 1, 45)
+		waitForRows := processBacklog(f, newExpandingObserver(6), 1, 85)
 		require.ErrorContains(t, waitForRows(), "admits at most")
 		setAvailableMebibytes(f, 300, 300, 300)
 		require.NoError(t, waitForRows())
@@ -167,36 +166,29 @@ func TestLargeObserverRunThatOnlyDeletesIsRefusedIfItDoesNotFit(t *testing.T) {
 			}
 		})
 		err := processBacklog(f, deleting, 1, 40)()
-		knownbug.ExpectFailure(t, "uncounted-large-write-exhausts-disk-reserve", func(t require.TestingT) {
-			require.ErrorContains(t, err, client.ErrDiskFull.Error())
-		})
+		require.ErrorContains(t, err, client.ErrDiskFull.Error())
 	})
 }
 
-// Admission reserves no space for the runs of accepted rows. The 40 MiB stand for what the runs of
-// earlier rows have left.
-func TestAcceptedBacklogIsProcessedWithoutAddedDiskSpace(t *testing.T) {
+// Failure: every replica holds all notifications of the commit in memory until the leader spills them.
+func TestTransactionWhoseNotificationsExceedTheirMemoryIsRejected(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		waitForRows := processBacklog(f, newExpandingObserver(0), 2, 40)
-		errorWhileExhausted := waitForRows()
-		setAvailableMebibytes(f, 300, 300, 300)
-		require.NoError(t, waitForRows())
-		knownbug.ExpectFailure(t, "backlog-beyond-disk-reserve-stalls-wait", func(t require.TestingT) {
-			require.NoError(t, errorWhileExhausted)
-		})
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		registerFourObservers(f)
+		// Each row takes 40 KiB of the 512 MiB.
+		require.ErrorIs(t, commitRowsWithLongKeys(f, 14_000), client.ErrTooLarge)
+		require.NoError(t, commitRowsWithLongKeys(f, 1000))
 	})
 }
 
-// The observed column sorts after more columns than a prewrite lists.
-func TestDiskAdmissionCountsNotificationsOfUnlistedColumn(t *testing.T) {
+func TestDiskAdmissionCountsOnlyObservedColumnsAmongMany(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		registerFourObservers(f)
 		setAvailableMebibytes(f, 45, 45, 45)
-		commitColumn := func(column string, otherColumnCount int) error {
+		commitColumn := func(column string) error {
 			return commitMutations(f, f.Ctx, func(transaction client.ReadWriter) {
-				for index := range otherColumnCount {
+				for index := range 100 {
 					transaction.Delete(client.Key{Table: fixture.TableName, Row: "a", Column: fmt.Sprint("other", index)})
 				}
 				for index := range 1000 {
@@ -204,8 +196,8 @@ func TestDiskAdmissionCountsNotificationsOfUnlistedColumn(t *testing.T) {
 				}
 			})
 		}
-		require.ErrorIs(t, commitColumn(fixture.PlainColumn, 100), client.ErrTooLargeForDisk)
-		require.NoError(t, commitColumn("unobserved", 1))
+		require.ErrorIs(t, commitColumn(fixture.PlainColumn), client.ErrTooLargeForDisk)
+		require.NoError(t, commitColumn("unobserved"))
 	})
 }
 

@@ -1,14 +1,11 @@
 package admission
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -43,8 +40,11 @@ type lockHolder struct {
 	admissionTime time.Time
 	// countedRanges has the rows of the requests in byteCount.
 	countedRanges []rowRange
-	// drainedObservers is that of the holder's lockOwner.
+	// notifications is the sum for those requests.
+	notifications Notifications
+	// drainedObservers and diskShareBytes are those of the first lockOwner.
 	drainedObservers string
+	diskShareBytes   int64
 	// unavailableShardID is zero unless the holder is orphaned: that shard, of its primary row, did
 	// not answer the last check. Its locks can then last as long as that outage.
 	unavailableShardID uint64
@@ -65,6 +65,9 @@ type lockOwner struct {
 	primaryShardID uint64
 	// requestedRows is the range of its prewrite.
 	requestedRows rowRange
+	notifications Notifications
+	// diskShareBytes is the disk space that one transaction may currently reserve.
+	diskShareBytes int64
 }
 
 // admit reports whether a transaction may lock byteCount more. listLocking returns the
@@ -85,12 +88,14 @@ func (b *lockBudget) admit(startTimestamp uint64, owner lockOwner, byteCount, li
 		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, owner, limitBytes, now) {
 			return false
 		}
-		holder.admissionTime, holder.drainedObservers = now, strings.Clone(owner.drainedObservers)
+		holder.admissionTime, holder.drainedObservers, holder.diskShareBytes = now, strings.Clone(owner.drainedObservers), owner.diskShareBytes
 	}
 	if b.holders == nil {
 		b.holders = map[uint64]lockHolder{}
 	}
 	holder.byteCount, holder.countedRanges = holder.byteCount+byteCount, append(holder.countedRanges, owner.requestedRows)
+	holder.notifications.MemoryBytes += owner.notifications.MemoryBytes
+	holder.notifications.DiskBytes += owner.notifications.DiskBytes
 	b.holders[startTimestamp], b.byteCount = holder, b.byteCount+byteCount
 	return true
 }
@@ -104,6 +109,13 @@ func (b *lockBudget) removeFinished(isLocking map[uint64]bool, now time.Time) {
 		}
 		return isFinished
 	})
+}
+
+// getHolder returns the zero value for a transaction that is no holder.
+func (b *lockBudget) getHolder(startTimestamp uint64) lockHolder {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.holders[startTimestamp]
 }
 
 // mustDelay reports whether a limit is reached by holders of which one is older than startTimestamp.
@@ -146,37 +158,6 @@ func (b *lockBudget) recordPrimaryCheck(startTimestamp, unavailableShardID uint6
 		holder.unavailableShardID = unavailableShardID
 		b.holders[startTimestamp] = holder
 	}
-}
-
-// Shards is what the admission of a prewrite looks up about a store's shards.
-type Shards interface {
-	// FindShardState returns the state of the local replica that holds row, or nil.
-	FindShardState(row []byte) *pb.ShardState
-	// FindCachedShardID returns zero if the shard of row, on any store, is unknown.
-	FindCachedShardID(row []byte) uint64
-	// ListLockingTransactions returns the start timestamps of the locks in the led shards.
-	ListLockingTransactions() map[uint64]bool
-}
-
-// AdmitTransaction fails if request is a prewrite that the disk reservations or the lock budget do
-// not admit. The caller then drops the request, and sends the failure after RetryDelay.
-func (c *Controller) AdmitTransaction(request *pb.Request, shards Shards) error {
-	prewrite := request.GetPrewrite()
-	if prewrite == nil {
-		return nil
-	}
-	byteCount, err := int64(len(prewrite.Rows)), c.reserveDiskSpace(request.Start, prewrite, shards)
-	// A small prewrite never waits. That of a refused transaction would only write a lock to be rolled back.
-	if byteCount < minBudgetedLockBytes && (err == nil || errors.Is(err, pb.ErrPending)) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	owner := lockOwner{strings.Join(prewrite.DrainedObservers, " "), shards.FindCachedShardID(prewrite.PrimaryRow), rowRange{string(request.Start), string(request.End)}}
-	if !c.lockBudget.admit(prewrite.StartTimestamp, owner, byteCount, c.MemoryBudget.Scale(maxLockBytes), time.Now(), shards.ListLockingTransactions) {
-		return pb.ErrPending
-	}
-	return nil
 }
 
 // RecordPrimaryCheck records the shard of a transaction's primary row that did not respond to a

@@ -16,7 +16,7 @@ const (
 	MaxUnsentBytes = 256 << 20
 	// minCountedBytes exempts small responses, whose number a stream bounds.
 	minCountedBytes = 64 << 10
-	// RetryDelay passes before the client is told to repeat a discarded read or prewrite.
+	// RetryDelay passes before the client is told to repeat a discarded read or write.
 	RetryDelay = 100 * time.Millisecond
 )
 

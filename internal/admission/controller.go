@@ -1,0 +1,151 @@
+// Package admission decides whether a store has the memory and the disk space for a request.
+//
+// Every write enters through Controller.Admit, and leaves through Reservation.Release. The size of a
+// read is known only afterwards, so a StreamBudget admits its response instead. The package has no
+// I/O and no goroutine.
+package admission
+
+import (
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// maxWriteBytes bounds the writes that a store is serving concurrently, under the default
+// memory budget. The last one may exceed it, so that any size is admitted.
+const maxWriteBytes = 256 << 20
+
+// Class orders writes by how long they are admitted while the disks fill.
+type Class int
+
+// The classes, in the order in which they are rejected.
+const (
+	// Bulk is a chunk of a restore or a step of a backfill. It is also rejected while compactions lag.
+	Bulk Class = iota
+	// Normal is a client's write. It is rejected once a disk is full.
+	Normal
+	// Indexing completes accepted writes, and may use the reserve.
+	Indexing
+	// Reclaim frees space, and may use the headroom.
+	Reclaim
+)
+
+// Request describes a write.
+type Request struct {
+	Class Class
+	// ByteCount is the size of the encoded rows.
+	ByteCount     int64
+	Notifications Notifications
+	// Transaction is zero unless the request is a prewrite.
+	Transaction Transaction
+	// AdmitToShard, if not nil, applies the limits of the request's shard. It may wait.
+	AdmitToShard func() error
+}
+
+// Notifications measures the notifications that a commit of some rows creates.
+type Notifications struct {
+	// ThrottledCount counts those of observers that throttle writes.
+	ThrottledCount         int64
+	MemoryBytes, DiskBytes int64
+}
+
+// Engine is what a Controller measures of the storage engine.
+type Engine interface {
+	// IsOpen must hold for calls of GetMemtableBytes and GetOverheadBytes.
+	IsOpen() bool
+	GetMemtableBytes() int64
+	GetOverheadBytes() int64
+	GetFileUsage() (dataBytes, runFileCount int64)
+	IsCompactionLagging() bool
+}
+
+// Config has the dependencies of a Controller.
+type Config struct {
+	StoreName    string
+	Disk         *diskspace.Budget
+	MemoryBudget memory.Budget
+	Engine       Engine
+	// FindShardID returns zero if the shard of row, on any store, is unknown. It must not block.
+	FindShardID func(row []byte) uint64
+	// ListLockingTransactions returns the start timestamps of the locks in the led shards.
+	ListLockingTransactions func() map[uint64]bool
+}
+
+// Controller admits the requests of one store. It is safe for concurrent use.
+type Controller struct {
+	Config
+	// diskQuota is the last argument of SetDiskQuota.
+	diskQuota               atomic.Pointer[pb.DiskQuota]
+	diskReservations        diskReservations
+	backlog                 backlog
+	lockBudget              lockBudget
+	writeBytes, unsentBytes atomic.Int64
+	readSlots               chan struct{}
+}
+
+// NewController returns a controller without reservations.
+func NewController(config Config) *Controller {
+	return &Controller{Config: config, readSlots: make(chan struct{}, config.MemoryBudget.Scale(maxEngineReads))}
+}
+
+// Reservation is the memory and the disk space of an admitted write. The zero value holds none.
+type Reservation struct {
+	controller             *Controller
+	memoryBytes, diskBytes int64
+}
+
+// Admit reserves what request needs. It returns pb.ErrPending if the request must be repeated after
+// RetryDelay, once others have released their reservations, and any other failure for the client.
+func (c *Controller) Admit(request Request) (Reservation, error) {
+	reservation, err := Reservation{controller: c, memoryBytes: request.ByteCount}, error(pb.ErrPending)
+	if c.writeBytes.Add(request.ByteCount)-request.ByteCount < c.MemoryBudget.Scale(maxWriteBytes) {
+		err = c.checkLimits(&request)
+	}
+	if err != nil {
+		reservation.Release()
+		return Reservation{}, err
+	}
+	reservation.diskBytes = countDiskBytes(request.ByteCount, request.Notifications)
+	c.diskReservations.admittedBytes.Add(reservation.diskBytes)
+	return reservation, nil
+}
+
+// checkLimits ends with the limits that record the request.
+func (c *Controller) checkLimits(request *Request) error {
+	shareBytes, err := c.checkDiskSpace(request)
+	if err != nil {
+		return err
+	}
+	if (request.Class == Bulk || request.Notifications.MemoryBytes > 0) && c.Engine.IsCompactionLagging() {
+		return pb.NewFailure(pb.Failure_OVERLOADED, "compactions on store %q are lagging", c.StoreName)
+	}
+	if request.AdmitToShard != nil {
+		if err := request.AdmitToShard(); err != nil {
+			return err
+		}
+	}
+	if err := c.admitTransaction(request, shareBytes); err != nil {
+		return err
+	}
+	c.backlog.addRows(request.Notifications.ThrottledCount, request.ByteCount)
+	return nil
+}
+
+// IsAdmitting reports whether Admit would admit a write of class whose size is negligible.
+func (c *Controller) IsAdmitting(class Class) bool {
+	return c.checkLimits(&Request{Class: class}) == nil
+}
+
+// Release is called once, when the write has been applied or has failed. Its disk space stays
+// reserved until the quota reflects the write.
+func (r Reservation) Release() {
+	if r.controller != nil {
+		r.controller.writeBytes.Add(-r.memoryBytes)
+		r.controller.diskReservations.releasedBytes.Add(r.diskBytes)
+	}
+}
+
+// GetWriteBytes returns the size of the writes that are being served.
+func (c *Controller) GetWriteBytes() int64 { return c.writeBytes.Load() }

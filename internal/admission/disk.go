@@ -1,0 +1,154 @@
+package admission
+
+import (
+	"cmp"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A write takes space on the followers' disks too, and through its observers on all disks. So a store
+// admits by a pb.DiskQuota, which the coordinators derive from the disks that any shard needs for a
+// quorum. Each store that leads shards on those disks reserves from an equal share of it.
+
+const (
+	// rowCopyCount is how often a disk may hold a written row at one time: in the log, as a lock in a
+	// checkpoint and in the one that replaces it, and in a run. A notification is only in the checkpoints.
+	rowCopyCount, notificationCopyCount = 4, 2
+	// minShareBytes admits a transaction of 1 MiB for as long as there is any space for its class.
+	minShareBytes = rowCopyCount << 20
+	// observerDeletionBytes of the space for deletions is only for observers. The space of a deleted
+	// row is freed only after their runs.
+	observerDeletionBytes = 8 << 20
+)
+
+func countDiskBytes(rowBytes int64, notifications Notifications) int64 {
+	return rowCopyCount*rowBytes + notificationCopyCount*notifications.DiskBytes
+}
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
+
+func (c *Controller) getMemtableBytes() int64 {
+	// The first heartbeat precedes the opening of the engine.
+	if !c.Engine.IsOpen() {
+		return 0
+	}
+	return c.Engine.GetMemtableBytes()
+}
+
+// getLocalSpareBytes returns the space of the store's own disk for class. Memtables count as written.
+func (c *Controller) getLocalSpareBytes(class Class) int64 {
+	if class == Reclaim {
+		return c.Disk.GetSpareBytes(diskspace.Deletion) - observerDeletionBytes - c.getMemtableBytes()
+	}
+	return c.Disk.GetSpareBytes(diskspace.Background) - c.getMemtableBytes()
+}
+
+// GetDiskStatus returns the status of the store's disk, without LogBytes.
+func (c *Controller) GetDiskStatus() *pb.DiskStatus {
+	status := &pb.DiskStatus{
+		StoreName: c.StoreName, AvailableBytes: c.Disk.GetAvailableBytes(), ReserveBytes: c.Disk.GetReserveBytes(), IsOverheadUnknown: !c.Engine.IsOpen(),
+		SpareBytes:         c.Disk.GetSpareBytes(diskspace.Rebalance) - c.getMemtableBytes(),
+		IndexingSpareBytes: c.getLocalSpareBytes(Indexing), DeletionSpareBytes: c.getLocalSpareBytes(Reclaim),
+	}
+	status.DataBytes, status.RunFileCount = c.Engine.GetFileUsage()
+	if !status.IsOverheadUnknown {
+		// A file that is written or deleted concurrently must not count as lost space.
+		status.OverheadBytes, status.AvailableBytes = c.Engine.GetOverheadBytes(), c.Disk.GetAvailableBytes()
+		status.OverheadBytes = max(status.OverheadBytes, c.Engine.GetOverheadBytes())
+	}
+	if c.Disk.GetSpareBytes(diskspace.ClientWrite) < c.getMemtableBytes() {
+		status.Level = pb.DiskStatus_FULL
+	} else if status.SpareBytes < 0 {
+		status.Level = pb.DiskStatus_LOW
+	}
+	return status
+}
+
+// CompareFullness orders disks by the writes for which they have no space. A nil disk has space for all.
+func CompareFullness(first, second *pb.DiskStatus) int {
+	getRank := func(disk *pb.DiskStatus) pb.DiskStatus_Level {
+		switch {
+		case disk.GetDeletionSpareBytes() < 0:
+			return pb.DiskStatus_FULL + 2
+		case disk.GetIndexingSpareBytes() < 0:
+			return pb.DiskStatus_FULL + 1
+		default:
+			return disk.GetLevel()
+		}
+	}
+	return cmp.Compare(getRank(first), getRank(second))
+}
+
+// CanLead returns false if the store's own disk rejects writes that another leader would admit.
+func (c *Controller) CanLead() bool {
+	return c.getLocalSpareBytes(Indexing) >= 0 || CompareFullness(c.GetDiskStatus(), c.diskQuota.Load().GetLimitingDisk()) <= 0
+}
+
+// SetDiskQuota takes the quota of a heartbeat response, which is nil if the coordinators have none yet.
+func (c *Controller) SetDiskQuota(quota *pb.DiskQuota) {
+	if quota != nil {
+		c.diskQuota.Store(quota)
+	}
+	c.diskReservations.expireReleased()
+}
+
+// checkDiskSpace returns the store's share of the space for the class of request, unless that has no room.
+func (c *Controller) checkDiskSpace(request *Request) (shareBytes int64, err error) {
+	if shareBytes, err = c.getShareBytes(request); err != nil {
+		return 0, err
+	}
+	// The further prewrites of a transaction are exempt, since its own writes have lowered the share.
+	diskBytes := countDiskBytes(max(request.ByteCount, request.Transaction.ByteCount), request.Notifications)
+	if diskBytes > shareBytes && c.lockBudget.getHolder(request.Transaction.StartTimestamp).byteCount == 0 {
+		return 0, newDiskSizeFailure(diskBytes, shareBytes)
+	}
+	if request.Class == Normal && request.Notifications.ThrottledCount > 0 {
+		if indexingBytes := c.backlog.estimateIndexingBytes(); indexingBytes > shareBytes {
+			return 0, pb.NewFailure(pb.Failure_OVERLOADED, "the backlog on store %q may need %s of disk space, and the store's share of the free space is %s",
+				c.StoreName, formatBytes(indexingBytes), formatBytes(shareBytes))
+		}
+	}
+	// The last reservation may exceed the share, so that small writes do not starve a large one.
+	if c.diskReservations.getReservedBytes() >= shareBytes {
+		return 0, pb.ErrPending
+	}
+	return shareBytes, nil
+}
+
+func (c *Controller) getShareBytes(request *Request) (int64, error) {
+	quota, localBytes := c.diskQuota.Load(), c.getLocalSpareBytes(request.Class)
+	quotaBytes := quota.GetIndexingSpareBytes()
+	if quota == nil {
+		quotaBytes = localBytes
+	} else if request.Class == Reclaim {
+		quotaBytes = quota.DeletionSpareBytes
+	}
+	if request.Class == Reclaim && len(request.Transaction.DrainedObservers) > 0 {
+		localBytes, quotaBytes = localBytes+observerDeletionBytes, quotaBytes+observerDeletionBytes
+	}
+	switch {
+	case localBytes < 0:
+		return 0, newDiskFullFailure(c.GetDiskStatus())
+	case quotaBytes < 0 || (request.Class <= Normal && quota.GetLimitingDisk() != nil):
+		return 0, newDiskFullFailure(quota.GetLimitingDisk())
+	default:
+		return max(quotaBytes/max(quota.GetLeaderCount(), 1), minShareBytes), nil
+	}
+}
+
+func newDiskFullFailure(disk *pb.DiskStatus) error {
+	failure := pb.NewFailure(pb.Failure_OVERLOADED, "store %q has %s of disk space available and keeps %s in reserve; add space or stores, or delete data",
+		disk.GetStoreName(), formatBytes(disk.GetAvailableBytes()), formatBytes(disk.GetReserveBytes()))
+	failure.IsDiskFull = true
+	return failure
+}
+
+func newDiskSizeFailure(diskBytes, shareBytes int64) error {
+	failure := pb.NewFailure(pb.Failure_OVERLOADED, "the transaction writes %s, and the free disk space of the stores admits at most %s in one; use smaller transactions, add space or stores, or delete data",
+		formatBytes(diskBytes/rowCopyCount), formatBytes(shareBytes/rowCopyCount))
+	failure.IsDiskFull, failure.IsTooLarge = true, true
+	return failure
+}

@@ -1,0 +1,40 @@
+package storage
+
+import "github.com/cutwater/cutwater/internal/diskspace"
+
+const (
+	defaultSplitBytes = 2 << 30
+	// On a small disk, the defaults of the log retention and the split size are this share of the
+	// reserve, so that a collection fits in it beside a log that lags.
+	reserveDivisor = 4
+	// memtableSpaceDivisor gives the memtables their share of the space that is left for deletions.
+	memtableSpaceDivisor = 4
+)
+
+// GetDefaultSizes returns the defaults that depend on the disk, for an engine with memoryBytes.
+func GetDefaultSizes(disk *diskspace.Budget, memoryBytes int64) (splitBytes, logRetentionBytes int64) {
+	shareBytes := disk.GetNominalReserveBytes() / reserveDivisor
+	// A log shorter than half the memory forces flushes of memtables that are not full.
+	return min(defaultSplitBytes, shareBytes), min(memoryBytes/2, shareBytes)
+}
+
+// getDiskFlushBytes returns the memory of all memtables above which the disk requires a flush.
+func (e *Engine) getDiskFlushBytes() int64 {
+	return max(e.Disk.GetSpareBytes(diskspace.Deletion)/memtableSpaceDivisor, SmallMemtableBytes)
+}
+
+// reserveFlushSpace has the space for half of the memtables preallocated. After their flushes most
+// of the log is garbage, and its truncation frees the space for the others.
+func (e *Engine) reserveFlushSpace() { e.Disk.ReserveForFlushes(e.GetMemtableBytes() / 2) }
+
+// getGarbageShare returns the share of the run files that may be garbage.
+func (e *Engine) getGarbageShare() float64 {
+	switch {
+	case e.Disk.GetSpareBytes(diskspace.Background) < 0:
+		return criticalDiskGarbageShare
+	case e.Disk.GetSpareBytes(diskspace.Rebalance) < 0:
+		return lowDiskGarbageShare
+	default:
+		return maxGarbageShare
+	}
+}
