@@ -63,7 +63,7 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snap
 	if err := remaining.UnmarshalVT(cursor); err != nil || bytes.Compare(remaining.Start, remaining.End) >= 0 || bytes.Compare(remaining.End, mvcc.MaxRow) > 0 {
 		return nil, nil, fmt.Errorf("%w: cursor %.100q is not a range of rows", ErrMalformedBackup, cursor)
 	}
-	if err := c.checkAllocated(ctx, max(since, snapshot)); err != nil {
+	if _, err := c.checkAllocated(ctx, max(since, snapshot)); err != nil {
 		return nil, nil, err
 	}
 	body := &pb.Request_Backup{Backup: &pb.BackupRequest{SinceTimestamp: uint64(since), Timestamp: uint64(snapshot), ColumnKey: remaining.ColumnKey}}

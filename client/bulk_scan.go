@@ -143,6 +143,9 @@ func (s *Snapshot) ScanRowPages(ctx context.Context, rows Range, kinds EntryKind
 // sendBulkScan returns a response that needs the argument, or has the first rows of [start, end).
 func (s *Snapshot) sendBulkScan(ctx context.Context, start, end []byte, request *pb.BulkScanRequest) (*pb.BulkScanResponse, error) {
 	response, _, err := s.router.CallFirstShard(ctx, start, end, &pb.Request{Body: &pb.Request_BulkScan{BulkScan: request}})
+	if err == nil {
+		err = checkToken(ctx, s.router, s.checkedToken)
+	}
 	if err != nil {
 		return nil, convertError(err)
 	}

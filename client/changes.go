@@ -68,13 +68,13 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 		case uint(rows.ChangePartition.Index) >= uint(rows.ChangePartition.GetCount()):
 			err = fmt.Errorf("ChangePartition.Index is %d, expected 0 to %d", rows.ChangePartition.Index, rows.ChangePartition.GetCount()-1)
 		case since == 0:
-			err = fmt.Errorf("%w: timestamp 0 precedes the cluster", ErrSnapshotTooOld)
+			err = errZeroTimestamp
 		case since > s.Timestamp():
 			err = fmt.Errorf("%w: since %s is above the snapshot %s", ErrFutureTimestamp, since, s.Timestamp())
 		default:
 			request := &pb.ReadRequest{SinceTimestamp: uint64(since), Timestamp: uint64(s.Timestamp()), Column: []byte(rows.Column)}
 			request.PartitionIndex, request.PartitionCount = uint32(rows.ChangePartition.Index), uint32(rows.ChangePartition.Count)
-			err = visitChangePages(ctx, s.router, start, end, request, func(changes mvcc.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
+			err = s.visitChangePages(ctx, start, end, request, func(changes mvcc.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
 		}
 		if err != nil {
 			yield(ChangePage{}, convertError(err))

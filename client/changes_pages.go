@@ -38,12 +38,15 @@ type changePiece struct {
 }
 
 // readPage reads from whichever shard holds the start of the piece by now.
-func (p *changePiece) readPage(ctx context.Context, router *routing.Router, request *pb.ReadRequest) {
+func (p *changePiece) readPage(ctx context.Context, source *reader, request *pb.ReadRequest) {
 	if p.startColumn != nil {
 		request = request.CloneVT()
 		request.StartColumn = p.startColumn
 	}
-	response, coveredEnd, err := router.CallFirstShard(ctx, p.start, p.end, &pb.Request{Body: &pb.Request_Read{Read: request}})
+	response, coveredEnd, err := source.router.CallFirstShard(ctx, p.start, p.end, &pb.Request{Body: &pb.Request_Read{Read: request}})
+	if err == nil {
+		err = checkToken(ctx, source.router, source.checkedToken)
+	}
 	page := response.GetRead()
 	p.changes, p.resumeColumn, p.err = page.GetChanges(), page.GetResumeColumn(), err
 	if previous := page.GetResumeRow(); len(previous) > 0 {
@@ -88,7 +91,7 @@ func selectPiecesToRequest(pieces []*changePiece, pageCount int) (selected []*ch
 
 // visitChangePages passes the pages of [start, end) that are not empty to visit, in
 // order, until it returns false. It requests the next pages in parallel, in one shard too.
-func visitChangePages(ctx context.Context, router *routing.Router, start, end []byte, request *pb.ReadRequest, visit func(mvcc.Batch) bool) error {
+func (r *reader) visitChangePages(ctx context.Context, start, end []byte, request *pb.ReadRequest, visit func(mvcc.Batch) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -98,7 +101,7 @@ func visitChangePages(ctx context.Context, router *routing.Router, start, end []
 	answered, pageCount := make(chan *changePiece, maxChangePages+1), 0
 	for ctx.Err() == nil {
 		for len(pieces) < changeShardWindow && bytes.Compare(start, end) < 0 {
-			shardEnd, err := router.FindShardEnd(ctx, start)
+			shardEnd, err := r.router.FindShardEnd(ctx, start)
 			if err != nil {
 				return err
 			}
@@ -111,7 +114,7 @@ func visitChangePages(ctx context.Context, router *routing.Router, start, end []
 		for _, piece := range selectPiecesToRequest(pieces, pageCount) {
 			piece.isRequested, pageCount = true, pageCount+1
 			requests.Go(func() {
-				piece.readPage(ctx, router, request)
+				piece.readPage(ctx, r, request)
 				answered <- piece
 			})
 		}

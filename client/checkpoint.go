@@ -2,77 +2,111 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"time"
 
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// NewCheckpoint is NewSnapshot with a timestamp that the coordinators commit, for a program that
-// stores it. CheckTimestamp with the same tag refuses it in another cluster, and in this one after
-// all data directories have been rolled back to a copy from before the call.
-func (c *Client) NewCheckpoint(ctx context.Context, tag uint16) (*Snapshot, error) {
-	return c.createCheckpoint(ctx, &pb.CreateCheckpointRequest{Tag: uint32(tag)})
-}
+// checkpointLockTimeout bounds the wait of a checkpoint for undecided transactions. It exceeds the
+// time in which the locks of a dead client expire, and that of a shard's failover.
+const checkpointLockTimeout = 4 * time.Second
 
-// NewCheckpointAt is NewSnapshotAt for a timestamp that the program may have computed.
-// CheckTimestamp with the same tag then accepts the snapshot's timestamp in this cluster. That is up
-// to 1 ms later if timestamp is in the downtime of a reboot of all coordinators, since the same
-// value may be a checkpoint that a rollback has lost.
-func (c *Client) NewCheckpointAt(ctx context.Context, timestamp Timestamp, tag uint16) (*Snapshot, error) {
-	snapshot, err := c.NewSnapshotAt(ctx, timestamp)
-	if err != nil || (c.isAcceptedWithoutCall(timestamp) && uint64(timestamp) >= c.router.GetOracleEpoch().GetStartTimestamp()) {
-		return snapshot, err
-	}
-	return c.createCheckpoint(ctx, &pb.CreateCheckpointRequest{Tag: uint32(tag), Timestamp: uint64(timestamp)})
-}
-
-func (c *Client) createCheckpoint(ctx context.Context, request *pb.CreateCheckpointRequest) (*Snapshot, error) {
-	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CreateCheckpoint, request)
-	if err != nil {
-		return nil, err
-	}
-	return c.NewSnapshotAt(ctx, Timestamp(response.Timestamp))
-}
-
-// CheckTimestamp fails with ErrSnapshotTooOld if timestamp is evidently of another cluster, or of
-// commits that a rollback has lost. tag is that of NewCheckpoint. For an ordinary timestamp the
-// check is weaker, and a future one may pass.
-func (c *Client) CheckTimestamp(ctx context.Context, timestamp Timestamp, tag uint16) error {
-	if err := c.checkAllocated(ctx, timestamp); err != nil {
-		if _, isTagged := timestamp.GetTag(); !errors.Is(err, ErrFutureTimestamp) {
-			return err
-		} else if !isTagged {
-			return nil
+// NewCheckpoint is NewSnapshot followed by CommitCheckpoint, for a program that stores the
+// snapshot's Token. Its reads check that token, like those of OpenSnapshot.
+func (c *Client) NewCheckpoint(ctx context.Context) (*Snapshot, error) {
+	for {
+		snapshot, err := c.NewSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		snapshot.checkedToken = snapshot.token
+		if err := c.CommitCheckpoint(ctx, snapshot); snapshot.token.timelineID == c.router.GetTimeline().ID {
+			return snapshot, err
 		}
 	}
-	epoch := c.router.GetOracleEpoch()
-	if c.isAcceptedWithoutCall(timestamp) || c.acceptedTimestamps.containsTimestamp(timestamp, epoch) {
-		return nil
-	}
-	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CheckTimestamp, &pb.CheckTimestampRequest{Timestamp: uint64(timestamp), Tag: uint32(tag)})
+}
+
+// CommitCheckpoint makes the Token of snapshot, and all earlier ones of its timeline, valid after a
+// reboot of all coordinators, unless their directories are copies from before the call.
+//
+// That requires every transaction that can commit at or below the snapshot to be decided. If a
+// shard is unavailable or holds such a lock for seconds, the call returns nil, and the token is
+// covered by the next checkpoint of any client instead.
+func (c *Client) CommitCheckpoint(ctx context.Context, snapshot *Snapshot) error {
+	timestamp := uint64(snapshot.Timestamp())
+	timeline, err := c.checkAllocated(ctx, snapshot.Timestamp())
 	if err != nil {
 		return err
 	}
-	if !response.IsForeign {
-		c.acceptedTimestamps.addTimestamp(timestamp, epoch)
-		return nil
+	if snapshot.token.timelineID == timeline.state.ID && timestamp > timeline.state.SnapshotCheckpoint.Load() {
+		if c.waitForDecisions(ctx, timestamp) != nil {
+			timestamp = 0
+		}
+		if err := c.raiseCheckpoints(ctx, &pb.Timeline{Id: timeline.state.ID[:], SnapshotCheckpoint: timestamp}); err != nil {
+			return err
+		}
+		timeline.state.SnapshotCheckpoint.Raise(timestamp)
 	}
-	// The cause may be a history that only a new timestamp reveals.
+	return c.CheckToken(ctx, snapshot.token)
+}
+
+// waitForDecisions returns once no shard has a lock that can commit at or below timestamp.
+func (c *Client) waitForDecisions(ctx context.Context, timestamp uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, checkpointLockTimeout)
+	defer cancel()
+	// The interval is empty, so this scan of changes only waits.
+	read := &pb.ReadRequest{SinceTimestamp: timestamp, Timestamp: timestamp}
+	return c.router.CallSpan(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Read{Read: read}}, nil)
+}
+
+// raiseCheckpoints has no effect if the timeline of request has ended, which the client then knows.
+func (c *Client) raiseCheckpoints(ctx context.Context, request *pb.Timeline) error {
+	_, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.RaiseCheckpoints, request)
+	if err == nil {
+		_, err = c.AllocateTimestamp(ctx)
+	}
+	return err
+}
+
+// CheckpointCommits returns a token that CheckToken accepts for as long as the cluster has every
+// commit that was acknowledged in timeline before the call, also after a reboot of all
+// coordinators. It waits for no shard, and fails with ErrTimelineMismatch if timeline has ended.
+func (c *Client) CheckpointCommits(ctx context.Context, timeline Timeline) (Token, error) {
+	now, err := c.AllocateTimestamp(ctx)
+	if err == nil {
+		err = c.raiseCheckpoints(ctx, &pb.Timeline{Id: timeline.state.ID[:], CommitCheckpoint: uint64(now)})
+	}
+	if err != nil {
+		return Token{}, err
+	}
+	if c.GetTimeline() != timeline {
+		return Token{}, fmt.Errorf("%w: timeline %s has ended", ErrTimelineMismatch, timeline.state.ID)
+	}
+	return Token{now, timeline.state.ID, commitToken}, nil
+}
+
+// ConvertCheckpoint returns the token of a checkpoint from a release without tokens. indexID is the
+// link index's GetCreationTimestamp, which the caller has compared with the one that it stored.
+func (c *Client) ConvertCheckpoint(ctx context.Context, checkpoint, indexID Timestamp) (Token, error) {
 	if _, err := c.AllocateTimestamp(ctx); err != nil {
-		return err
+		return Token{}, err
 	}
-	return fmt.Errorf("%w: timestamp %s is of another cluster, or of commits that a rollback has lost", ErrSnapshotTooOld, timestamp)
+	token := c.GetTimeline().NewToken(checkpoint)
+	request := &pb.CheckLegacyCheckpointRequest{Timestamp: uint64(checkpoint), IndexId: uint64(indexID)}
+	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.CheckLegacyCheckpoint, request)
+	if err != nil {
+		return Token{}, err
+	}
+	if !response.IsValid || checkpoint < max(indexID, c.GetHistoryStart()) {
+		return Token{}, fmt.Errorf("%w: %s is not a checkpoint that an earlier release returned for index %s, or a rollback of the data directories has lost it",
+			ErrTimelineMismatch, checkpoint, indexID)
+	}
+	snapshot, err := c.OpenSnapshot(ctx, token)
+	if err != nil {
+		return Token{}, err
+	}
+	return token, c.CommitCheckpoint(ctx, snapshot)
 }
-
-// isAcceptedWithoutCall reports whether the epoch of the client's last timestamp shows that the
-// coordinators would accept timestamp.
-func (c *Client) isAcceptedWithoutCall(timestamp Timestamp) bool {
-	_, isTagged := timestamp.GetTag()
-	return pb.IsMillisecondBoundary(uint64(timestamp)) || (!isTagged && pb.IsNearAllocation(uint64(timestamp), c.router.GetOracleEpoch().MayAllocate))
-}
-
-// GetCheckpointTagMask returns the value that NewCheckpoint XORs with its tag in the oracle's term
-// of the client's last timestamp. It is random for each term.
-func (c *Client) GetCheckpointTagMask() uint16 { return uint16(c.router.GetOracleEpoch().GetTagMask()) }

@@ -69,12 +69,6 @@ type Client struct {
 	cleanupBytes atomic.Int64
 	polls        sharedPolls
 	slowCallPin  *slowCallPin
-	// stableTimestamp is the greatest result of GetStableTimestamp.
-	stableTimestamp atomic.Uint64
-	// preferredTimestamp is that of the last call of AdvanceViews.
-	preferredTimestamp atomic.Uint64
-
-	acceptedTimestamps acceptedTimestampCache
 }
 
 // Open returns a client, which connects on first use.

@@ -31,6 +31,7 @@ var errPrewriteTimeout = fmt.Errorf("%w: the transaction could not lock its rows
 type commit struct {
 	*encodedRows
 	client                          *Client
+	timeline                        Timeline
 	startTimestamp, commitTimestamp uint64
 	firstStartTimestamp             uint64
 	primaryRow                      []byte
@@ -56,6 +57,10 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 	if err == nil && c.startTimestamp < c.client.router.GetHistoryStart() {
 		// A shard that was recovered may lack a lock that it had confirmed.
 		err = &ConflictError{Reason: "the cluster recovered from a lost quorum before it committed"}
+	}
+	if err == nil && c.timeline != c.client.GetTimeline() {
+		// A rollback may have lost its locks, or the cells that it has read.
+		err = &ConflictError{Reason: "a new timeline began before it committed"}
 	}
 	if err != nil {
 		if code, _ := routing.GetFailureCode(err); len(c.rows) > 1 || code != pb.Failure_CONFLICT {

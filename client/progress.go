@@ -83,14 +83,16 @@ func (c *Client) getSpanProgress(ctx context.Context, observer string, start, en
 // GetStableTimestamp returns the least stable timestamp of all shards: nothing
 // more can commit at or below it. No later View of this client is below it.
 func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
-	stable := Timestamp(math.MaxUint64)
+	stable, initialTimeline := Timestamp(math.MaxUint64), c.router.GetTimeline()
 	err := c.visitProgress(ctx, nil, mvcc.MaxRow, "", func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
 	if err != nil {
 		return 0, err
 	}
-	for known := c.stableTimestamp.Load(); known < uint64(stable); known = c.stableTimestamp.Load() {
-		c.stableTimestamp.CompareAndSwap(known, uint64(stable))
+	timeline, bound := c.router.GetTimeline(), uint64(stable)
+	if timeline != initialTimeline {
+		bound = timeline.InheritTimestamp(initialTimeline, bound)
 	}
+	timeline.StableTimestamp.Raise(bound)
 	return stable, nil
 }
 

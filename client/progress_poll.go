@@ -28,13 +28,13 @@ type sharedPolls struct {
 // reached. Concurrent callers share one poll, which may have begun before the call.
 // They must not modify the result's BlockedRows.
 func (c *Client) PollProgress(ctx context.Context, subscription Subscription) (Progress, error) {
-	// A poll of an earlier history says nothing about this one.
-	return joinPoll(ctx, &c.polls, fmt.Sprintf("%s %#v", c.GetHistoryStart(), subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
+	// A poll of an earlier history or timeline says nothing about this one.
+	return joinPoll(ctx, &c.polls, fmt.Sprintf("%s %s %#v", c.GetHistoryStart(), c.router.GetTimeline().ID, subscription), func(ctx context.Context) (Progress, error) { return c.GetProgress(ctx, subscription) })
 }
 
 // PollStableTimestamp is to GetStableTimestamp what PollProgress is to GetProgress.
 func (c *Client) PollStableTimestamp(ctx context.Context) (Timestamp, error) {
-	return joinPoll(ctx, &c.polls, "", c.GetStableTimestamp)
+	return joinPoll(ctx, &c.polls, c.router.GetTimeline().ID.String(), c.GetStableTimestamp)
 }
 
 func joinPoll[Result any](ctx context.Context, polls *sharedPolls, key string, poll func(context.Context) (Result, error)) (Result, error) {

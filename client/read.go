@@ -22,6 +22,8 @@ const (
 type reader struct {
 	router *routing.Router
 	clock  *readClock
+	// checkedToken is checked after each response, unless it is zero.
+	checkedToken Token
 	// writes, if set, are laid over what the stores return.
 	writes *writeBuffer
 	// round, if set, has cells that need no request.
@@ -203,6 +205,9 @@ func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start *pb.Cel
 		}
 		return &pb.Request{Start: start.Row, End: next.Row, Body: &pb.Request_Read{Read: request}}
 	})
+	if err == nil {
+		err = checkToken(ctx, r.router, r.checkedToken)
+	}
 	if err != nil {
 		return nil, start, err
 	}

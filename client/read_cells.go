@@ -76,5 +76,8 @@ func (g *cellGet) readInParallel(ctx context.Context, indexes []int, maxValueByt
 		}
 		return len(response.Read.Cells), nil
 	}
-	return g.router.CallRows(ctx, call)
+	if err := g.router.CallRows(ctx, call); err != nil {
+		return err
+	}
+	return checkToken(ctx, g.router, g.checkedToken)
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+var errZeroTimestamp = fmt.Errorf("%w: timestamp 0 precedes the cluster", ErrSnapshotTooOld)
+
 // Reader reads one consistent snapshot.
 type Reader interface {
 	// Get returns a cell.
@@ -46,41 +48,68 @@ type Reader interface {
 // stays readable for the cluster's retention period.
 type Snapshot struct {
 	reader
+	token Token
+}
+
+func (c *Client) newSnapshot(token Token) *Snapshot {
+	return &Snapshot{reader{router: c.router, clock: newFixedClock(uint64(token.timestamp))}, token}
 }
 
 // NewSnapshot returns a snapshot with everything that committed before the call.
 // Its reads wait for transactions that are in the middle of committing.
 func (c *Client) NewSnapshot(ctx context.Context) (*Snapshot, error) {
-	timestamp, err := c.router.AllocateTimestamp(ctx)
+	timestamp, err := c.AllocateTimestamp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{reader{router: c.router, clock: newFixedClock(timestamp)}}, nil
+	return c.NewSnapshotAt(ctx, timestamp)
 }
 
-// NewSnapshotAt returns the snapshot at a timestamp.
+// NewSnapshotAt returns the snapshot at a timestamp. It cannot tell which cluster or timeline
+// that is from, so use OpenSnapshot for a stored position.
 func (c *Client) NewSnapshotAt(ctx context.Context, timestamp Timestamp) (*Snapshot, error) {
 	if timestamp == 0 {
-		return nil, fmt.Errorf("%w: timestamp 0 precedes the cluster", ErrSnapshotTooOld)
+		return nil, errZeroTimestamp
 	}
-	if err := c.checkAllocated(ctx, timestamp); err != nil {
+	timeline, err := c.checkAllocated(ctx, timestamp)
+	if err != nil {
 		return nil, err
 	}
-	return &Snapshot{reader{router: c.router, clock: newFixedClock(uint64(timestamp))}}, nil
+	return c.newSnapshot(timeline.NewToken(timestamp)), nil
+}
+
+// OpenSnapshot returns the snapshot of a token. The call, and each read of the snapshot, fails
+// with ErrTimelineMismatch if CheckToken would.
+func (c *Client) OpenSnapshot(ctx context.Context, token Token) (*Snapshot, error) {
+	if token.IsZero() {
+		return nil, errZeroTimestamp
+	}
+	// CheckpointCommits does not wait for the transactions of other clients.
+	token.kind = snapshotToken
+	if err := c.CheckToken(ctx, token); err != nil {
+		return nil, err
+	}
+	snapshot := c.newSnapshot(token)
+	snapshot.checkedToken = token
+	return snapshot, nil
 }
 
 // checkAllocated refuses a timestamp below which transactions could still start
-// to commit, since reads at it would not be repeatable.
-func (c *Client) checkAllocated(ctx context.Context, timestamp Timestamp) error {
-	if uint64(timestamp) <= c.router.GetLastTimestamp() {
-		return nil
+// to commit, since reads at it would not be repeatable. The check holds in the returned timeline.
+func (c *Client) checkAllocated(ctx context.Context, timestamp Timestamp) (Timeline, error) {
+	if timeline := c.GetTimeline(); uint64(timestamp) <= timeline.state.LastTimestamp.Load() {
+		return timeline, nil
 	}
-	now, err := c.AllocateTimestamp(ctx)
-	if err == nil && timestamp > now {
-		return fmt.Errorf("%w: %s is above the current timestamp %s", ErrFutureTimestamp, timestamp, now)
+	_, err := c.AllocateTimestamp(ctx)
+	timeline := c.GetTimeline()
+	if now := Timestamp(timeline.state.LastTimestamp.Load()); err == nil && timestamp > now {
+		err = fmt.Errorf("%w: %s is above the current timestamp %s", ErrFutureTimestamp, timestamp, now)
 	}
-	return err
+	return timeline, err
 }
+
+// Token returns the argument of OpenSnapshot for this snapshot.
+func (s *Snapshot) Token() Token { return s.token }
 
 // Timestamp returns the timestamp of the snapshot.
 func (s *Snapshot) Timestamp() Timestamp { return Timestamp(s.clock.timestamp.Load()) }
@@ -118,14 +147,35 @@ var errRestart = errors.New("view restarts at an earlier snapshot")
 // shard's lower stable timestamp. The snapshot is never below minimum, even if
 // that means waiting.
 func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) error) (Timestamp, error) {
-	if err := c.checkAllocated(ctx, minimum); err != nil {
+	if _, err := c.checkAllocated(ctx, minimum); err != nil {
 		return 0, err
 	}
+	return c.runView(minimum, read)
+}
+
+// ViewFrom is View with tokens. read runs again if the timeline changes during a run.
+func (c *Client) ViewFrom(ctx context.Context, minimum Token, read func(Reader) error) (Token, error) {
+	for {
+		timeline, err := c.ConfirmTimeline(ctx)
+		if err == nil {
+			err = c.CheckToken(ctx, minimum)
+		}
+		if err != nil {
+			return Token{}, err
+		}
+		timestamp, readErr := c.runView(minimum.timestamp, read)
+		if current, err := c.ConfirmTimeline(ctx); err != nil || current == timeline {
+			return timeline.NewToken(timestamp), cmp.Or(readErr, err)
+		}
+	}
+}
+
+func (c *Client) runView(minimum Timestamp, read func(Reader) error) (Timestamp, error) {
 	for timestamp := uint64(0); ; {
-		clock := newFixedClock(timestamp)
-		// Only a deposed leader is below the client's stableTimestamp, and it then refuses the read.
-		clock.minimum = max(uint64(minimum), c.stableTimestamp.Load(), 1)
-		clock.preferred = c.preferredTimestamp.Load()
+		clock, timeline := newFixedClock(timestamp), c.router.GetTimeline()
+		// Only a deposed leader is below the client's StableTimestamp, and it then refuses the read.
+		clock.minimum = max(uint64(minimum), timeline.StableTimestamp.Load(), 1)
+		clock.preferred = timeline.PreferredTimestamp.Load()
 		err := read(&reader{router: c.router, clock: clock})
 		if timestamp = clock.restartTimestamp.Load(); timestamp == 0 {
 			return max(Timestamp(cmp.Or(clock.timestamp.Load(), clock.preferred)), minimum), err
@@ -137,11 +187,12 @@ func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) 
 // lock of an earlier transaction is in the way. Even then, they are not below any stable
 // timestamp that all shards had reached before the call.
 func (c *Client) AdvanceViews(ctx context.Context) error {
-	now, err := c.AllocateTimestamp(ctx)
-	for known := c.preferredTimestamp.Load(); known < uint64(now); known = c.preferredTimestamp.Load() {
-		c.preferredTimestamp.CompareAndSwap(known, uint64(now))
+	if _, err := c.AllocateTimestamp(ctx); err != nil {
+		return err
 	}
-	return err
+	timeline := c.router.GetTimeline()
+	timeline.PreferredTimestamp.Raise(timeline.LastTimestamp.Load())
+	return nil
 }
 
 // readClock holds the timestamp of a reader's requests.

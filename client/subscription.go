@@ -65,7 +65,7 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 	}
 	now, err := c.AllocateTimestamp(ctx)
 	if err == nil {
-		err = c.checkAllocated(ctx, subscription.BackfillTimestamp)
+		_, err = c.checkAllocated(ctx, subscription.BackfillTimestamp)
 	}
 	if err != nil {
 		return err

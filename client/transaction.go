@@ -40,6 +40,7 @@ type ReadWriter interface {
 type Transaction struct {
 	reader
 	client      *Client
+	timeline    Timeline
 	isFinished  bool
 	hasSetValue bool
 	// firstStartTimestamp is that of the first attempt, if this is a retry of Update.
@@ -56,7 +57,7 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 }
 
 func (c *Client) newTransaction(timestamp uint64) *Transaction {
-	return &Transaction{client: c, reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: writeBufferPool.Get().(*writeBuffer)}}
+	return &Transaction{client: c, timeline: c.GetTimeline(), reader: reader{router: c.router, clock: newFixedClock(timestamp), writes: writeBufferPool.Get().(*writeBuffer)}}
 }
 
 // StartTimestamp returns the timestamp of the snapshot that is read.
@@ -122,7 +123,7 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 		return t.StartTimestamp(), nil
 	}
 	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.rows[encoded.primaryIndex]), startTimestamp: uint64(t.StartTimestamp())}
-	c.firstStartTimestamp = uint64(t.firstStartTimestamp)
+	c.timeline, c.firstStartTimestamp = t.timeline, uint64(t.firstStartTimestamp)
 	// An observer uses the reserve for any run, but frees space only with one that sets no value.
 	c.freesSpace = !t.hasSetValue || (usesDiskReserve(ctx) && len(getDrainedObservers(ctx)) == 0)
 	c.ownsBuffer.Store(true)

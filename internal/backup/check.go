@@ -62,7 +62,7 @@ func (r *Reader) CountCheckedBytes() int64 {
 func (r *Reader) BuildNotificationChunk(pageRows [][]byte) []byte {
 	chunk := &pb.BackupChunk{}
 	for _, row := range pageRows {
-		chunk.Notifications = append(chunk.Notifications, &pb.BackupNotification{Observer: linkindex.ObserverName, Row: row, Timestamp: uint64(r.Snapshot)})
+		chunk.Notifications = append(chunk.Notifications, &pb.BackupNotification{Observer: linkindex.ObserverName, Row: row, Timestamp: uint64(r.Snapshot.Timestamp())})
 	}
 	return api.CompressChunk(pb.MustMarshal(chunk))
 }

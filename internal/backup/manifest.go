@@ -12,8 +12,9 @@ import (
 )
 
 // FormatVersion is the version of everything in a backup directory. Version 2 added
-// Manifest.Partition, and version 3 the NameBase64 and RegistrationTimestamp of an observer.
-const FormatVersion = 3
+// Manifest.Partition, version 3 the NameBase64 and RegistrationTimestamp of an observer, and
+// version 4 the token in Manifest.Snapshot.
+const FormatVersion = 4
 
 const minFormatVersion = 1
 
@@ -32,8 +33,8 @@ type Manifest struct {
 	// Partition is set if the directory has only one share of the backup.
 	Partition client.Partition `json:"partition,omitzero"`
 	// ID is unique to the backup, and the same in all its partitions.
-	ID       string           `json:"id"`
-	Snapshot client.Timestamp `json:"snapshot"`
+	ID       string             `json:"id"`
+	Snapshot api.BackupSnapshot `json:"snapshot"`
 	// SchemaVersion is that of the link index.
 	SchemaVersion string         `json:"schema_version"`
 	Observers     []api.Observer `json:"observers"`

@@ -68,11 +68,11 @@ func (s *session) waitForIndex(ctx context.Context) error {
 
 // waitForSnapshot returns a timestamp at which all changes so far are indexed.
 func (s *session) waitForSnapshot(ctx context.Context) (client.Timestamp, error) {
-	response, _, err := retryRequest(ctx, func(ctx context.Context) (*api.WaitResponse, error) { return s.gateway.Wait(ctx, 0) })
+	response, _, err := retryRequest(ctx, func(ctx context.Context) (*api.WaitResponse, error) { return s.gateway.Wait(ctx, client.Token{}) })
 	if err != nil {
 		return 0, fmt.Errorf("wait for the index: %w", err)
 	}
-	return response.Timestamp, nil
+	return response.Token.Timestamp(), nil
 }
 
 // checkIndex runs the checks of an index that has ingested the first changeCount

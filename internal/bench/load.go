@@ -187,7 +187,7 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 		return fmt.Errorf("ingest changes %d to %d: the gateway committed %d of %d; rejected: %v",
 			start, end-1, response.Committed, changeCount, response.RejectedByReason)
 	}
-	l.recordRequest(requestRecord{start, end, priorTimestamp, response.CommitTimestamp})
+	l.recordRequest(requestRecord{start, end, priorTimestamp, response.CommitTimestamp.Timestamp()})
 	l.acknowledgedCount.Add(changeCount)
 	l.liveCount.Add(liveCount)
 	l.retryCount.Add(retryCount)

@@ -84,7 +84,7 @@ func (s *session) digestStoredPages(ctx context.Context) (total pageDigest, err 
 		}
 		for _, segment := range file.Segments {
 			group.Go(func() error {
-				digest, _, err := retryRequest(ctx, func(ctx context.Context) (pageDigest, error) { return s.digestSegment(ctx, segment, plan.Timestamp) })
+				digest, _, err := retryRequest(ctx, func(ctx context.Context) (pageDigest, error) { return s.digestSegment(ctx, segment, plan.Token) })
 				mutex.Lock()
 				defer mutex.Unlock()
 				total.addDigest(digest)
@@ -106,7 +106,7 @@ func (s *session) planOwnExport(ctx context.Context) (*api.ExportPlan, error) {
 		if err != nil || s.Partition.getCount() == 1 {
 			return plan, err
 		}
-		options.Exact = plan.Timestamp
+		options.Exact = plan.Token
 	}
 	snapshots, err := exchange(ctx, s, "export snapshot", options.Exact)
 	if err != nil {
@@ -117,7 +117,7 @@ func (s *session) planOwnExport(ctx context.Context) (*api.ExportPlan, error) {
 	return plan, err
 }
 
-func (s *session) digestSegment(ctx context.Context, segment api.Segment, snapshot client.Timestamp) (digest pageDigest, err error) {
+func (s *session) digestSegment(ctx context.Context, segment api.Segment, snapshot client.Token) (digest pageDigest, err error) {
 	stream, err := s.gateway.OpenSegment(ctx, api.FilePages, segment, snapshot, api.Filter{})
 	if err != nil {
 		return digest, err

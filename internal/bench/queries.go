@@ -114,7 +114,7 @@ func (q *queryLoad) requestCount(ctx context.Context, target string) (queryAnswe
 	if err != nil {
 		return queryAnswer{}, err
 	}
-	return queryAnswer{Snapshot: response.Timestamp, Count: response.Count}, nil
+	return queryAnswer{Snapshot: response.Token.Timestamp(), Count: response.Count}, nil
 }
 
 func (q *queryLoad) requestInlinks(ctx context.Context, target string) (queryAnswer, error) {
@@ -122,7 +122,7 @@ func (q *queryLoad) requestInlinks(ctx context.Context, target string) (queryAns
 	if err != nil {
 		return queryAnswer{}, err
 	}
-	answer := queryAnswer{Snapshot: response.Timestamp, Count: response.Count, IsList: true}
+	answer := queryAnswer{Snapshot: response.Token.Timestamp(), Count: response.Count, IsList: true}
 	for _, link := range response.Inlinks {
 		answer.SourceHashes = append(answer.SourceHashes, xxh3.HashString(link.Source))
 	}

@@ -47,7 +47,7 @@ func runCrawlWithFeed(ctx context.Context, s *session, options api.ChangeOptions
 // readFeed reads until the first empty batch after the end of the load.
 func (c *feedConsumer) readFeed(ctx context.Context, s *session, options api.ChangeOptions) (err error) {
 	endTime := time.Now().Add(scheduleLeadTime + s.Duration)
-	if c.linkCount, options.Since, err = s.countLinks(ctx, 0); err != nil {
+	if c.linkCount, options.Since, err = s.countLinks(ctx, client.Token{}); err != nil {
 		return err
 	}
 	errEnd := errors.New("end of the load")
@@ -60,14 +60,14 @@ func (c *feedConsumer) readFeed(ctx context.Context, s *session, options api.Cha
 			c.linkCount--
 		case isCheckpoint:
 			var batch struct {
-				Checkpoint client.Timestamp
+				Checkpoint client.Token
 				Events     int64
 			}
 			if err := json.Unmarshal(line, &batch); err != nil {
 				return err
 			}
-			c.lags.addSample(time.Since(batch.Checkpoint.Time()))
-			if c.eventCount, options.Until = c.eventCount+batch.Events, batch.Checkpoint; batch.Events == 0 && batch.Checkpoint.Time().After(endTime) {
+			c.lags.addSample(time.Since(batch.Checkpoint.Timestamp().Time()))
+			if c.eventCount, options.Until = c.eventCount+batch.Events, batch.Checkpoint; batch.Events == 0 && batch.Checkpoint.Timestamp().Time().After(endTime) {
 				return errEnd
 			}
 		}
@@ -79,19 +79,19 @@ func (c *feedConsumer) readFeed(ctx context.Context, s *session, options api.Cha
 	return err
 }
 
-// countLinks sums the domain summaries at timestamp, or at a new snapshot if that is zero.
-func (s *session) countLinks(ctx context.Context, timestamp client.Timestamp) (linkCount int64, snapshot client.Timestamp, err error) {
-	stream, err := s.gateway.OpenExport(ctx, api.FileDomains, api.ReadOptions{Exact: timestamp})
+// countLinks sums the domain summaries at token, or at a new snapshot if that is zero.
+func (s *session) countLinks(ctx context.Context, token client.Token) (linkCount int64, snapshot client.Token, err error) {
+	stream, err := s.gateway.OpenExport(ctx, api.FileDomains, api.ReadOptions{Exact: token})
 	if err != nil {
-		return 0, 0, err
+		return 0, client.Token{}, err
 	}
 	defer stream.Close()
 	for decoder := json.NewDecoder(stream); ; {
 		var summary api.DomainSummary
 		if err := decoder.Decode(&summary); errors.Is(err, io.EOF) {
-			return linkCount, stream.Snapshot.Timestamp, nil
+			return linkCount, stream.Snapshot.Token, nil
 		} else if err != nil {
-			return 0, 0, err
+			return 0, client.Token{}, err
 		}
 		linkCount += summary.Inlinks
 	}

@@ -26,11 +26,11 @@ var errObserverReplaced = errors.New("an observer was removed and registered aga
 
 // backupResult is the result of both backup and restore.
 type backupResult struct {
-	ID        string           `json:"id"`
-	Snapshot  client.Timestamp `json:"snapshot"`
-	FileCount int              `json:"files"`
-	ByteCount int64            `json:"bytes"`
-	Partition client.Partition `json:"partition,omitzero"`
+	ID        string             `json:"id"`
+	Snapshot  api.BackupSnapshot `json:"snapshot"`
+	FileCount int                `json:"files"`
+	ByteCount int64              `json:"bytes"`
+	Partition client.Partition   `json:"partition,omitzero"`
 	// PendingPartitions have yet to be restored before the cluster serves.
 	PendingPartitions []client.Partition `json:"pending_partitions,omitempty"`
 }
@@ -41,7 +41,7 @@ func (c *connection) printBackupResult(verb string, manifest *backup.Manifest, p
 	return c.printResult(result, func(rows table) {
 		rows.addRow(verb, fmt.Sprintf("%s in %s", humanize.IBytes(uint64(result.ByteCount)), formatCount(result.FileCount, "file")))
 		rows.addRow("backup", result.ID)
-		rows.addRow("snapshot", formatTimestamp(result.Snapshot))
+		rows.addRow("snapshot", formatWithTime(result.Snapshot, result.Snapshot.Timestamp()))
 		if !result.Partition.IsWhole() {
 			rows.addRow("partition", result.Partition.String())
 		}
@@ -64,7 +64,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 --min-snapshot, and --partition 1/N, 2/N and so on. The backup is all N directories.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		if !run.share.Partition.IsWhole() && run.share.Minimum == 0 {
+		if !run.share.Partition.IsWhole() && run.share.Minimum.IsZero() {
 			return newUsageError("--partition %s requires the same --min-snapshot in all partitions, such as the snapshot of 'cutwater wait --json'", run.share.Partition)
 		}
 		run.connection = connection
@@ -77,7 +77,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
 	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read at once")
 	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")
-	addTimestampFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
+	addTokenFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
 	command.Flags().BoolVar(&run.resumes, "resume", false, "continue the interrupted backup in D, at its snapshot, if there is one")
 	return command
 }
@@ -91,7 +91,7 @@ type backupRun struct {
 
 	writer *backup.Writer
 	// since is the snapshot of the first pass.
-	since     client.Timestamp
+	since     client.Token
 	byteCount atomic.Int64
 	// These count the ranges of the current pass.
 	rangeCount, completeRangeCount atomic.Int64
@@ -149,7 +149,7 @@ func (r *backupRun) runFirstPass(ctx context.Context) (_ *backup.Checkpoint, err
 			return nil, err
 		}
 		r.since, ctx = first.Snapshot, api.WithIndexID(ctx, first.IndexID)
-		if err := r.copyRanges(ctx, "notifications", first.Cursors, 0); err != nil {
+		if err := r.copyRanges(ctx, "notifications", first.Cursors, client.Token{}); err != nil {
 			return nil, err
 		}
 		if second, err = callGateway(ctx, r.connection, r.connection.gateway.BeginBackup); err != nil {
@@ -181,22 +181,22 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 	if err != nil {
 		return nil, err
 	}
-	if last.LastRemovalTimestamp > plan.Since {
+	if last.LastRemovalTimestamp > plan.Since.Timestamp() {
 		return nil, fmt.Errorf("%w; start a new backup, with a new --min-snapshot if it has one", errObserverReplaced)
 	}
 	// The first pass has the notifications of a backfill only if that had written them
 	// all. A restore starts any other again, and its oracle starts above the snapshot.
 	for index, observer := range last.Observers {
-		last.Observers[index].RegistrationTimestamp = min(observer.RegistrationTimestamp, plan.Snapshot)
+		last.Observers[index].RegistrationTimestamp = min(observer.RegistrationTimestamp, plan.Snapshot.Timestamp())
 		if observer.BackfillTimestamp != 0 && !slices.Contains(checkpoint.FirstObservers, observer) {
-			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, plan.Snapshot)
+			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, plan.Snapshot.Timestamp())
 		}
 	}
 	return r.writer.Finish(plan.Snapshot, plan.SchemaVersion, last.Observers)
 }
 
 // copyRanges writes what is missing of one pass, as a file for each range.
-func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors []string, snapshot client.Timestamp) error {
+func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors []string, snapshot client.Token) error {
 	r.rangeCount.Store(int64(len(cursors)))
 	r.completeRangeCount.Store(0)
 	group, ctx := errgroup.WithContext(ctx)
@@ -216,7 +216,7 @@ func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors [
 
 // readChunks yields the chunks of a range that are not empty. A failed request is
 // repeated alone.
-func (r *backupRun) readChunks(ctx context.Context, cursor string, snapshot client.Timestamp) iter.Seq2[[]byte, error] {
+func (r *backupRun) readChunks(ctx context.Context, cursor string, snapshot client.Token) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
@@ -254,7 +254,7 @@ func (r *backupRun) readChunks(ctx context.Context, cursor string, snapshot clie
 
 // requestChunk starts a request, and returns a function that waits for it, or nil at the
 // end of the range.
-func (r *backupRun) requestChunk(ctx context.Context, cursor string, snapshot client.Timestamp) func() (api.BackupChunk, error) {
+func (r *backupRun) requestChunk(ctx context.Context, cursor string, snapshot client.Token) func() (api.BackupChunk, error) {
 	if cursor == api.BackupEnd {
 		return nil
 	}

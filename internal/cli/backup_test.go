@@ -109,7 +109,7 @@ func TestRestoreReproducesEveryTableInAClusterOfAnotherSize(t *testing.T) {
 	target.requireSuccess(t, "restore", "--input-dir", directory)
 
 	snapshot := target.takeSnapshot(t)
-	require.Greater(t, snapshot.Timestamp(), result.Snapshot)
+	require.Greater(t, snapshot.Timestamp(), result.Snapshot.Timestamp())
 	require.Equal(t, expected, readTable(t, snapshot, "other"))
 	cells, err := snapshot.BatchGet(t.Context(), []client.Key{buildKey("wide", "a"), buildKey("deleted", "\xffreserved")})
 	require.NoError(t, err)
@@ -248,7 +248,7 @@ func TestBackupFollowsRegistrationsThatChangeAfterItsSnapshot(t *testing.T) {
 	subscriptions, err := target.client.ListSubscriptions(t.Context())
 	require.NoError(t, err)
 	require.Len(t, subscriptions, 2, "the link index's observer and the replaced one")
-	require.Equal(t, result.Snapshot, subscriptions[1].BackfillTimestamp, "a run clears no notification above its start timestamp")
+	require.Equal(t, result.Snapshot.Timestamp(), subscriptions[1].BackfillTimestamp, "a run clears no notification above its start timestamp")
 	target.runObservers(t, replaced)
 	require.Equal(t, map[string]string{"counter " + client.Key{Table: "runs", Row: "row", Column: "replaced"}.String(): "[1]"}, readTable(t, target.takeSnapshot(t), "runs"))
 }
@@ -295,7 +295,7 @@ func TestBackupUnderLoadSurvivesSplitsFailoversAndGarbageCollection(t *testing.T
 	})
 	directory, result := proxy.writeBackup(t)
 	expectedPageCount := 0
-	snapshot, err := source.client.NewSnapshotAt(t.Context(), result.Snapshot)
+	snapshot, err := source.client.OpenSnapshot(t.Context(), result.Snapshot.Token)
 	require.NoError(t, err)
 	for _, err := range snapshot.Scan(t.Context(), client.Range{Table: "pg", Column: "s"}) {
 		require.NoError(t, err)

@@ -49,7 +49,7 @@ func newBlockChangeCommand(command *cobra.Command, outcome string, sendChange fu
 			return convertInvalidRequest(err)
 		}
 		return connection.printResult(response, func(rows table) {
-			rows.addRow(fmt.Sprintf("%s %s %s at snapshot %s", outcome, response.Kind, response.Pattern, response.Timestamp))
+			rows.addRow(fmt.Sprintf("%s %s %s at snapshot %s", outcome, response.Kind, response.Pattern, response.Token))
 		})
 	})
 	command.Flags().BoolVar(&isPrefix, "url-prefix", false, "PATTERN is a prefix of URLs, with their scheme and whole host")

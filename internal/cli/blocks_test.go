@@ -22,7 +22,7 @@ func TestBlockReachesIngestFeedAndBackup(t *testing.T) {
 	gateway.requireSuccess(t, "block", "--domain", "SPAM.com")
 	require.Equal(t, "0\n", gateway.requireSuccess(t, "count", spamURL).stdout)
 	require.NotContains(t, gateway.requireSuccess(t, "page", "https://a.com/").stdout, "offer")
-	require.Contains(t, gateway.requireSuccess(t, "watch", "--json", "--since", before.Timestamp.String(), "--until", "now").stdout,
+	require.Contains(t, gateway.requireSuccess(t, "watch", "--json", "--since", before.Token.String(), "--until", "now").stdout,
 		`{"type":"link_removed","target":"`+spamURL+`","source":"https://a.com/"}`)
 	inputPath := filepath.Join(t.TempDir(), "recrawl.jsonl")
 	require.NoError(t, os.WriteFile(inputPath, []byte(formatChangeLine(spamURL, 2021, `"links":[]`)), 0o600))

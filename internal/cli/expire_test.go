@@ -24,7 +24,7 @@ func TestSightingsSurviveExportAndPreventExpiry(t *testing.T) {
 	}
 	gateway := startIndex(t)
 	gateway.indexLines(t, lines[:2]...)
-	since := decodeResult[api.PageResponse](t, gateway.requireSuccess(t, "page", seenURL, "--json")).Timestamp
+	since := decodeResult[api.PageResponse](t, gateway.requireSuccess(t, "page", seenURL, "--json")).Token
 	gateway.indexLines(t, lines[2:]...)
 	require.Contains(t, gateway.requireSuccess(t, "page", seenURL).stdout, "last_seen_at  2012-01-01T00:00:00Z")
 	events := gateway.requireSuccess(t, "watch", "--json", "--views", "pages", "--since", since.String(), "--until", "now").stdout

@@ -42,7 +42,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 --snapshot, and --partition 1/N, 2/N and so on.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		if !exportOptions.Partition.IsWhole() && exportOptions.Exact == 0 {
+		if !exportOptions.Partition.IsWhole() && exportOptions.Exact.IsZero() {
 			return newUsageError("--partition %s requires the same --snapshot in all partitions, such as that of 'cutwater wait --json'", exportOptions.Partition)
 		}
 		result, err := exportFiles(ctx, connection, outputDirectory, exportOptions, resumes)
@@ -55,7 +55,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 					rows.addRow(filepath.Join(outputDirectory, fileName), formatCount(rowCount, "row"))
 				}
 			}
-			rows.addRow("snapshot", result.Timestamp)
+			rows.addRow("snapshot", result.Token)
 		})
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
@@ -114,7 +114,7 @@ func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) 
 		}
 		// The pin of the snapshot can end during a failure. Then start over at a new one.
 		err := run.writeFiles(ctx)
-		if hasFailedBefore := run.hasRetried.Swap(false) || isResumed; !hasFailedBefore || run.options.Exact != 0 || !hasErrorCode(err, api.CodeSnapshotTooOld) {
+		if hasFailedBefore := run.hasRetried.Swap(false) || isResumed; !hasFailedBefore || !run.options.Exact.IsZero() || !hasErrorCode(err, api.CodeSnapshotTooOld) {
 			return err
 		}
 	}

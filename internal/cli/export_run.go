@@ -137,7 +137,7 @@ func (r *exportRun) appendSegment(ctx context.Context, file api.PlannedFile, pre
 		if attemptCount++; attemptCount > 1 {
 			r.hasRetried.Store(true)
 		}
-		stream, err := r.connection.gateway.OpenSegment(ctx, file.Name, file.Segments[prefix.SegmentCount], r.checkpoint.Plan.Timestamp, r.options.Filter)
+		stream, err := r.connection.gateway.OpenSegment(ctx, file.Name, file.Segments[prefix.SegmentCount], r.checkpoint.Plan.Token, r.options.Filter)
 		if err != nil {
 			return prefix, err
 		}

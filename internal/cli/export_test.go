@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/loader"
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 // readDirectory returns the content of every entry of directory, each of which must be a file.
@@ -30,7 +31,8 @@ func readDirectory(t *testing.T, directory string) map[string]string {
 
 // truncateExport answers with one row and then closes the connection.
 func truncateExport(response http.ResponseWriter) {
-	response.Header().Set(api.HeaderSnapshot, "1")
+	response.Header().Set(api.HeaderSnapshot, tokentest.NewToken(1, 1).String())
+	response.Header().Set(api.HeaderIndexID, "1")
 	response.Header().Set(api.HeaderSnapshotAge, "0")
 	fmt.Fprintln(response, `{"url":"https://truncated.example/"}`)
 	_ = http.NewResponseController(response).Flush()

@@ -56,6 +56,20 @@ func addTimestampFlag(command *cobra.Command, target *client.Timestamp, name, us
 	command.Flags().Var(parsedValue[client.Timestamp]{target, "timestamp", client.ParseTimestamp}, name, usage)
 }
 
+func addTokenFlag(command *cobra.Command, target *client.Token, name, usage string) {
+	command.Flags().Var(parsedValue[client.Token]{target, "token", client.ParseToken}, name, usage)
+}
+
+func addTimeFlag(command *cobra.Command, target *time.Time, name, usage string) {
+	command.Flags().Var(parsedValue[time.Time]{target, "time", func(text string) (time.Time, error) {
+		value, err := time.Parse(time.RFC3339, text)
+		if err != nil || value.IsZero() {
+			return value, errors.New("expected an RFC 3339 time such as 2020-01-01T00:00:00Z")
+		}
+		return value, nil
+	}}, name, usage)
+}
+
 func addPartitionFlag(command *cobra.Command, target *client.Partition, maxCount int, usage string) {
 	parsePartition := func(text string) (client.Partition, error) { return client.ParsePartition(text, maxCount) }
 	command.Flags().Var(parsedValue[client.Partition]{target, "I/N", parsePartition}, "partition", usage)

@@ -57,7 +57,7 @@ func TestIngestAndItsCheckpointEndWithTheHistory(t *testing.T) {
 				}
 				forward.ServeHTTP(response, request)
 			})
-			earlier := system.takeSnapshot(t).Timestamp().String()
+			earlier := system.takeSnapshot(t).Token().String()
 			require.Contains(t, proxy.runCommand(t, resumableIngest...).requireExitCode(t, exitFailure).stderr, "may lack the records")
 			require.Contains(t, system.runCommand(t, resumableIngest...).requireExitCode(t, exitFailure).stderr, "but the gateway serves index")
 			require.Contains(t, system.runCommand(t, "count", testTarget, "--snapshot", earlier).requireExitCode(t, exitFailure).stderr, "precedes")
@@ -87,12 +87,12 @@ func TestIdleGatewayRefusesTheCheckpointOfAReplacedCluster(t *testing.T) {
 func TestOtherGatewaysWaitForTheRestoredNotifications(t *testing.T) {
 	t.Parallel()
 	source := startGateway(t)
-	committed := decodeResult[loader.Summary](t, source.requireSuccess(t, "ingest", writePagesFile(t, 100), "--json")).CommitTimestamp.String()
+	committed := decodeResult[loader.Summary](t, source.requireSuccess(t, "ingest", writePagesFile(t, 100), "--json")).CommitTimestamp
 	directory, _ := source.writeBackup(t)
 
 	// The target has no worker, so the pages stay unindexed.
-	target := startGateway(t)
-	requestsByPath := map[string]*http.Request{}
+	target := startSystem(t, clustertest.Options{})
+	senderByPath := map[string]func(client.Token) (statusCode int){}
 	for path, method := range map[string]string{
 		"/v1/wait?through=":                                 http.MethodPost,
 		"/v1/export/inlinks.jsonl?indexed_through=":         http.MethodGet,
@@ -100,16 +100,25 @@ func TestOtherGatewaysWaitForTheRestoredNotifications(t *testing.T) {
 	} {
 		other := startGatewayFor(t, target.coordinators)
 		other.requireSuccess(t, "wait")
-		request, err := http.NewRequestWithContext(t.Context(), method, other.endpoint+path+committed+"&timeout=300ms", nil)
-		require.NoError(t, err)
-		request.Close, requestsByPath[path] = true, request
+		senderByPath[path] = func(token client.Token) int {
+			request, err := http.NewRequestWithContext(t.Context(), method, other.endpoint+path+token.String()+"&timeout=300ms", nil)
+			require.NoError(t, err)
+			request.Close = true
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			return response.StatusCode
+		}
 	}
+	earlier := target.takeSnapshot(t).Token()
 	target.requireSuccess(t, "restore", "--input-dir", directory)
-	for path, request := range requestsByPath {
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, http.StatusGatewayTimeout, response.StatusCode, path)
+	target.takeSnapshot(t) // The client learns of the new timeline.
+	restored := target.client.GetTimeline().NewToken(committed.Timestamp())
+	for path, sendRequest := range senderByPath {
+		require.Equal(t, http.StatusGatewayTimeout, sendRequest(restored), path)
+	}
+	for _, token := range []client.Token{committed, earlier} {
+		require.Contains(t, target.runCommand(t, "count", testTarget, "--min-snapshot", token.String()).requireExitCode(t, exitFailure).stderr, "HTTP 410")
 	}
 }
 

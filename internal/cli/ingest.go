@@ -124,12 +124,9 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 			return callGateway(ctx, connection, connection.gateway.GetIndexID)
 		},
 		Send: func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
-			if options.checkpointPath != "" {
-				ctx = api.WithCheckpointCreation(ctx)
-			}
-			return sendIngestRequest(ctx, connection, body, options.priority)
+			return sendIngestRequest(api.WithCheckpointCreation(ctx), connection, body, options.priority)
 		},
-		CheckCommits: func(ctx context.Context, checkpoint client.Timestamp) error {
+		CheckCommits: func(ctx context.Context, checkpoint client.Token) error {
 			_, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestCheckResponse, error) {
 				return connection.gateway.CheckIngestCheckpoint(ctx, checkpoint)
 			})

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 // respondWith returns a proxy of g that answers the requests for path with value.
@@ -44,14 +45,14 @@ func TestVerifyNamesDifferencesAndFails(t *testing.T) {
 	proxy := startGateway(t).respondWith(t, "/v1/verify", api.VerifyStepResponse{Result: &api.VerifyResponse{
 		Differences:       []api.Difference{{View: "inlink_counts", Row: testTarget, Expected: "2", Actual: "3"}, {View: "inlinks", Row: "a\x1bb", Expected: "anchor"}},
 		ReplicaMismatches: []client.ReplicaMismatch{{ShardID: 7, Checksums: map[string]string{"store-2": "bb", "store-1": "aa"}}},
-		Snapshot:          api.Snapshot{Timestamp: 42},
+		Snapshot:          api.Snapshot{Token: tokentest.NewToken(1, 42)},
 	}})
 	result := proxy.runCommand(t, "verify", "--replicas").requireExitCode(t, exitFailure)
 	require.Equal(t, `inlink_counts: https://target.example/: expected 2, found 3
 inlinks: a\x1bb: expected anchor, found no row
 replicas: shard 7: checksums differ: store-1 has aa, store-2 has bb
 `, result.stdout)
-	require.Equal(t, "cutwater: verification failed at snapshot 42: 2 differing rows, 1 shard with differing replicas\n", result.stderr)
+	require.Equal(t, "cutwater: verification failed at snapshot "+tokentest.NewToken(1, 42).String()+": 2 differing rows, 1 shard with differing replicas\n", result.stderr)
 	require.Len(t, decodeResult[api.VerifyResponse](t, proxy.runCommand(t, "verify", "--json").requireExitCode(t, exitFailure)).Differences, 2)
 }
 

@@ -160,7 +160,8 @@ func formatDuration(duration time.Duration) string {
 	return duration.Round(time.Second).String()
 }
 
-// formatTimestamp returns timestamp, followed by its time in parentheses.
-func formatTimestamp(timestamp client.Timestamp) string {
-	return fmt.Sprintf("%s (%s)", timestamp, timestamp.Time().UTC().Format(time.RFC3339))
+func formatTimestamp(timestamp client.Timestamp) string { return formatWithTime(timestamp, timestamp) }
+
+func formatWithTime(position fmt.Stringer, timestamp client.Timestamp) string {
+	return fmt.Sprintf("%s (%s)", position, timestamp.Time().UTC().Format(time.RFC3339))
 }

@@ -39,7 +39,7 @@ func startSpreadIndex(t *testing.T) (system testSystem, emptySnapshot string) {
 }
 
 func (g testGateway) waitForSnapshot(t *testing.T) string {
-	return decodeResult[api.WaitResponse](t, g.requireSuccess(t, "wait", "--json")).Timestamp.String()
+	return decodeResult[api.WaitResponse](t, g.requireSuccess(t, "wait", "--json")).Token.String()
 }
 
 func formatPartition(index int) string { return fmt.Sprintf("%d/%d", index+1, testPartitionCount) }

@@ -96,9 +96,9 @@ func TestCommandsRepeatResponsesThatProxyTruncates(t *testing.T) {
 			t.Parallel()
 			direct := startIndex(t)
 			source := startHTTP10Proxy(t, truncateBody, direct, startGatewayFor(t, direct.coordinators))
-			since := decodeResult[api.WaitResponse](t, direct.requireSuccess(t, "wait", "--json")).Timestamp.String()
+			since := decodeResult[api.WaitResponse](t, direct.requireSuccess(t, "wait", "--json")).Token.String()
 			source.indexLines(t, append(formatPageLines(restoredPageCount, backupTarget), formatIncompressiblePage())...)
-			snapshot := decodeResult[api.VerifyResponse](t, source.requireSuccess(t, "verify", "--json")).Timestamp.String()
+			snapshot := decodeResult[api.VerifyResponse](t, source.requireSuccess(t, "verify", "--json")).Token.String()
 			expected := direct.exportSortedLines(t)
 			require.Len(t, expected[api.FilePages], restoredPageCount+1)
 			require.Equal(t, expected, source.exportSortedLines(t))
@@ -174,7 +174,7 @@ func copyBackup(t *testing.T, original *backup.Reader, editedFile backup.File, e
 			}
 		}))
 	}
-	_, err = writer.Finish(original.Snapshot, original.SchemaVersion, original.Observers)
+	_, err = writer.Finish(original.Snapshot.Token, original.SchemaVersion, original.Observers)
 	require.NoError(t, err)
 	return directory.Name()
 }

@@ -15,8 +15,8 @@ import (
 // addSnapshotFlags adds the flags that select the snapshot of a read.
 func addSnapshotFlags(command *cobra.Command, options *api.ReadOptions) {
 	command.Flags().BoolVar(&options.Fresh, "fresh", false, "read at a new snapshot, which may wait for locks")
-	addTimestampFlag(command, &options.Minimum, "min-snapshot", "read at this snapshot or a later one")
-	addTimestampFlag(command, &options.Exact, "snapshot", "read at exactly this snapshot")
+	addTokenFlag(command, &options.Minimum, "min-snapshot", "read at this snapshot or a later one")
+	addTokenFlag(command, &options.Exact, "snapshot", "read at exactly this snapshot")
 	addIndexIDFlag(command, &options.IndexID)
 	command.MarkFlagsMutuallyExclusive("snapshot", "fresh")
 	command.MarkFlagsMutuallyExclusive("snapshot", "min-snapshot")

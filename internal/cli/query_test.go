@@ -38,7 +38,7 @@ func TestQueriesPrintTextAndJSON(t *testing.T) {
 		require.Equal(t, expected, result.stdout, commandLine)
 	}
 
-	require.Regexp(t, `^\{"target":"https://target.example/","count":2,"snapshot":"\d+"`, gateway.requireSuccess(t, "count", testTarget, "--json").stdout)
+	require.Regexp(t, `^\{"target":"https://target.example/","count":2,"snapshot":"\d+\.[\w-]+"`, gateway.requireSuccess(t, "count", testTarget, "--json").stdout)
 	require.Equal(t, api.Cluster{ContentHash: "h1", Size: 2, CanonicalURL: "https://a.example/", PreferredURL: "https://a.example/", Members: []string{"https://a.example/", "https://a.example/long"}},
 		decodeResult[api.DuplicatesResponse](t, gateway.requireSuccess(t, "duplicates", "https://a.example/", "--json")).Cluster)
 	require.Equal(t, []api.Inlink{}, decodeResult[api.InlinksResponse](t, gateway.requireSuccess(t, "inlinks", "https://unknown.example/", "--json")).Inlinks)
@@ -66,10 +66,10 @@ func TestListsArePagedAtOneSnapshot(t *testing.T) {
 	first := decodeResult[api.InlinksResponse](t, gateway.requireSuccess(t, "inlinks", testTarget, "--json", "--limit", fmt.Sprint(pageCount-2)))
 	gateway.indexLines(t, formatPageLine("https://source.example/later", testTarget))
 	rest := decodeResult[api.InlinksResponse](t, gateway.requireSuccess(t, "inlinks", testTarget, "--json", "--cursor", first.NextCursor))
-	require.Equal(t, first.Timestamp, rest.Timestamp)
+	require.Equal(t, first.Token, rest.Token)
 	require.Equal(t, all.Inlinks, append(first.Inlinks, rest.Inlinks...))
 
-	require.Equal(t, fmt.Sprintln(pageCount), gateway.requireSuccess(t, "count", testTarget, "--snapshot", first.Timestamp.String()).stdout)
+	require.Equal(t, fmt.Sprintln(pageCount), gateway.requireSuccess(t, "count", testTarget, "--snapshot", first.Token.String()).stdout)
 	require.Equal(t, fmt.Sprintln(pageCount+1), gateway.requireSuccess(t, "count", testTarget, "--fresh").stdout)
 }
 
@@ -82,7 +82,7 @@ func TestWaitFailsUntilAWorkerIndexes(t *testing.T) {
 	require.Contains(t, gateway.requireSuccess(t, "page", "https://a.example/long", "--fresh").stdout, "not yet indexed")
 
 	gateway.startWorker(t)
-	require.NotZero(t, decodeResult[api.WaitResponse](t, gateway.requireSuccess(t, "wait", "--json")).Timestamp)
+	require.NotZero(t, decodeResult[api.WaitResponse](t, gateway.requireSuccess(t, "wait", "--json")).Token)
 	require.Equal(t, "1\n", gateway.requireSuccess(t, "count", testTarget).stdout)
 }
 

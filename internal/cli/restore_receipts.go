@@ -41,7 +41,7 @@ func (r *restoreRun) getProgress(ctx context.Context) (*api.RestoreProgress, err
 func (r *restoreRun) beginRestore(ctx context.Context) (*api.RestoreProgress, error) {
 	if manifest := r.reader.Manifest; manifest.Partition.Index == 0 {
 		err := r.connection.sendRequest(ctx, func(ctx context.Context) error {
-			return r.connection.gateway.BeginRestore(ctx, manifest.ID, manifest.Snapshot, manifest.SchemaVersion)
+			return r.connection.gateway.BeginRestore(ctx, manifest.ID, manifest.Snapshot.Timestamp(), manifest.SchemaVersion)
 		})
 		if err == nil {
 			err = r.addReceipt(ctx, beginReceipt, "")

@@ -53,9 +53,9 @@ func fetchScanPage(ctx context.Context, gateway *api.Client, rows api.ScanRange,
 	}
 	return listPage[api.ScanEntry]{
 		header: struct {
-			Table    string           `json:"table"`
-			Kind     string           `json:"kind"`
-			Snapshot client.Timestamp `json:"snapshot,omitempty"`
+			Table    string       `json:"table"`
+			Kind     string       `json:"kind"`
+			Snapshot client.Token `json:"snapshot,omitzero"`
 		}{rows.Table, rows.Kind, response.Snapshot},
 		summary:    rows.Kind + " of table " + rows.Table,
 		items:      response.Entries,

@@ -30,7 +30,7 @@ func TestScanPrintsEscapedEntries(t *testing.T) {
 		{`--start a\x01`, second},
 		{"--end b", first},
 		{`--column \xffack`, second},
-		{fmt.Sprint("--snapshot ", committed-1), ""},
+		{fmt.Sprint("--snapshot ", system.client.GetTimeline().NewToken(committed-1)), ""},
 		{"--kind counters", format("b|n|3 -4;")},
 		{"--kind notifications", format(`a\x00"é|c|TIME|idle|ready|;`)},
 	} {

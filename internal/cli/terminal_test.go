@@ -37,7 +37,7 @@ func TestCrawledTextCannotControlTheTerminal(t *testing.T) {
 	gateway := startIndex(t)
 	text, err := json.Marshal(controlText)
 	require.NoError(t, err)
-	since := decodeResult[api.WaitResponse](t, gateway.requireSuccess(t, "wait", "--json")).Timestamp
+	since := decodeResult[api.WaitResponse](t, gateway.requireSuccess(t, "wait", "--json")).Token
 	const template = `{"url":"https://%s.example/","fetched_at":"2020-01-01T00:00:00Z","content_hash":%[2]s,"links":[{"url":%q,"anchor":%[2]s}]}`
 	gateway.indexLines(t, fmt.Sprintf(template, "a", text, testTarget), fmt.Sprintf(template, "b", text, testTarget))
 	invalidLines := fmt.Sprintf("%s\n{\"url\":%[2]s,\"fetched_at\":%[2]s}\n", strings.ReplaceAll(controlText, "\n", ""), text)

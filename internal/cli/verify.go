@@ -134,7 +134,7 @@ func addVerifyRows(rows table, response *api.VerifyResponse, options api.VerifyO
 	if !response.OK {
 		return
 	}
-	rows.addRow(fmt.Sprintf("ok: the views equal their recomputation at snapshot %s", response.Timestamp))
+	rows.addRow(fmt.Sprintf("ok: the views equal their recomputation at snapshot %s", response.Token))
 	rows.addRow("checked " + formatRowCounts(response.RowCounts))
 	if response.PendingPages > 0 {
 		rows.addRow("newer than the watermark and not yet indexed: " + formatCount(response.PendingPages, "page"))
@@ -167,5 +167,5 @@ func describeVerifyFailure(response *api.VerifyResponse) error {
 	if len(response.ReplicaMismatches) > 0 {
 		differences += ", " + formatCount(len(response.ReplicaMismatches), "shard") + " with differing replicas"
 	}
-	return fmt.Errorf("verification failed at snapshot %s: %s", response.Timestamp, differences)
+	return fmt.Errorf("verification failed at snapshot %s: %s", response.Token, differences)
 }

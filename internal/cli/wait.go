@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -23,7 +24,7 @@ Fail, naming them, if quarantined pages prevent that.`,
 		if err != nil {
 			return err
 		}
-		return connection.printResult(response, func(rows table) { rows.addRow("up to date at snapshot " + response.Timestamp.String()) })
+		return connection.printResult(response, func(rows table) { rows.addRow("up to date at snapshot " + response.Token.String()) })
 	})
 	options.addTimeoutFlag(command, 0)
 	return command
@@ -32,7 +33,7 @@ Fail, naming them, if quarantined pages prevent that.`,
 func waitForIndex(ctx context.Context, connection *connection) (*api.WaitResponse, error) {
 	defer connection.stderr.showElapsed("waiting for the index")()
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.WaitResponse, error) {
-		return connection.gateway.Wait(ctx, 0)
+		return connection.gateway.Wait(ctx, client.Token{})
 	})
 	if err == nil {
 		return response, nil

@@ -34,13 +34,17 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 		return err
 	})
 	flags := command.Flags()
-	flags.Var(parsedValue[client.Timestamp]{&options.Since, "timestamp", parseFeedTimestamp}, "since", "start after this checkpoint or export snapshot (default: now)")
-	flags.Var(parsedValue[string]{&until, "timestamp", func(text string) (_ string, err error) {
-		if options.IsUntilNow, options.Until = text == api.UntilNow, 0; !options.IsUntilNow {
-			options.Until, err = parseFeedTimestamp(text)
+	flags.Var(parsedValue[client.Token]{&options.Since, "token", parseFeedToken}, "since", "start after this checkpoint or export snapshot (default: now)")
+	flags.Var(parsedValue[string]{&until, "token", func(text string) (_ string, err error) {
+		if options.IsUntilNow, options.Until = text == api.UntilNow, (client.Token{}); !options.IsUntilNow {
+			options.Until, err = parseFeedToken(text)
 		}
 		return text, err
-	}}, "until", `print one batch that ends at this timestamp or at "now", and exit`)
+	}}, "until", `print one batch that ends at this token or at "now", and exit`)
+	addTimeFlag(command, &options.SinceTime, "since-time", "start at this RFC 3339 time")
+	addTimeFlag(command, &options.UntilTime, "until-time", "print one batch that ends at this past RFC 3339 time, and exit")
+	command.MarkFlagsMutuallyExclusive("since", "since-time")
+	command.MarkFlagsMutuallyExclusive("until", "until-time")
 	addIndexIDFlag(command, &options.IndexID)
 	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")
 	addFilterFlags(command, &options.Domain, &options.URLPrefix)
@@ -50,13 +54,13 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 	return command
 }
 
-// parseFeedTimestamp refuses 0, which api.ChangeOptions would take for an absent timestamp.
-func parseFeedTimestamp(text string) (client.Timestamp, error) {
-	timestamp, err := client.ParseTimestamp(text)
-	if err == nil && timestamp == 0 {
+// parseFeedToken refuses 0, which api.ChangeOptions would take for an absent token.
+func parseFeedToken(text string) (client.Token, error) {
+	token, err := client.ParseToken(text)
+	if err == nil && token.IsZero() {
 		err = errors.New("expected a checkpoint or the snapshot of an export")
 	}
-	return timestamp, err
+	return token, err
 }
 
 func watchChanges(ctx context.Context, connection *connection, options api.ChangeOptions) (err error) {

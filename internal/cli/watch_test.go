@@ -16,7 +16,7 @@ func TestWatchPrintsEscapedEvents(t *testing.T) {
 	t.Parallel()
 	gateway := startIndex(t)
 	waitForSnapshot := func() string {
-		return decodeResult[api.WaitResponse](t, gateway.requireSuccess(t, "wait", "--json")).Timestamp.String()
+		return decodeResult[api.WaitResponse](t, gateway.requireSuccess(t, "wait", "--json")).Token.String()
 	}
 	gateway.indexLines(t, formatPageLine("https://a.com/", "https://a.com/old"))
 	since := waitForSnapshot()

@@ -11,10 +11,6 @@ func (l *leader) getHistory() *pb.History {
 	l.replica.mutex.RLock()
 	defer l.replica.mutex.RUnlock()
 	history := &pb.History{ClusterId: l.GetClusterID(), StartTimestamp: l.replica.state.HistoryStartTimestamp}
-	if epochs := l.replica.state.OracleEpochs; len(epochs) > 0 {
-		history.Epoch = epochs[len(epochs)-1].CloneVT()
-		history.Epoch.LastCheckpoint = 0
-	}
 	if rebuild := l.replica.state.Rebuild; rebuild != nil {
 		history.ClusterId = rebuild.ClusterId
 	}
@@ -37,7 +33,7 @@ func (c *coordinator) StartHistory(_ context.Context, request *pb.StartHistoryRe
 }
 
 // startHistory returns once every later timestamp is delivered with a history that
-// starts at or above timestamp.
+// starts at or above timestamp. That history rejects all earlier tokens.
 func (l *leader) startHistory(timestamp uint64) error {
 	return l.propose(&pb.CoordinatorCommand{HistoryStartTimestamp: timestamp}, nil)
 }

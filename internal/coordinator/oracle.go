@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -35,16 +36,16 @@ type oracle struct {
 	// isCommitSlow is set if the last raise took slowCommitDuration. The timestamps then fall
 	// behind the clock, which would pass each ceiling before it is committed.
 	isCommitSlow bool
-	epochs       epochPlanner
-	floor        timestampFloor
-	// committedEpoch is the last one of epochs that is known to be committed.
-	committedEpoch *pb.OracleEpoch
+
+	// timelineMutex is held while a new timeline is committed.
+	timelineMutex queue.LongMutex
+	// mayFollowRollback is set until then, if the leader cannot prove that its state is current.
+	mayFollowRollback atomic.Bool
 }
 
 func newOracle(l *leader, committedCeiling uint64) *oracle {
 	o := &oracle{leader: l, initialCeiling: committedCeiling, last: committedCeiling, ceiling: committedCeiling}
-	// A new or rebuilt group has no ceiling, and so no gap between two epochs.
-	o.epochs.mayFollowRollback = committedCeiling != 0 && l.RestartRecord.HasPossibleRollback()
+	o.mayFollowRollback.Store(l.RestartRecord.HasPossibleRollback())
 	return o
 }
 
@@ -58,29 +59,21 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 	if err := o.leader.confirm(); err != nil {
 		return 0, err
 	}
+	if err := o.ensureTimeline(); err != nil {
+		return 0, err
+	}
 	for {
 		limit := o.leader.replica.getTimestampLimit()
-		maxTarget := max(limit, limitReserve) - limitReserve
-		clock := o.leader.getClockMilliseconds() << pb.TimestampCounterBits
-		now := min(clock, maxTarget)
-		// The epoch must start at the clock, so that the gap before it has all that a rollback has lost.
-		if clock > maxTarget && o.mayFollowRollback() && o.leader.hasSurvivingVoter() {
-			return 0, errTimestampLimit
-		}
+		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)
 		o.mutex.Lock()
-		target := max(now, min(o.floor.advanceTimestamp(o.last, now), maxTarget))
+		target := now
 		if o.isCommitSlow {
-			// The ceiling follows the floor too. Otherwise no raise might come that ends this state.
-			now = target
 			target = min(target, max(o.ceiling, ceilingWindow/2)-ceilingWindow/2)
 		}
-		epoch := o.epochs.selectEpoch(max(o.last+1, target), count, limit)
-		o.last = max(o.last, epoch.StartTimestamp-1)
-		first := epoch.FindRange(max(o.last+1, target), count)
-		last, ceiling, isEpochCommitted := first+count-1, o.ceiling, epoch == o.committedEpoch
-		if isEpochCommitted && last <= min(ceiling, limit) {
+		first := max(o.last+1, target)
+		last, ceiling := first+count-1, o.ceiling
+		if last <= min(ceiling, limit) {
 			o.last = last
-			o.epochs.recordAllocation(count)
 		}
 		o.mutex.Unlock()
 		if last > limit {
@@ -88,8 +81,8 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		}
 		margin := o.computeMargin(last, limit)
 		nextCeiling := max(now+ceilingWindow, last+margin)
-		if last > ceiling || !isEpochCommitted {
-			if err := o.raiseCeiling(nextCeiling, epoch); err != nil {
+		if last > ceiling {
+			if err := o.raiseCeiling(nextCeiling); err != nil {
 				return 0, err
 			}
 			continue
@@ -97,17 +90,11 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 		if max(now+ceilingWindow/2, last+margin/2) > ceiling && o.isRaising.CompareAndSwap(false, true) {
 			go func() {
 				defer o.isRaising.Store(false)
-				_ = o.raiseCeiling(nextCeiling, epoch)
+				_ = o.raiseCeiling(nextCeiling)
 			}()
 		}
 		return first, nil
 	}
-}
-
-func (o *oracle) mayFollowRollback() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.epochs.mayFollowRollback
 }
 
 // computeMargin returns how far the ceiling is committed ahead of last, which matters while the
@@ -117,18 +104,14 @@ func (o *oracle) computeMargin(last, limit uint64) uint64 {
 	return max(ceilingMargin, min(last-o.initialCeiling, ceilingWindow/2, (limit-last)/16))
 }
 
-func (o *oracle) raiseCeiling(ceiling uint64, epoch *pb.OracleEpoch) error {
+func (o *oracle) raiseCeiling(ceiling uint64) error {
 	startTime := time.Now()
-	if err := o.leader.propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling, OracleEpoch: epoch}, nil); err != nil {
+	if err := o.leader.propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling}, nil); err != nil {
 		return err
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.ceiling, o.isCommitSlow = max(o.ceiling, ceiling), time.Since(startTime) >= slowCommitDuration
-	o.epochs.mayFollowRollback = false
-	if epoch == o.epochs.current {
-		o.committedEpoch = epoch
-	}
 	return nil
 }
 
@@ -173,8 +156,16 @@ func (c *coordinator) allocateBatch(request *pb.TimestampRequest) (*pb.Timestamp
 	if err != nil {
 		return nil, err
 	}
-	first, err := l.oracle.allocate(request.Count)
-	return &pb.TimestampResponse{First: first, History: l.getHistory(), RelayList: l.oracle.relays.recordLoad(request, time.Now(), l.listRelayCandidates)}, err
+	response := &pb.TimestampResponse{}
+	// A history that starts after the allocation has no timeline yet.
+	for len(response.Timelines) == 0 && err == nil {
+		response.First, err = l.oracle.allocate(request.Count)
+		// In this order, no response pairs a history with a timeline of its predecessor.
+		response.History = l.getHistory()
+		response.Timelines = l.replica.getTimelines()
+	}
+	response.RelayList = l.oracle.relays.recordLoad(request, time.Now(), l.listRelayCandidates)
+	return response, err
 }
 
 func (c *coordinator) getClockMilliseconds() uint64 {

@@ -242,7 +242,7 @@ func (l *leader) finishRebuild() error {
 	// The floor becomes the index ID. Without the random terms, two rebuilds from one copy would share it.
 	const maxOffsetMilliseconds = 256
 	floorMilliseconds := l.getTimestampFloor()>>pb.TimestampCounterBits + 1 + nonce.New()%maxOffsetMilliseconds
-	floor := floorMilliseconds<<pb.TimestampCounterBits + nonce.New()%pb.AllocatedCounterCount
+	floor := floorMilliseconds<<pb.TimestampCounterBits + nonce.New()%(1<<pb.TimestampCounterBits)
 	rebuild := l.replica.getRebuild().CloneVT()
 	rebuild.IsComplete = true
 	// The former group may have recovered shards, and its record of that is gone.

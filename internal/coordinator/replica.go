@@ -90,8 +90,8 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 			return fmt.Errorf("decode entry %d: %w", entry.Position.Index, err)
 		}
 		r.applyCommand(&command)
-		// The oracle of a running term has an epoch that follows any rollback of this directory.
-		if command.OracleEpoch != nil && entry.Position.Term == r.group.GetLastLeaderTerm() {
+		// The oracle of a running term has a timeline that follows any rollback of this directory.
+		if command.TimestampCeiling != 0 && entry.Position.Term == r.group.GetLastLeaderTerm() {
 			if err := r.coordinator.RestartRecord.ClearPossibleRollback(); err != nil {
 				return err
 			}
@@ -108,9 +108,8 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 
 func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	state := r.state
-	r.applyOracleEpoch(command.OracleEpoch)
-	r.applyCheckpoint(command.Checkpoint)
-	r.applyComputedCheckpoint(command.ComputedCheckpoint)
+	applyLegacyEpochs(state, command)
+	applyTimelines(state, command)
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -71,17 +70,6 @@ func (l *leader) newSurvivorFilter() func(*pb.Member) bool {
 		isLost[store.NodeId] = store.IsLost
 	}
 	return func(member *pb.Member) bool { return !isLost[member.NodeId] }
-}
-
-// hasSurvivingVoter reports whether any store could still raise the limit.
-func (l *leader) hasSurvivingVoter() bool {
-	isSurvivor := l.newSurvivorFilter()
-	for _, shard := range l.replica.listShards(nil, math.MaxInt) {
-		if slices.ContainsFunc(shard.Membership.Members, func(member *pb.Member) bool { return !member.IsLearner && isSurvivor(member) }) {
-			return true
-		}
-	}
-	return false
 }
 
 // computeStoredLimit returns the greatest limit that a quorum of some shard has

@@ -32,7 +32,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 		return nil, err
 	}
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
-	response := api.BackupResponse{Snapshot: snapshot.Timestamp(), IndexID: s.index.GetCreationTimestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
+	response := api.BackupResponse{Snapshot: snapshot.Token(), IndexID: s.index.GetCreationTimestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
 	for _, subscription := range subscriptions {
 		// Some shards have dropped its notifications. A new registration has a backfill of its own.
 		if !subscription.IsRemoving {
@@ -47,16 +47,14 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 }
 
 func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any, error) {
-	since, sinceErr := incoming.getRequiredTimestamp("since")
-	snapshot, snapshotErr := incoming.getTimestamp("snapshot")
+	sinceToken, sinceErr := incoming.getRequiredToken("since", backupAdvice)
+	snapshotToken, snapshotErr := incoming.getToken("snapshot", backupAdvice)
 	if err := cmp.Or(sinceErr, snapshotErr); err != nil {
 		return nil, err
 	}
+	since, snapshot := sinceToken.Timestamp(), snapshotToken.Timestamp()
 	if snapshot != 0 && snapshot < since {
 		return nil, newInvalidRequestError("parameter snapshot is %s, which is below since, %s", snapshot, since)
-	}
-	if err := s.checkSnapshotOrigin(ctx, "parameter since", since, "start a new backup"); err != nil {
-		return nil, err
 	}
 	cursor, err := base64.RawURLEncoding.DecodeString(incoming.parameters.Get("cursor"))
 	if err != nil {
@@ -65,19 +63,20 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	s.cursorPins.extendJobPin(since)
 	chunk, nextCursor, err := s.cluster.ReadBackupChunk(ctx, cursor, since, snapshot)
 	if err == nil {
-		err = s.recheckSnapshotOrigin(ctx, "the snapshot of the chunk", max(since, snapshot), "start a new backup")
+		// A rejection must precede the headers.
+		err = incoming.recheckTokens()
 	}
 	if err != nil {
 		return nil, err
 	}
-	header, output := incoming.writer.Header(), &streamWriter{writer: incoming.writer}
+	header, output := incoming.writer.Header(), incoming.newStreamWriter("")
 	header.Set("Content-Type", "application/zstd")
 	header.Set(api.HeaderNextCursor, cmp.Or(base64.RawURLEncoding.EncodeToString(nextCursor), api.BackupEnd))
 	header.Set(api.HeaderChunkBytes, strconv.Itoa(len(chunk)))
 	// With the headers, the client can request the next chunk while this one is compressed.
 	// A write fails only if the connection has, and the body then does not decode to that size.
-	if _, err := output.Write(nil); err == nil && len(chunk) > 0 {
-		_, _ = output.Write(api.CompressChunk(chunk))
+	if _, err := output.sendContent(nil); err == nil && len(chunk) > 0 {
+		_, _ = output.sendContent(api.CompressChunk(chunk))
 	}
 	return nil, nil
 }
@@ -90,9 +89,19 @@ func (r *request) getBackupID() (string, error) {
 	return backupID, err
 }
 
+// getRestoredSnapshot accepts the snapshot of any manifest, which is of another timeline.
+func (r *request) getRestoredSnapshot() (client.Timestamp, error) {
+	text, err := r.getRequired("snapshot")
+	var snapshot api.BackupSnapshot
+	if err == nil && snapshot.UnmarshalText([]byte(text)) != nil {
+		err = newInvalidRequestError("parameter snapshot is %.100q, expected that of the backup's manifest", text)
+	}
+	return snapshot.Timestamp(), err
+}
+
 func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (any, error) {
 	backupID, backupErr := incoming.getBackupID()
-	snapshot, snapshotErr := incoming.getRequiredTimestamp("snapshot")
+	snapshot, snapshotErr := incoming.getRestoredSnapshot()
 	schemaVersion, schemaErr := incoming.getRequired("schema_version")
 	if err := cmp.Or(backupErr, snapshotErr, schemaErr); err != nil {
 		return nil, err

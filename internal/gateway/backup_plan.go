@@ -19,20 +19,20 @@ const backupFilesPerShard = 64
 
 // sharedBackupPlan is what the partitions of a backup agree on.
 type sharedBackupPlan struct {
-	Since, Snapshot client.Timestamp
+	Since, Snapshot client.Token
 	Shares          []plan.Span
 }
 
 func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any, error) {
-	since, sinceErr := incoming.getTimestamp("since")
-	snapshot, snapshotErr := incoming.getTimestamp("snapshot")
-	minimum, minimumErr := incoming.getTimestamp("min_snapshot")
+	since, sinceErr := incoming.getToken("since", backupAdvice)
+	snapshot, snapshotErr := incoming.getToken("snapshot", backupAdvice)
+	minimum, minimumErr := incoming.getToken("min_snapshot", backupAdvice)
 	partition, partitionErr := incoming.getPartition()
 	err := cmp.Or(sinceErr, snapshotErr, minimumErr, partitionErr)
 	if err != nil {
 		return nil, err
 	}
-	if partition.Index == 0 && (since == 0 || snapshot < max(since, minimum)) {
+	if partition.Index == 0 && (since.IsZero() || snapshot.Timestamp() < max(since.Timestamp(), minimum.Timestamp())) {
 		return nil, newInvalidRequestError("parameter snapshot is %s, expected it to be at or above both since, %s, and min_snapshot, %s", snapshot, since, minimum)
 	}
 	shared := sharedBackupPlan{since, snapshot, make([]plan.Span, 1)}
@@ -52,7 +52,7 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 	if partition.Index == 0 && shared.Snapshot != snapshot {
 		return nil, newInvalidRequestError("another backup has used min_snapshot %s; run all partitions with a new one", minimum)
 	}
-	s.cursorPins.extendJobPin(shared.Since)
+	s.cursorPins.extendJobPin(shared.Since.Timestamp())
 	response := api.BackupPlan{Since: shared.Since, Snapshot: shared.Snapshot, IndexID: s.index.GetCreationTimestamp(), SchemaVersion: linkindex.SchemaVersion, Segments: []api.Segment{}}
 	if partition.Index >= len(shared.Shares) {
 		return response, nil

@@ -52,12 +52,12 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 		return linkindex.CheckBlockState(ctx, reader, block, finalState)
 	})
 	if err == nil {
-		err = s.raiseFloor(ctx, snapshot.Timestamp)
+		err = s.raiseFloor(ctx, snapshot.Token.Timestamp())
 	}
 	if err != nil {
 		return nil, err
 	}
-	return api.BlockResponse{Block: convertBlock(block), Snapshot: s.describeSnapshot(snapshot.Timestamp)}, nil
+	return api.BlockResponse{Block: convertBlock(block), Snapshot: s.describeSnapshot(snapshot.Token)}, nil
 }
 
 func convertBlock(block linkindex.Block) api.Block {

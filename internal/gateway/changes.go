@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -20,8 +18,6 @@ import (
 )
 
 const (
-	restartAdvice = "export the views again, and watch from the snapshot of that export"
-	sinceAdvice   = "if since is the until of an earlier request, pass the checkpoint that its batch has returned; if that is the same value, " + restartAdvice
 	// maxClusterDelay is how long the stores and the gateway may delay a batch, beyond the
 	// time that it covers, before its pin ends.
 	maxClusterDelay = time.Minute
@@ -44,7 +40,7 @@ type changeStream struct {
 	// indexID is that of the first batch. In a later history, checkpoint is not readable.
 	indexID client.Timestamp
 	// checkpoint is where the next batch starts.
-	checkpoint client.Timestamp
+	checkpoint client.Token
 	// clockOffset is how far the last fresh snapshot was ahead of the gateway's clock.
 	clockOffset time.Duration
 	// releasePin ends the pin of checkpoint.
@@ -58,10 +54,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkFeedCheckpoint(ctx, "parameter since", options.Since, sinceAdvice); err != nil {
-		return nil, err
-	}
-	stream := &changeStream{service: s, options: options, output: &streamWriter{writer: incoming.writer}, query: buildChangeQuery(options), releasePin: func() {}}
+	stream := &changeStream{service: s, options: options, output: incoming.newStreamWriter(api.FormatJSONLines), query: buildChangeQuery(options), releasePin: func() {}}
 	defer func() { stream.releasePin() }()
 	if err := stream.query.Validate(); err != nil {
 		return nil, newInvalidRequestError("parameters views, domain and url_prefix: %v", err)
@@ -73,13 +66,13 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 
 	until, err := stream.openFirstBatchEnd(ctx)
 	if err == nil {
-		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Timestamp()))
+		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Token()))
 	}
 	if err != nil {
 		return nil, stream.explainError(err)
 	}
-	if stream.checkpoint > until.Timestamp() {
-		return nil, newInvalidRequestError("parameter since is %s, which is above the end of the first batch, %s", stream.checkpoint, until.Timestamp())
+	if stream.checkpoint.Timestamp() > until.Timestamp() {
+		return nil, newInvalidRequestError("parameter since is %s, which is above the end of the first batch, %s", stream.checkpoint, until.Token())
 	}
 	stream.indexID = s.index.GetCreationTimestamp()
 	incoming.writer.Header().Set("Content-Type", "application/jsonl")
@@ -109,7 +102,7 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 			c.keepCheckpoint(until.Timestamp())
 			return nil
 		}
-		if err := c.pinCheckpoint(ctx, until.Timestamp()); err != nil {
+		if err := c.pinCheckpoint(ctx, until.Token()); err != nil {
 			return err
 		}
 		if err := rpc.Sleep(ctx, time.Until(nextBatchTime)); err != nil {
@@ -121,17 +114,19 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 	}
 }
 
-// openFirstBatchEnd accepts any past parameter until, since parameter since has identified the index.
-// A consumer that catches up in steps computes it, and passes the batch's checkpoint as the next since.
 func (c *changeStream) openFirstBatchEnd(ctx context.Context) (*client.Snapshot, error) {
-	if c.options.Until == 0 {
-		return c.selectSnapshot(ctx, api.ReadOptions{}, c.openBatchEnd)
+	if c.options.Until.IsZero() {
+		return c.openBatchEnd(ctx)
 	}
-	return c.cluster.NewCheckpointAt(ctx, c.options.Until, computeIndexTag(c.index.GetCreationTimestamp()))
+	snapshot, err := c.cluster.OpenSnapshot(ctx, c.options.Until)
+	if err != nil {
+		return nil, err
+	}
+	return snapshot, c.cluster.CommitCheckpoint(ctx, snapshot)
 }
 
 func (c *changeStream) openBatchEnd(ctx context.Context) (*client.Snapshot, error) {
-	snapshot, err := c.openTaggedSnapshot(ctx)
+	snapshot, err := c.cluster.NewCheckpoint(ctx)
 	if err == nil {
 		c.clockOffset = time.Until(snapshot.Timestamp().Time())
 	}
@@ -141,47 +136,39 @@ func (c *changeStream) openBatchEnd(ctx context.Context) (*client.Snapshot, erro
 func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) error {
 	// A feed that needs longer for a batch than the cluster did is not catching up, and
 	// must not keep garbage collection waiting.
-	c.writeBudget = until.Timestamp().Time().Sub(c.checkpoint.Time())
+	c.writeBudget = until.Timestamp().Time().Sub(c.checkpoint.Timestamp().Time())
 	// After a backward step of the oracle's clock, timestamps advance slowly and do not measure that time.
 	if c.clockOffset.Abs() > maxTimestampOffset {
 		c.writeBudget = max(c.writeBudget, maxClusterDelay)
 	}
 	defer time.AfterFunc(c.writeBudget+maxClusterDelay, c.releasePin).Stop()
+	// The reads check until. A timeline that has that snapshot also has each earlier one that is valid now.
+	if err := c.cluster.CheckToken(ctx, c.checkpoint); err != nil {
+		return err
+	}
 	if !c.output.hasWritten {
 		if err := c.checkFirstView(ctx, until); err != nil {
 			return err
 		}
 	}
-	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Timestamp(), c.indexID); err != nil {
+	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Token(), c.indexID); err != nil {
 		return err
 	}
 	var eventCount int64
 	err := c.feedMemory.SendBatch(ctx, c, func(output io.Writer) (err error) {
 		eventCount, err = changefeed.WriteEvents(ctx, output, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
-			return c.index.SplitChanges(ctx, until, c.checkpoint, c.query)
+			return c.index.SplitChanges(ctx, until, c.checkpoint.Timestamp(), c.query)
 		}, c.options.HasTotals)
 		return err
 	})
 	if err == nil {
-		err = c.checkBatchOrigin(ctx, until.Timestamp())
+		// This sends a request only if a lock or a shard prevented the checkpoint before the reads.
+		err = c.cluster.CommitCheckpoint(ctx, until)
 	}
 	if err == nil {
-		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Timestamp(), c.indexID, eventCount)
+		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Token(), c.indexID, eventCount)
 	}
 	return err
-}
-
-// checkBatchOrigin refuses a batch if a rollback has lost either of its ends. The calls that created
-// until and read the batch are retried, so they may have continued on the restored directories.
-func (c *changeStream) checkBatchOrigin(ctx context.Context, until client.Timestamp) error {
-	// The new timestamp updates the client's epoch.
-	if _, err := c.cluster.AllocateTimestamp(ctx); err != nil {
-		return err
-	}
-	if err := c.checkFeedCheckpoint(ctx, "the end of the batch", until, restartAdvice); err != nil {
-		return err
-	}
-	return c.checkFeedCheckpoint(ctx, "the start of the batch", c.checkpoint, restartAdvice)
 }
 
 // checkFirstView is export.CheckRange for the export file that has the name of the first view.
@@ -203,7 +190,7 @@ func (c *changeStream) bridgeInterruption(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bridgeTimeout)
 	defer cancel()
 	// Without the pin, the checkpoint is still readable for the retention period.
-	_ = c.cluster.PinBriefly(ctx, c.checkpoint)
+	_ = c.cluster.PinBriefly(ctx, c.checkpoint.Timestamp())
 }
 
 // Write sends content, and charges the time that this takes to writeBudget.
@@ -221,93 +208,30 @@ func (c *changeStream) keepCheckpoint(timestamp client.Timestamp) {
 	c.releasePin = func() {}
 }
 
-// pinCheckpoint moves the checkpoint and its pin to timestamp.
-func (c *changeStream) pinCheckpoint(ctx context.Context, timestamp client.Timestamp) error {
-	c.checkpoint = timestamp
-	release, err := pinTimestamp(ctx, c.cluster, timestamp)
+// pinCheckpoint moves the checkpoint and its pin to token.
+func (c *changeStream) pinCheckpoint(ctx context.Context, token client.Token) error {
+	c.checkpoint = token
+	snapshot, err := c.cluster.OpenSnapshot(ctx, token)
+	if err != nil {
+		return err
+	}
+	release, err := snapshot.Pin(ctx)
 	if err != nil {
 		return err
 	}
 	c.releasePin()
-	c.releasePin = release
+	c.checkpoint, c.releasePin = snapshot.Token(), release
 	return nil
 }
 
 func (c *changeStream) explainError(err error) error {
+	if errors.Is(err, client.ErrTimelineMismatch) {
+		return newError(api.CodeSnapshotTooOld, "the batch since %s: %v; %s", c.checkpoint, err, untilAdvice)
+	}
 	if !errors.Is(err, client.ErrSnapshotTooOld) {
 		return fmt.Errorf("change feed: %w", err)
 	}
 	return newError(api.CodeSnapshotTooOld,
 		"the changes since %s (%s) are past the retention period, which --gc-retention sets; %s",
-		c.checkpoint, c.checkpoint.Time().UTC().Format(time.RFC3339), restartAdvice)
-}
-
-func (s *service) getChangeOptions(ctx context.Context, incoming *request) (options api.ChangeOptions, err error) {
-	parameters := incoming.parameters
-	if options.Since, err = incoming.getTimestamp("since"); err != nil {
-		return options, err
-	}
-	if options.IsUntilNow = parameters.Get("until") == api.UntilNow; !options.IsUntilNow {
-		if options.Until, err = incoming.getTimestamp("until"); err != nil {
-			return options, err
-		}
-	}
-	switch {
-	case parameters.Has("since") && options.Since == 0:
-		return options, newInvalidRequestError("parameter since is 0, expected a checkpoint or the snapshot of an export")
-	case parameters.Has("until") && !options.IsUntilNow && (options.Until == 0 || options.Since == 0):
-		return options, newInvalidRequestError("parameter until is %s, expected now, or a timestamp at or above parameter since", options.Until)
-	}
-	if options.HasTotals, err = incoming.getBool("totals"); err != nil {
-		return options, err
-	}
-	options.Interval = api.DefaultChangeInterval
-	if text := parameters.Get("interval"); parameters.Has("interval") {
-		if options.Interval, err = time.ParseDuration(text); err != nil || options.Interval < api.MinChangeInterval || options.Interval > api.MaxChangeInterval {
-			return options, newInvalidRequestError("parameter interval is %.100q, expected a duration from %s to %s", text, api.MinChangeInterval, api.MaxChangeInterval)
-		}
-	}
-	return options, s.parseChangeFilter(ctx, incoming, &options)
-}
-
-// parseChangeFilter sets the views, the partition, and the normalized domain or URL prefix.
-func (s *service) parseChangeFilter(ctx context.Context, incoming *request, options *api.ChangeOptions) (err error) {
-	parameters := incoming.parameters
-	options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedClusters, api.FeedDomains}
-	filter, filterErr := s.getFilter(ctx, incoming)
-	options.Domain, options.URLPrefix = filter.Domain, filter.URLPrefix
-	options.Partition, err = incoming.getPartition()
-	switch err := cmp.Or(filterErr, err); {
-	case err != nil:
-		return err
-	case filter.URLPrefix != "":
-		options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts}
-	case filter.Domain != "":
-		options.Views = []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedDomains}
-	}
-	if parameters.Has("views") {
-		options.Views = strings.Split(parameters.Get("views"), ",")
-	}
-	for _, view := range options.Views {
-		if !slices.Contains(api.ListFeedViews(), view) {
-			return newInvalidRequestError("parameter views has %.100q, expected any of: %s", view, strings.Join(api.ListFeedViews(), ", "))
-		}
-	}
-	return nil
-}
-
-var changeViewByName = map[string]linkindex.ChangeViews{
-	api.FeedInlinks:      linkindex.LinkChanges,
-	api.FeedInlinkCounts: linkindex.CountChanges,
-	api.FeedClusters:     linkindex.ClusterChanges,
-	api.FeedDomains:      linkindex.DomainChanges,
-	api.FeedPages:        linkindex.PageChanges,
-}
-
-func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {
-	query := linkindex.ChangeQuery{Domain: options.Domain, URLPrefix: options.URLPrefix, Partition: options.Partition, ReadsTotals: options.HasTotals}
-	for _, name := range options.Views {
-		query.Views |= changeViewByName[name]
-	}
-	return query
+		c.checkpoint, c.checkpoint.Timestamp().Time().UTC().Format(time.RFC3339), feedAdvice)
 }

@@ -26,11 +26,11 @@ func TestChangeEventFormats(t *testing.T) {
 	t.Parallel()
 	gateway, _ := startSystem(t)
 	start := gateway.indexLines(sampleLines...)
-	since, indexID := start.Timestamp, start.IndexID
+	since, indexID := start.Token, start.IndexID
 	until := gateway.indexLines(
 		formatLine("http://www.a.com/", 2, `"content_hash":"h","links":[{"url":"`+targetURL+`","anchor":"new\n"},"/b"]`),
 		formatLine("http://b.org/", 2, `"deleted":true`),
-	).Timestamp
+	).Token
 	const (
 		added   = `{"type":"link_added","target":"http://www.a.com/b","source":"http://www.a.com/","anchor":"","rel":[]}`
 		changed = `{"type":"link_changed","target":"http://target.com/","source":"http://www.a.com/","anchor":"new\n","rel":[]}`
@@ -68,27 +68,30 @@ func TestChangeEventFormats(t *testing.T) {
 func TestInvalidChangeParametersAreRefused(t *testing.T) {
 	t.Parallel()
 	gateway, _ := startSystem(t)
-	now := gateway.indexLines(sampleLines...).Timestamp
+	earlier, now := gateway.getCount(targetURL, api.ReadOptions{}).Token, gateway.indexLines(sampleLines...).Token
 	for parameters, expected := range map[string]string{
-		"since=0":                   "parameter since",
-		"since=yesterday":           "parameter since",
-		"since=9999999999999999999": "in the future",
-		"until=" + now.String():     "parameter until",
-		"until=0&since=1":           "parameter until",
-		fmt.Sprintf("since=%s&until=%s", now, now-1): "parameter since",
-		"views=links":                           "parameter views",
-		"views=":                                "parameter views",
-		"interval=1ms":                          "parameter interval",
-		"totals=yes":                            "parameter totals",
-		"domain=":                               "parameter domain",
-		"url_prefix=a.com":                      "parameter url_prefix",
-		"domain=a.com&url_prefix=http://a.com/": "exclude each other",
-		"domain=a.com&views=clusters":           "clusters cannot be filtered",
-		"url_prefix=http://a.com&views=domains": "domains cannot be filtered",
+		"since=0":                                      "parameter since",
+		"since=yesterday":                              "parameter since",
+		"since=9999999999999999999":                    "convert-checkpoint",
+		"since_time=2999-01-01T00:00:00Z":              "after the cluster's time",
+		"since_time=yesterday":                         "RFC 3339",
+		"until=now&until_time=2020-01-01T00:00:00Z":    "excludes until_time",
+		"until=" + now.String():                        "parameter until",
+		"until=0&since=" + now.String():                "parameter until",
+		fmt.Sprintf("since=%s&until=%s", now, earlier): "parameter since",
+		"views=links":                                  "parameter views",
+		"views=":                                       "parameter views",
+		"interval=1ms":                                 "parameter interval",
+		"totals=yes":                                   "parameter totals",
+		"domain=":                                      "parameter domain",
+		"url_prefix=a.com":                             "parameter url_prefix",
+		"domain=a.com&url_prefix=http://a.com/":        "exclude each other",
+		"domain=a.com&views=clusters":                  "clusters cannot be filtered",
+		"url_prefix=http://a.com&views=domains":        "domains cannot be filtered",
 	} {
 		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, "/v1/changes?"+parameters, "").Message, expected, parameters)
 	}
-	require.Contains(t, gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, "/v1/changes?since=1&until=now", "").Message, "precedes the creation")
+	require.Contains(t, gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, "/v1/changes?since_time=1960-01-01T00:00:00Z&until=now", "").Message, "precedes the creation")
 }
 
 func TestChangeFeedFollowsIngestAndEndsWithGateway(t *testing.T) {
@@ -141,6 +144,10 @@ func (f *retentionFixture) indexLargePages(fetchSecond int) {
 	f.indexLines()
 }
 
+func (f *retentionFixture) newToken(timestamp client.Timestamp) client.Token {
+	return f.cluster.GetTimeline().NewToken(timestamp)
+}
+
 func (f *retentionFixture) getSafePoint() client.Timestamp {
 	status, err := f.cluster.GetStatus(f.t.Context())
 	require.NoError(f.t, err)
@@ -187,7 +194,7 @@ func TestFeedContinuesExportThatOutlastsRetention(t *testing.T) {
 	export, err := f.OpenExport(t.Context(), api.FileInlinks, api.ReadOptions{})
 	require.NoError(t, err)
 	defer export.Close()
-	since := export.Snapshot.Timestamp
+	since := export.Snapshot.Token.Timestamp()
 	f.indexLargePages(2)
 	f.waitForAge(since, 3*shortRetention)
 	_, err = io.Copy(io.Discard, export)
@@ -203,7 +210,7 @@ func TestFeedContinuesExportThatOutlastsRetention(t *testing.T) {
 	f.waitForAge(endTime, endTime.Time().Sub(since.Time()))
 
 	changedCount, checkpointCount := 0, 0
-	watcher := f.NewWatcher(api.ChangeOptions{Since: since, Interval: api.MinChangeInterval})
+	watcher := f.NewWatcher(api.ChangeOptions{Since: export.Snapshot.Token, Interval: api.MinChangeInterval})
 	err = watcher.ReadLines(t.Context(), func(line []byte, isCheckpoint bool) error {
 		if strings.Contains(string(line), api.EventLinkChanged) {
 			if changedCount++; changedCount == 1 {
@@ -235,7 +242,7 @@ func TestConsumerCatchesUpInStepsFromBeyondRetention(t *testing.T) {
 	second := f.allocateTimestamp()
 	f.waitForAge(second, shortRetention)
 	readStep := func(since, until client.Timestamp) {
-		require.NoError(t, f.NewWatcher(api.ChangeOptions{Since: since, Until: until}).ReadLines(t.Context(), func([]byte, bool) error { return nil }))
+		require.NoError(t, f.NewWatcher(api.ChangeOptions{Since: f.newToken(since), Until: f.newToken(until)}).ReadLines(t.Context(), func([]byte, bool) error { return nil }))
 	}
 	readStep(first.Timestamp(), second)
 	release()
@@ -273,7 +280,7 @@ func TestSlowStoreDoesNotCostConsumerItsCheckpoint(t *testing.T) {
 		if !hasIngested {
 			hasIngested = true
 			isDelaying.Store(true)
-			f.waitForAge(f.indexLines(formatLine("http://b.org/", 1, linkToTarget)).Timestamp, 3*shortRetention)
+			f.waitForAge(f.indexLines(formatLine("http://b.org/", 1, linkToTarget)).Token.Timestamp(), 3*shortRetention)
 			isDelaying.Store(false)
 		} else if strings.Contains(string(line), targetURL) {
 			return io.EOF
@@ -291,7 +298,7 @@ func TestBatchIsSameAfterShardsSplit(t *testing.T) {
 	f := &retentionFixture{startGateway(t, cluster, defaultIngestLimits), cluster.NewClient()}
 	since := f.allocateTimestamp()
 	f.indexLargePages(1)
-	path := fmt.Sprintf("/v1/changes?totals=true&since=%s&until=%s", since, f.allocateTimestamp())
+	path := fmt.Sprintf("/v1/changes?totals=true&since=%s&until=%s", f.newToken(since), f.newToken(f.allocateTimestamp()))
 	_, expected := f.sendRaw(http.MethodGet, path, "")
 	require.Equal(t, largePageCount*largePageLinkCount, strings.Count(expected, api.EventLinkAdded))
 	require.True(t, strings.HasSuffix(expected, fmt.Sprintf(`"events":%d}`+"\n", strings.Count(expected, "\n")-2)))

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -67,11 +66,10 @@ func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration)
 	}
 }
 
-// pinCursor pins the snapshot of options if they are from a cursor of this index. It precedes
-// the read, so that a client can repeat a request that fails.
-func (s *service) pinCursor(options api.ReadOptions) {
-	if options.IndexID == s.index.GetCreationTimestamp() {
-		s.cursorPins.extendPin(options.Exact, cursorPinTimeout)
+// pinCursor pins the snapshot of a cursor, unless it is zero. It precedes the read, which may wait.
+func (s *service) pinCursor(snapshot client.Token) {
+	if !snapshot.IsZero() {
+		s.cursorPins.extendPin(snapshot.Timestamp(), cursorPinTimeout)
 	}
 }
 

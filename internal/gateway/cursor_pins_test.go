@@ -30,9 +30,9 @@ func TestCursorInUseOutlivesTheRetention(t *testing.T) {
 	// Without the pin, the safe point would pass the snapshot instead of stopping at it.
 	waitUntil(t, func() bool {
 		requireSecondPage()
-		return gateway.getStatus().Cluster.SafePoint >= first.Timestamp
+		return gateway.getStatus().Cluster.SafePoint >= first.Token.Timestamp()
 	})
-	require.Equal(t, first.Timestamp, gateway.getStatus().Cluster.SafePoint)
+	require.Equal(t, first.Token.Timestamp(), gateway.getStatus().Cluster.SafePoint)
 	requireSecondPage()
 }
 

@@ -22,7 +22,7 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	if err := cmp.Or(optionsErr, filterErr, partitionErr, formatErr); err != nil {
 		return nil, err
 	}
-	if !partition.IsWhole() && options.Exact == 0 {
+	if !partition.IsWhole() && options.Exact.IsZero() {
 		return nil, newInvalidRequestError("parameter partition is %s, which requires the same parameter snapshot in all partitions", partition)
 	}
 	snapshot, release, err := s.openPinnedSnapshot(ctx, options)
@@ -38,7 +38,7 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	}
 	// The requests for segments take the pin over, on whichever gateway they arrive.
 	s.releaseAfter(cursorPinTimeout, release)
-	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Timestamp())}, err
+	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Token())}, err
 }
 
 func (s *service) handleExport(ctx context.Context, incoming *request) (any, error) {
@@ -80,10 +80,10 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 		return nil, fmt.Errorf("export %s: %w", fileName, err)
 	}
 
-	header, description := incoming.writer.Header(), s.describeSnapshot(snapshot.Timestamp())
-	output := &streamWriter{writer: incoming.writer, format: api.GetExportFormat(fileName)}
+	header, description := incoming.writer.Header(), s.describeSnapshot(snapshot.Token())
+	output := incoming.newStreamWriter(api.GetExportFormat(fileName))
 	header.Set("Content-Type", output.format.GetMediaType())
-	header.Set(api.HeaderSnapshot, description.Timestamp.String())
+	header.Set(api.HeaderSnapshot, description.Token.String())
 	header.Set(api.HeaderIndexID, description.IndexID.String())
 	header.Set(api.HeaderSnapshotAge, strconv.FormatInt(description.AgeMilliseconds, 10))
 	header.Set("Trailer", api.TrailerRowCount)
@@ -92,14 +92,11 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if _, err = output.Write(nil); err == nil {
 		rowCount, err = file.WriteRange(ctx, export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}, rows, output)
 	}
-	if err == nil {
-		err = s.recheckSnapshotOrigin(ctx, "the snapshot", snapshot.Timestamp(), "start a new export")
-	}
 	if err == nil && endsWithRowCount {
 		_, err = fmt.Fprintf(output, `{"row_count":%d}`+"\n", rowCount)
 	}
 	if err != nil {
-		s.logger.Warn("export failed", "file", fileName, "snapshot", description.Timestamp, "error", err)
+		s.logger.Warn("export failed", "file", fileName, "snapshot", description.Token, "error", err)
 		output.abortStream(classifyError(ctx, fmt.Errorf("export %s: %w", fileName, err)))
 	}
 	// A change feed can then start from the snapshot, even if the export outlasted the retention.

@@ -126,7 +126,7 @@ func (g *testGateway) ingestLines(lines ...string) *api.IngestResponse {
 func (g *testGateway) indexLines(lines ...string) *api.WaitResponse {
 	g.t.Helper()
 	require.Empty(g.t, g.ingestLines(lines...).Rejections)
-	response, err := g.Wait(g.t.Context(), 0)
+	response, err := g.Wait(g.t.Context(), client.Token{})
 	require.NoError(g.t, err)
 	return response
 }

@@ -43,7 +43,7 @@ func readCell(ctx context.Context, s *service, key client.Key) (client.Timestamp
 		_, err := reader.Get(ctx, key)
 		return err
 	})
-	return snapshot.Timestamp, err
+	return snapshot.Token.Timestamp(), err
 }
 
 func blockDomain(ctx context.Context, t *testing.T, s *service) {
@@ -66,12 +66,13 @@ func TestRestartedGatewayReadsAtOrAboveSnapshotOfWait(t *testing.T) {
 		require.NoError(t, err)
 		holdUndecidedLock(ctx, t, cluster, lockedKey)
 		blockDomain(ctx, t, s)
-		response, err = s.handleWait(ctx, &request{parameters: url.Values{"through": {response.(api.WaitResponse).Processed.String()}}})
+		through := s.cluster.GetTimeline().NewToken(response.(api.WaitResponse).Processed)
+		response, err = (&route{handle: (*service).handleWait}).callHandler(ctx, s, &request{parameters: url.Values{"through": {through.String()}}})
 		require.NoError(t, err)
 
 		timestamp, err := readLockedKey(ctx, startService(ctx, t, cluster.NewClient()))
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, timestamp, response.(api.WaitResponse).Timestamp)
+		require.GreaterOrEqual(t, timestamp, response.(api.WaitResponse).Token.Timestamp())
 	})
 }
 
@@ -94,7 +95,7 @@ func TestExpiryRaisesFloorOnlyToItsDeletions(t *testing.T) {
 		_, err = readLockedKey(ctx, s)
 		require.NoError(t, err)
 
-		snapshot, err := s.cluster.NewSnapshotAt(ctx, s.floor.load())
+		snapshot, err := s.cluster.NewSnapshotAt(ctx, s.watermarks.Load().floor.Load())
 		require.NoError(t, err)
 		counts, err := linkindex.CountInlinks(ctx, snapshot, []string{targetURL})
 		require.NoError(t, err)
@@ -129,7 +130,7 @@ func TestDefaultQueryWaitsForNoLockThatIsOlderThanBlock(t *testing.T) {
 
 				abandonLock()
 				require.NoError(t, <-result)
-				require.Greater(t, s.floor.load(), staleTimestamp)
+				require.Greater(t, s.watermarks.Load().floor.Load(), staleTimestamp)
 			})
 		})
 	}

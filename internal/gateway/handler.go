@@ -21,6 +21,7 @@ type request struct {
 	*http.Request
 	writer     http.ResponseWriter
 	parameters url.Values
+	requestTokens
 	// restoreBody is the body of a request to /v1/restore/.
 	restoreBody []byte
 }

@@ -83,14 +83,3 @@ func (s *service) handleReady(ctx context.Context, _ *request) (any, error) {
 	}
 	return api.ReadyResponse{IndexID: s.index.GetCreationTimestamp(), IsConfirmed: err == nil}, nil
 }
-
-// getIndexOfCommits returns the ID of the index that has the commits of one request, the
-// earliest of them at firstCommit. initialID was the ID when the request began: if it
-// still is, an earlier commit is that of a replayed page, which this index has.
-func (s *service) getIndexOfCommits(firstCommit, initialID client.Timestamp) (client.Timestamp, error) {
-	indexID := s.index.GetCreationTimestamp()
-	if firstCommit < indexID && indexID != initialID {
-		return 0, newError(api.CodeUnavailable, "the cluster recovered from a lost quorum at %s, and may lack the pages that this request committed at %s", indexID, firstCommit)
-	}
-	return indexID, nil
-}

@@ -105,19 +105,20 @@ func (s *service) ingestBody(ctx context.Context, incoming *request, batcher *in
 	if !s.ingestSlots.TryAcquire(1) {
 		return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent ingest requests", s.limits.maxParsingRequests)
 	}
-	submission, initialIndexID := batcher.NewSubmission(), s.index.GetCreationTimestamp()
+	submission, timeline := batcher.NewSubmission(), s.cluster.GetTimeline()
 	response, err := s.submitRecords(ctx, incoming, submission)
 	if err != nil {
 		return nil, fmt.Errorf("read and queue the records of the body: %w", err)
 	}
 	outcome, err := submission.WaitForPages(ctx)
 	if err == nil && outcome.Committed > 0 {
-		response.IndexID, err = s.getIndexOfCommits(outcome.MinTimestamp, initialIndexID)
+		response.IndexID = s.index.GetCreationTimestamp()
+		err = s.checkTimelineUnchanged(ctx, timeline)
 	}
 	if err != nil {
 		return nil, err
 	}
-	response.CommitTimestamp, response.Committed, response.Unchanged = outcome.MaxTimestamp, outcome.Committed, outcome.Unchanged
+	response.CommitTimestamp, response.Committed, response.Unchanged = timeline.NewToken(outcome.MaxTimestamp), outcome.Committed, outcome.Unchanged
 	return response, nil
 }
 

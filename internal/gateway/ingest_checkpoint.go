@@ -2,19 +2,19 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 func (s *service) handleIngestCheck(ctx context.Context, incoming *request) (any, error) {
-	checkpoint, err := incoming.getTimestamp(api.ParameterCheckpoint)
-	if err != nil {
+	// This request reads nothing, so only a timestamp can reveal a new timeline.
+	if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
 		return nil, err
-	} else if _, isTagged := checkpoint.GetTag(); !isTagged {
-		return nil, newInvalidRequestError("parameter checkpoint is %s, expected the checkpoint of an ingest response", checkpoint)
 	}
-	if err := s.checkSnapshotOrigin(ctx, "the checkpoint of the earlier records", checkpoint, "delete the checkpoint file, and ingest them again"); err != nil {
+	if _, err := incoming.getRequiredToken(api.ParameterCheckpoint, "ingest the records again, with a new checkpoint file if you use one"); err != nil {
 		return nil, err
 	}
 	return api.IngestCheckResponse{IndexID: s.index.GetCreationTimestamp()}, nil
@@ -27,24 +27,16 @@ func (s *service) ingestWithCheckpoint(ctx context.Context, incoming *request, i
 	if err != nil {
 		return nil, err
 	}
-	initialTagMask := s.cluster.GetCheckpointTagMask()
+	timeline := s.cluster.GetTimeline()
 	response, err := ingestBody(ctx, incoming)
 	if err != nil || !createsCheckpoint || response.Committed == 0 {
 		return response, err
 	}
-	indexTag := computeIndexTag(response.IndexID)
-	snapshot, err := s.cluster.NewCheckpoint(ctx, indexTag)
-	if err != nil {
+	response.Checkpoint, err = s.cluster.CheckpointCommits(ctx, timeline)
+	if errors.Is(err, client.ErrTimelineMismatch) {
+		return nil, newTimelineChangeError()
+	} else if err != nil {
 		return nil, fmt.Errorf("create a checkpoint for the committed records: %w", err)
 	}
-	// A new term may run on a copy without the commits, and their timestamps do not always show that.
-	if tag, _ := snapshot.Timestamp().GetTag(); tag != indexTag^initialTagMask {
-		// The new timestamp gives the repeated request the mask of the new term.
-		if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
-			return nil, err
-		}
-		return nil, newError(api.CodeUnavailable, "the coordinators elected a leader during the request, so a checkpoint might cover lost commits; send the request again")
-	}
-	response.Checkpoint = snapshot.Timestamp()
 	return response, nil
 }

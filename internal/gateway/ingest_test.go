@@ -73,7 +73,7 @@ func TestReplayReturnsTimestampThatCoversFirstIngest(t *testing.T) {
 	line := formatLine("http://a.com/", 1, linkToTarget)
 	first, replay := gateway.ingestLines(line), gateway.ingestLines(line)
 	require.Equal(t, []int64{0, 1}, []int64{first.Unchanged, replay.Unchanged})
-	require.GreaterOrEqual(t, replay.CommitTimestamp, first.CommitTimestamp)
+	require.GreaterOrEqual(t, replay.CommitTimestamp.Timestamp(), first.CommitTimestamp.Timestamp())
 	startWorker(t, cluster)
 	require.EqualValues(t, 1, gateway.getCount(targetURL, api.ReadOptions{IndexedThrough: replay.CommitTimestamp}).Count)
 }

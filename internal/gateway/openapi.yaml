@@ -78,7 +78,7 @@ paths:
       summary: Check that the index still has the records of an ingest request
       description: It answers 410 in another index, and after all data directories were rolled back to an earlier copy.
       parameters:
-        - {name: checkpoint, in: query, required: true, description: The `checkpoint` of that request's response., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: checkpoint, in: query, required: true, description: The `checkpoint` of that request's response., schema: {$ref: "#/components/schemas/Token"}}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -100,7 +100,7 @@ paths:
         - name: through
           in: query
           description: Wait for the changes at or below this timestamp. The default, also for 0, is all that were committed before the call.
-          schema: {$ref: "#/components/schemas/Timestamp"}
+          schema: {$ref: "#/components/schemas/Token"}
         - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -341,7 +341,7 @@ paths:
         "200":
           description: One row on each line, or a Parquet file, in no promised order.
           headers:
-            Cutwater-Snapshot: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
+            Cutwater-Snapshot: {required: true, schema: {$ref: "#/components/schemas/Token"}}
             Cutwater-Index-Id: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
             Cutwater-Snapshot-Age-Ms: {required: true, schema: {type: integer, minimum: 0}}
           content:
@@ -380,11 +380,13 @@ paths:
         - name: since
           in: query
           description: A checkpoint, or the snapshot of an export. The default is now.
-          schema: {$ref: "#/components/schemas/Timestamp"}
+          schema: {$ref: "#/components/schemas/Token"}
         - name: until
           in: query
-          description: Send one batch, which ends at this timestamp or at `now`, and close the stream. In the downtime of a reboot of all coordinators it ends up to 1 ms later, so continue from its checkpoint.
-          schema: {type: string, pattern: "^([0-9]{1,20}|now)$"}
+          description: Send one batch, which ends at this token or at `now`, and close the stream.
+          schema: {anyOf: [{$ref: "#/components/schemas/Token"}, {const: now}]}
+        - {name: since_time, in: query, description: "Replaces `since` by a token for this past time.", schema: {type: string, format: date-time}}
+        - {name: until_time, in: query, description: "Replaces `until` by a token for this past time.", schema: {type: string, format: date-time}}
         - name: views
           in: query
           description: The default is all but `pages`, as far as the filter applies to them.
@@ -423,6 +425,24 @@ paths:
                     - $ref: "#/components/schemas/DomainEvent"
                     - $ref: "#/components/schemas/PageEvent"
                     - $ref: "#/components/schemas/ErrorResponse"
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/convert-checkpoint:
+    post:
+      operationId: convertCheckpoint
+      tags: [queries]
+      summary: Return the token of a checkpoint from a release without tokens
+      description: It answers 410 in another index, and for a checkpoint that a rollback has lost.
+      parameters:
+        - {name: checkpoint, in: query, required: true, description: "A checkpoint, or the snapshot of an export.", schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: index_id, in: query, required: true, description: The `index_id` that came with it., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The token.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConvertedCheckpoint"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -520,9 +540,9 @@ paths:
       summary: Cut the second pass, or a partition of it, into ranges of bounded size
       description: Partition 1 gives `since` and `snapshot`. The others get 429 until it has.
       parameters:
-        - {name: since, in: query, description: The snapshot of the first pass., schema: {$ref: "#/components/schemas/Timestamp"}}
-        - {name: snapshot, in: query, description: The snapshot of the second pass., schema: {$ref: "#/components/schemas/Timestamp"}}
-        - {name: min_snapshot, in: query, description: A recent timestamp that all partitions of one backup share., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: since, in: query, description: The snapshot of the first pass., schema: {$ref: "#/components/schemas/Token"}}
+        - {name: snapshot, in: query, description: The snapshot of the second pass., schema: {$ref: "#/components/schemas/Token"}}
+        - {name: min_snapshot, in: query, description: A recent timestamp that all partitions of one backup share., schema: {$ref: "#/components/schemas/Token"}}
         - $ref: "#/components/parameters/partition"
         - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
@@ -550,11 +570,11 @@ paths:
           in: query
           required: true
           description: The snapshot of the first pass. After the request it stays pinned for as long as it is old, from 1 to 15 minutes.
-          schema: {$ref: "#/components/schemas/Timestamp"}
+          schema: {$ref: "#/components/schemas/Token"}
         - name: snapshot
           in: query
           description: The snapshot of the second pass.
-          schema: {$ref: "#/components/schemas/Timestamp"}
+          schema: {$ref: "#/components/schemas/Token"}
         - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -580,7 +600,7 @@ paths:
           in: query
           required: true
           description: That of the backup. Later timestamps are above it.
-          schema: {$ref: "#/components/schemas/Timestamp"}
+          schema: {anyOf: [{$ref: "#/components/schemas/Token"}, {$ref: "#/components/schemas/Timestamp"}]}
         - name: schema_version
           in: query
           required: true
@@ -1004,21 +1024,21 @@ components:
       name: min_snapshot
       in: query
       description: Read at this timestamp or a later one.
-      schema: {$ref: "#/components/schemas/Timestamp"}
+      schema: {$ref: "#/components/schemas/Token"}
     indexed_through:
       name: indexed_through
       in: query
       description: First wait until the views reflect every change committed at or below this timestamp.
-      schema: {$ref: "#/components/schemas/Timestamp"}
+      schema: {$ref: "#/components/schemas/Token"}
     snapshot:
       name: snapshot
       in: query
       description: Read at exactly the `snapshot` of an earlier answer. Excludes `fresh`, `min_snapshot` and `indexed_through`.
-      schema: {$ref: "#/components/schemas/Timestamp"}
+      schema: {$ref: "#/components/schemas/Token"}
     index_id:
       name: index_id
       in: query
-      description: The `index_id` of the answer that a timestamp of this request is from. On any other index the request gets 410.
+      description: The `index_id` of an earlier answer. On any other index the request gets 410.
       schema: {$ref: "#/components/schemas/Timestamp"}
     store:
       name: store
@@ -1043,6 +1063,18 @@ components:
       pattern: ^[0-9]{1,20}$
       description: Unix milliseconds shifted left by 18 bits, plus a counter.
       examples: ["471658920384921601"]
+    Token:
+      type: string
+      pattern: ^(0|[0-9]{1,20}\.[A-Za-z0-9_-]+)$
+      description: |
+        A timestamp, a dot, and an opaque suffix that names its timeline. Pass it back unchanged. A bare
+        timestamp gets 400, and a token of another cluster or of commits that may be lost gets 410.
+    ConvertedCheckpoint:
+      type: object
+      required: [checkpoint, index_id]
+      properties:
+        checkpoint: {$ref: "#/components/schemas/Token"}
+        index_id: {$ref: "#/components/schemas/Timestamp"}
     Count: {type: integer, format: int64, minimum: 0}
     CountByName:
       type: object
@@ -1060,7 +1092,7 @@ components:
       required: [snapshot, index_id, snapshot_age_ms]
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp"}
-        snapshot: {$ref: "#/components/schemas/Timestamp"}
+        snapshot: {$ref: "#/components/schemas/Token"}
         snapshot_age_ms: {$ref: "#/components/schemas/Count", description: By the gateway's clock.}
 
     ErrorResponse:
@@ -1145,8 +1177,8 @@ components:
       required: [commit_timestamp, committed, unchanged, skipped, rejected, dropped_links, skipped_by_reason, rejected_by_reason, rejections]
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp", description: "The index that has the valid records, as in `/v1/ready`. Absent if there is none."}
-        checkpoint: {$ref: "#/components/schemas/Timestamp", description: "For `create_checkpoint`, if a record was valid: the argument of `/v1/check-ingest` for these records."}
-        commit_timestamp: {$ref: "#/components/schemas/Timestamp", description: "At this timestamp each valid record, or a version that wins over it, is committed. 0 if no record was valid."}
+        checkpoint: {$ref: "#/components/schemas/Token", description: "For `create_checkpoint`, if a record was valid: the argument of `/v1/check-ingest` for these records."}
+        commit_timestamp: {$ref: "#/components/schemas/Token", description: "At this timestamp each valid record, or a version that wins over it, is committed. 0 if no record was valid."}
         committed: {$ref: "#/components/schemas/Count", description: Valid page changes.}
         unchanged: {$ref: "#/components/schemas/Count", description: "Those of `committed` that needed no write: replays and losing versions."}
         skipped: {$ref: "#/components/schemas/Count", description: "Valid records that describe no page change, such as WARC requests."}
@@ -1377,15 +1409,15 @@ components:
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp"}
         type: {const: begin}
-        since: {$ref: "#/components/schemas/Timestamp"}
-        until: {$ref: "#/components/schemas/Timestamp", description: The batch's checkpoint.}
+        since: {$ref: "#/components/schemas/Token"}
+        until: {$ref: "#/components/schemas/Token", description: The batch's checkpoint.}
     CheckpointEvent:
       type: object
       required: [type, checkpoint, index_id, events]
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp"}
         type: {const: checkpoint}
-        checkpoint: {$ref: "#/components/schemas/Timestamp"}
+        checkpoint: {$ref: "#/components/schemas/Token"}
         events: {$ref: "#/components/schemas/Count", description: The lines between `begin` and this one.}
     LinkEvent:
       allOf:
@@ -1441,7 +1473,7 @@ components:
       required: [snapshot, index_id, schema_version, cursors, observers]
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp"}
-        snapshot: {$ref: "#/components/schemas/Timestamp"}
+        snapshot: {$ref: "#/components/schemas/Token"}
         schema_version: {type: string, description: That of the link index.}
         cursors: {type: array, items: {type: string}, description: "The start of each range, which may be read concurrently."}
         observers: {type: array, items: {$ref: "#/components/schemas/Observer"}}
@@ -1499,8 +1531,8 @@ components:
       type: object
       required: [since, snapshot, index_id, schema_version, segments]
       properties:
-        since: {$ref: "#/components/schemas/Timestamp"}
-        snapshot: {$ref: "#/components/schemas/Timestamp"}
+        since: {$ref: "#/components/schemas/Token"}
+        snapshot: {$ref: "#/components/schemas/Token"}
         index_id: {$ref: "#/components/schemas/Timestamp"}
         schema_version: {type: string}
         segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
@@ -1652,7 +1684,7 @@ components:
       type: object
       required: [entries]
       properties:
-        snapshot: {$ref: "#/components/schemas/Timestamp", description: Absent for locks and notifications.}
+        snapshot: {$ref: "#/components/schemas/Token", description: Absent for locks and notifications.}
         index_id: {$ref: "#/components/schemas/Timestamp", description: Present with `snapshot`.}
         entries:
           type: array

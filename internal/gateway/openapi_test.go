@@ -22,6 +22,7 @@ import (
 var typeBySchemaName = map[string]any{
 	"BackupResponse":       api.BackupResponse{},
 	"FinishRestoreRequest": api.FinishRestoreRequest{},
+	"ConvertedCheckpoint":  api.ConvertedCheckpoint{},
 	"CountResponse":        api.CountResponse{},
 	"DrainResponse":        api.DrainResponse{},
 	"ExpireResponse":       api.ExpireResponse{},
@@ -136,7 +137,10 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/backup/begin", "", "")), &begun))
 	snapshot := begun.Snapshot.String()
 	send(http.MethodPost, "/v1/check-ingest?checkpoint="+snapshot, "", "")
-	send(http.MethodPost, "/v1/backup/plan?partition=1/2&min_snapshot=1&since="+snapshot+"&snapshot="+snapshot, "", "")
+	send(http.MethodPost, "/v1/backup/plan?partition=1/2&min_snapshot="+snapshot+"&since="+snapshot+"&snapshot="+snapshot, "", "")
+	// No earlier release has run this cluster.
+	gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodPost, "/v1/convert-checkpoint?index_id="+begun.IndexID.String()+"&checkpoint="+begun.Snapshot.Timestamp().String(), "")
+	delete(remaining, "POST /v1/convert-checkpoint")
 	var chunks []string
 	for _, cursor := range begun.Cursors {
 		chunks = append(chunks, send(http.MethodGet, "/v1/backup/chunk?since="+snapshot+"&snapshot="+snapshot+"&cursor="+cursor, "", ""))
@@ -228,7 +232,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 }
 
 func TestValidatorRefusesExchangesThatBreakTheDocument(t *testing.T) {
-	const count = `{"target":"http://a.com/","count":1,"snapshot":"1","index_id":"1","snapshot_age_ms":0}`
+	const count = `{"target":"http://a.com/","count":1,"snapshot":"1.a","index_id":"1","snapshot_age_ms":0}`
 	validate := func(target string, statusCode int, body string) error {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, target, strings.NewReader(""))
 		require.NoError(t, err)
@@ -236,7 +240,7 @@ func TestValidatorRefusesExchangesThatBreakTheDocument(t *testing.T) {
 	}
 	require.NoError(t, validate("/v1/count?url=a", http.StatusOK, count))
 	require.ErrorContains(t, validate("/v1/count", http.StatusOK, count), "url")
-	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusOK, strings.Replace(count, `"1"`, "1", 1)), "snapshot")
+	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusOK, strings.Replace(count, `"1.a"`, "1", 1)), "snapshot")
 	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusBadRequest, `{"error":{"code":"other","message":"m"}}`), "code")
 	require.ErrorContains(t, validate("/v1/count?url=a", http.StatusTooManyRequests, `{"error":{"code":"overloaded","message":"m"}}`), "Retry-After")
 	require.Error(t, validate("/v1/other", http.StatusOK, count))

@@ -46,7 +46,7 @@ func TestExportWritesEveryFileAtOneSnapshot(t *testing.T) {
 	gateway, _ := startSystem(t)
 	waited := gateway.indexLines(sampleLines...)
 	files, snapshot := gateway.exportFiles(api.ReadOptions{})
-	require.GreaterOrEqual(t, snapshot.Timestamp, waited.Timestamp)
+	require.GreaterOrEqual(t, snapshot.Token.Timestamp(), waited.Token.Timestamp())
 	for fileName, expected := range map[string][]string{
 		api.FileInlinkCounts: {`{"target":"http://target.com/","count":2}`},
 		api.FileInlinks: {
@@ -68,7 +68,7 @@ func TestExportWritesEveryFileAtOneSnapshot(t *testing.T) {
 	require.Equal(t, []int64{4, 4, 0}, []int64{replay.Committed, replay.Unchanged, replay.Rejected})
 
 	gateway.indexLines(formatLine("http://b.org/", 2, `"deleted":true`))
-	earlierFiles, _ := gateway.exportFiles(api.ReadOptions{Exact: snapshot.Timestamp})
+	earlierFiles, _ := gateway.exportFiles(api.ReadOptions{Exact: snapshot.Token})
 	for fileName, content := range files {
 		require.ElementsMatch(t, strings.Split(content, "\n"), strings.Split(earlierFiles[fileName], "\n"), fileName)
 	}
@@ -121,7 +121,7 @@ func TestStatusAndWaitWithoutWorker(t *testing.T) {
 	})
 	status := gateway.getStatus()
 	require.NotNil(t, status.Cluster)
-	require.Less(t, status.Index.Processed, ingested.CommitTimestamp)
+	require.Less(t, status.Index.Processed, ingested.CommitTimestamp.Timestamp())
 	page, err := gateway.GetPage(t.Context(), "http://b.org/", api.ReadOptions{Fresh: true})
 	require.NoError(t, err)
 	require.Equal(t, api.PageSummary{State: api.StateAbsent, Pending: true}, page.PageSummary)
@@ -133,7 +133,7 @@ func TestStatusAndWaitWithoutWorker(t *testing.T) {
 	startWorker(t, cluster)
 	waited, err := gateway.Wait(t.Context(), ingested.CommitTimestamp)
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, waited.Processed, ingested.CommitTimestamp)
+	require.GreaterOrEqual(t, waited.Processed, ingested.CommitTimestamp.Timestamp())
 	require.Zero(t, gateway.getStatus().Index.Backlog)
 	waitUntil(t, func() bool { return gateway.getStatus().Cluster.Events["processed_changes.links"] > 0 })
 	require.Subset(t, gateway.getStatus().Cluster.Events, map[string]uint64{"notified_changes.links": uint64(len(sampleLines))})
@@ -146,7 +146,7 @@ func TestQuarantinedPageIsNamedAndDelaysNoOtherPage(t *testing.T) {
 		transaction.Set(client.Key{Table: "pg", Row: "org.b/h/corrupt", Column: "s"}, []byte("corrupt"))
 	})
 	gateway.ingestLines(sampleLines...)
-	_, err := gateway.Wait(t.Context(), 0)
+	_, err := gateway.Wait(t.Context(), client.Token{})
 	failure := requireErrorCode(t, api.CodeBlocked, err)
 	gateway.requireRefusal(api.CodeBlocked, http.MethodPost, "/v1/wait", "")
 	require.Contains(t, failure.Message, "http://b.org/corrupt")

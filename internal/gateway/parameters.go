@@ -113,19 +113,16 @@ func (r *request) getReadOptions() (options api.ReadOptions, err error) {
 	if options.Fresh, err = r.getBool("fresh"); err != nil {
 		return options, err
 	}
-	if options.Minimum, err = r.getTimestamp("min_snapshot"); err != nil {
+	if options.Minimum, err = r.getToken("min_snapshot", lowerBoundAdvice); err != nil {
 		return options, err
 	}
-	if options.IndexedThrough, err = r.getTimestamp("indexed_through"); err != nil {
+	if options.IndexedThrough, err = r.getToken("indexed_through", lowerBoundAdvice); err != nil {
 		return options, err
 	}
-	if options.Exact, err = r.getTimestamp("snapshot"); err != nil {
+	if options.Exact, err = r.getSnapshotToken("snapshot", snapshotAdvice); err != nil {
 		return options, err
 	}
-	if r.parameters.Has("snapshot") && options.Exact == 0 {
-		return options, newInvalidRequestError("parameter snapshot is 0, expected the snapshot of an earlier answer")
-	}
-	if options.Exact != 0 && options != (api.ReadOptions{Exact: options.Exact}) {
+	if !options.Exact.IsZero() && options != (api.ReadOptions{Exact: options.Exact}) {
 		return options, newInvalidRequestError("parameter snapshot excludes fresh, min_snapshot and indexed_through")
 	}
 	return options, nil
@@ -138,6 +135,8 @@ type listQuery struct {
 	after   string
 	limit   int
 	options api.ReadOptions
+	// cursorSnapshot is zero for the first page.
+	cursorSnapshot client.Token
 }
 
 func (r *request) getListQuery(view string) (query listQuery, err error) {
@@ -153,7 +152,8 @@ func (r *request) getListQuery(view string) (query listQuery, err error) {
 	}
 	query.limit = int(limit)
 	if cursor := r.parameters.Get("cursor"); cursor != "" {
-		query.options, query.after, err = decodeCursor(cursor, view, query.url)
+		query.cursorSnapshot, query.after, err = r.acceptCursor(cursor, view, query.url)
+		query.options = api.ReadOptions{Exact: query.cursorSnapshot}
 	}
 	return query, err
 }

@@ -17,7 +17,7 @@ import (
 func TestPlansOfExportsAndBackupsHaveSeparateLimits(t *testing.T) {
 	t.Parallel()
 	gateway, _ := startSystem(t)
-	snapshot := gateway.indexLines(sampleLines...).Timestamp
+	snapshot := gateway.indexLines(sampleLines...).Token
 	formatTarget := func(partitionCount int) string {
 		return fmt.Sprintf("/v1/export?snapshot=%s&partition=1/%d", snapshot, partitionCount)
 	}
@@ -46,7 +46,7 @@ func TestRefusedPlanOfExportKeepsNoPin(t *testing.T) {
 	snapshot, release := gateway.pinNewSnapshot()
 	cluster.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 20 << 20, TotalBytes: 1 << 40})
 	gateway.waitForDiskRefusal(t, "http://a.com/")
-	failure := gateway.requireRefusal(api.CodeOverloaded, http.MethodGet, "/v1/export?partition=1/2&snapshot="+snapshot.String(), "")
+	failure := gateway.requireRefusal(api.CodeOverloaded, http.MethodGet, "/v1/export?partition=1/2&snapshot="+gateway.newToken(snapshot).String(), "")
 	release()
 	require.Eventually(t, func() bool { return gateway.getSafePoint() > snapshot }, cursorPinTimeout-10*time.Second, snapshotRetryDelay)
 	require.Contains(t, failure.Message, "without partitions")

@@ -39,7 +39,7 @@ func TestCursorRequestThatFailsPinsItsSnapshot(t *testing.T) {
 	f := startRetentionFixture(t)
 	f.indexLines(sampleLines...)
 	snapshot, release := f.pinNewSnapshot()
-	first, err := f.ListInlinks(t.Context(), targetURL, api.ListOptions{Limit: 1, ReadOptions: api.ReadOptions{Exact: snapshot}})
+	first, err := f.ListInlinks(t.Context(), targetURL, api.ListOptions{Limit: 1, ReadOptions: api.ReadOptions{Exact: f.newToken(snapshot)}})
 	require.NoError(t, err)
 	f.requireRefusal(api.CodeTimeout, http.MethodGet, "/v1/inlinks?timeout=1ns&url="+url.QueryEscape(targetURL)+"&cursor="+first.NextCursor, "")
 	f.waitForSafePoint(snapshot)
@@ -55,9 +55,9 @@ func TestInterruptedFeedLeavesItsCheckpointPinned(t *testing.T) {
 	f := startRetentionFixture(t)
 	since, release := f.pinNewSnapshot()
 	f.waitForAge(since, shortRetention)
-	watcher := f.NewWatcher(api.ChangeOptions{Since: since, Interval: api.MaxChangeInterval})
+	watcher := f.NewWatcher(api.ChangeOptions{Since: f.newToken(since), Interval: api.MaxChangeInterval})
 	var stopTime time.Time
-	var checkpoint struct{ Checkpoint client.Timestamp }
+	var checkpoint struct{ Checkpoint client.Token }
 	require.ErrorIs(t, watcher.ReadLines(t.Context(), func(line []byte, isCheckpoint bool) error {
 		if !isCheckpoint {
 			return nil
@@ -65,14 +65,14 @@ func TestInterruptedFeedLeavesItsCheckpointPinned(t *testing.T) {
 		require.NoError(t, json.Unmarshal(line, &checkpoint))
 		release()
 		// The safe point stops there once the feed has moved its pin.
-		require.Equal(t, checkpoint.Checkpoint, f.waitForSafePoint(checkpoint.Checkpoint))
+		require.Equal(t, checkpoint.Checkpoint.Timestamp(), f.waitForSafePoint(checkpoint.Checkpoint.Timestamp()))
 		stopTime = time.Now()
 		return io.EOF
 	}), io.EOF)
 	f.waitForAge(f.allocateTimestamp(), shortRetention)
 	// On a machine that stalls for as long as the pin lasts, nothing can be observed.
 	if safePoint := f.getSafePoint(); time.Since(stopTime) < timing.PinTTL {
-		require.Equal(t, checkpoint.Checkpoint, safePoint)
+		require.Equal(t, checkpoint.Checkpoint.Timestamp(), safePoint)
 	}
 }
 
@@ -86,7 +86,7 @@ func TestFeedKeepsItsPinWhileTimestampsStandStill(t *testing.T) {
 	f.indexLargePages(1)
 	f.waitForSafePoint(since)
 	hasStalled := false
-	require.NoError(t, f.NewWatcher(api.ChangeOptions{Since: since, IsUntilNow: true}).ReadLines(t.Context(), func([]byte, bool) error {
+	require.NoError(t, f.NewWatcher(api.ChangeOptions{Since: f.newToken(since), IsUntilNow: true}).ReadLines(t.Context(), func([]byte, bool) error {
 		if !hasStalled {
 			hasStalled = true
 			release()

@@ -41,7 +41,7 @@ func (s *service) admitListQuery(incoming *request, view string) (listQuery, err
 	if err != nil {
 		return query, err
 	}
-	s.pinCursor(query.options)
+	s.pinCursor(query.cursorSnapshot)
 	return query, s.reserveMemory(incoming, int64(query.limit)*listItemBytes)
 }
 

@@ -33,7 +33,7 @@ var sampleLines = []string{
 func TestQueryResponseFormats(t *testing.T) {
 	gateway, _ := startSystem(t)
 	gateway.indexLines(sampleLines...)
-	snapshotFields := regexp.MustCompile(`,"snapshot":"[1-9][0-9]*","index_id":"[1-9][0-9]*","snapshot_age_ms":[0-9]+}\n$`)
+	snapshotFields := regexp.MustCompile(`,"snapshot":"[1-9][0-9]*\.[\w-]+","index_id":"[1-9][0-9]*","snapshot_age_ms":[0-9]+}\n$`)
 	for target, expected := range map[string]string{
 		"count?url=HTTP://Target.com:80%23fragment": `{"target":"http://target.com/","count":2}`,
 		"count?url=http://unknown.com/":             `{"target":"http://unknown.com/","count":0}`,
@@ -66,14 +66,14 @@ func TestQueryRightAfterWaitShowsTheChange(t *testing.T) {
 		waited := gateway.indexLines(formatLine(source, 1, linkToTarget))
 		response := gateway.getCount(targetURL, api.ReadOptions{})
 		require.EqualValues(t, index+1, response.Count)
-		require.GreaterOrEqual(t, response.Timestamp, waited.Timestamp)
+		require.GreaterOrEqual(t, response.Token.Timestamp(), waited.Token.Timestamp())
 	}
 }
 
 func TestRestartedGatewayReadsAboveEveryEarlierTimestamp(t *testing.T) {
 	gateway, cluster := startSystem(t)
 	gateway.indexLines(sampleLines...)
-	earlier := gateway.getCount(targetURL, api.ReadOptions{Fresh: true}).Timestamp
+	earlier := gateway.getCount(targetURL, api.ReadOptions{Fresh: true}).Token
 	gateway.Close()
 	gateway.stop()
 	_, err := gateway.CountInlinks(t.Context(), targetURL, api.ReadOptions{})
@@ -81,32 +81,34 @@ func TestRestartedGatewayReadsAboveEveryEarlierTimestamp(t *testing.T) {
 
 	response := startGateway(t, cluster, defaultIngestLimits).getCount(targetURL, api.ReadOptions{})
 	require.EqualValues(t, 2, response.Count)
-	require.Greater(t, response.Timestamp, earlier)
+	require.Greater(t, response.Token.Timestamp(), earlier.Timestamp())
 }
 
 func TestSnapshotOptions(t *testing.T) {
 	gateway, cluster := startSystem(t)
-	first := gateway.indexLines(sampleLines[0]).Timestamp
+	first := gateway.indexLines(sampleLines[0]).Token
 	gateway.indexLines(sampleLines[1])
 	exact := gateway.getCount(targetURL, api.ReadOptions{Exact: first})
-	require.Equal(t, []any{int64(1), first}, []any{exact.Count, exact.Timestamp})
+	require.Equal(t, []any{int64(1), first}, []any{exact.Count, exact.Token})
 
 	clusterClient := cluster.NewClient()
 	now, err := clusterClient.AllocateTimestamp(t.Context())
 	require.NoError(t, err)
-	require.GreaterOrEqual(t, gateway.getCount(targetURL, api.ReadOptions{Minimum: now}).Timestamp, now)
+	require.GreaterOrEqual(t, gateway.getCount(targetURL, api.ReadOptions{Minimum: clusterClient.GetTimeline().NewToken(now)}).Token.Timestamp(), now)
 	now, err = clusterClient.AllocateTimestamp(t.Context())
 	require.NoError(t, err)
-	require.Greater(t, gateway.getCount(targetURL, api.ReadOptions{Fresh: true}).Timestamp, now)
+	require.Greater(t, gateway.getCount(targetURL, api.ReadOptions{Fresh: true}).Token.Timestamp(), now)
 
-	const future = client.Timestamp(math.MaxInt64)
-	for _, options := range []api.ReadOptions{{Exact: future}, {Minimum: future}, {IndexedThrough: future}, {Exact: first, Fresh: true}} {
-		_, err := gateway.CountInlinks(t.Context(), targetURL, options)
-		requireErrorCode(t, api.CodeInvalidRequest, err)
-		require.False(t, api.IsRetryable(err))
-	}
-	_, err = gateway.Wait(t.Context(), future)
+	_, err = gateway.CountInlinks(t.Context(), targetURL, api.ReadOptions{Exact: first, Fresh: true})
 	requireErrorCode(t, api.CodeInvalidRequest, err)
+	require.False(t, api.IsRetryable(err))
+	future := strings.Replace(first.String(), first.Timestamp().String(), client.Timestamp(math.MaxInt64).String(), 1)
+	for text, expected := range map[string]string{future: "modified", first.Timestamp().String(): "cutwater convert-checkpoint"} {
+		for _, name := range []string{"snapshot", "min_snapshot", "indexed_through"} {
+			require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, "/v1/count?url="+targetURL+"&"+name+"="+text, "").Message, expected)
+		}
+		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodPost, "/v1/wait?through="+text, "").Message, expected)
+	}
 }
 
 func TestPaginationStaysOnOneSnapshot(t *testing.T) {
@@ -128,7 +130,7 @@ func TestPaginationStaysOnOneSnapshot(t *testing.T) {
 
 	var listed []string
 	for page := firstInlinks; ; {
-		require.Equal(t, []any{firstInlinks.Timestamp, int64(12), 4}, []any{page.Timestamp, page.Count, len(page.Inlinks)})
+		require.Equal(t, []any{firstInlinks.Token, int64(12), 4}, []any{page.Token, page.Count, len(page.Inlinks)})
 		for _, link := range page.Inlinks {
 			listed = append(listed, link.Source)
 		}
@@ -142,7 +144,7 @@ func TestPaginationStaysOnOneSnapshot(t *testing.T) {
 
 	listed = nil
 	for page := firstDuplicates; ; {
-		require.Equal(t, []any{firstDuplicates.Timestamp, int64(12), sources[0]}, []any{page.Timestamp, page.Size, page.CanonicalURL})
+		require.Equal(t, []any{firstDuplicates.Token, int64(12), sources[0]}, []any{page.Token, page.Size, page.CanonicalURL})
 		if listed = append(listed, page.Members...); page.NextCursor == "" {
 			break
 		}
@@ -179,7 +181,7 @@ func TestLookupReturnsSeveralViewsAtOneSnapshot(t *testing.T) {
 
 	inlinks, err := gateway.ListInlinks(t.Context(), targetURL, api.ListOptions{Cursor: target.Inlinks.NextCursor})
 	require.NoError(t, err)
-	require.Equal(t, []any{response.Timestamp, "http://b.org/"}, []any{inlinks.Timestamp, inlinks.Inlinks[0].Source})
+	require.Equal(t, []any{response.Token, "http://b.org/"}, []any{inlinks.Token, inlinks.Inlinks[0].Source})
 	duplicates, err := gateway.ListDuplicates(t.Context(), page.URL, api.ListOptions{Cursor: page.Duplicates.NextCursor})
 	require.NoError(t, err)
 	require.Equal(t, []string{"http://www.a.com/"}, duplicates.Members)
@@ -190,7 +192,7 @@ func TestLookupReturnsSeveralViewsAtOneSnapshot(t *testing.T) {
 	response, err = gateway.Lookup(t.Context(), api.LookupRequest{URLs: []string{""}, Views: lookupViews}, api.ReadOptions{})
 	require.NoError(t, err)
 	require.NotEmpty(t, response.Results[0].Error)
-	require.NotZero(t, response.Timestamp)
+	require.NotZero(t, response.Token)
 }
 
 func TestLookupAgreesWithSingleQueries(t *testing.T) {
@@ -291,7 +293,7 @@ func TestCollectedSnapshotGives410(t *testing.T) {
 	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{Retention: 2 * time.Second}), defaultIngestLimits)
 	count, err := gateway.CountInlinks(t.Context(), targetURL, api.ReadOptions{Fresh: true})
 	require.NoError(t, err)
-	options := api.ReadOptions{Exact: count.Timestamp}
+	options := api.ReadOptions{Exact: count.Token}
 	waitUntil(t, func() bool {
 		_, err = gateway.CountInlinks(t.Context(), targetURL, options)
 		return err != nil
@@ -304,8 +306,11 @@ func TestCollectedSnapshotGives410(t *testing.T) {
 
 func TestSnapshotBeforeIndexCreationGives410(t *testing.T) {
 	t.Parallel()
-	gateway, _ := startSystem(t)
-	for _, path := range []string{"/v1/count?snapshot=1&url=" + targetURL, "/v1/export/pages.jsonl?snapshot=1"} {
+	cluster := clustertest.Start(t, clustertest.Options{})
+	earlier, err := cluster.NewClient().NewSnapshot(t.Context())
+	require.NoError(t, err)
+	gateway, query := startGateway(t, cluster, defaultIngestLimits), "?snapshot="+earlier.Token().String()
+	for _, path := range []string{"/v1/count" + query + "&url=" + targetURL, "/v1/export/pages.jsonl" + query} {
 		require.Contains(t, gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodGet, path, "").Message, "precedes the creation")
 	}
 }

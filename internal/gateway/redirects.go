@@ -34,7 +34,7 @@ func (s *service) readRedirectTree(ctx context.Context, incoming *request, targe
 	})
 	if errors.Is(err, linkindex.ErrUpgradeIncomplete) {
 		code := api.CodeUnavailable
-		if options.Exact != 0 {
+		if !options.Exact.IsZero() {
 			code = api.CodeSnapshotTooOld
 		}
 		err = newError(code, "%v", err)

@@ -74,7 +74,7 @@ func TestDefaultQueryWaitsForNoLockThatIsOlderThanTheGateway(t *testing.T) {
 				return err
 			})
 			require.NoError(t, err)
-			return cell, snapshot.Timestamp
+			return cell, snapshot.Token.Timestamp()
 		}
 		cell, timestamp := readCell(key)
 		require.Equal(t, "committed", string(cell.Value))

@@ -13,7 +13,7 @@ func TestExportsAndFeedsGetStatus503DuringRestore(t *testing.T) {
 	t.Parallel()
 	gateway, cluster := startSystem(t)
 	options := newRestoreOptions("backup")
-	options.Snapshot = gateway.indexLines().Timestamp
+	options.Snapshot = gateway.indexLines().Token.Timestamp()
 	require.NoError(t, cluster.NewClient().BeginRestore(t.Context(), options))
 	targets := []string{"/v1/export", "/v1/export/pages.parquet", "/v1/export/inlinks.jsonl?domain=a.com", "/v1/changes", "/v1/changes?until=now&url_prefix=http://a.com/"}
 	for _, fileName := range api.ListExportFiles() {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,151 +11,153 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-func (f *rollbackFixture) requestBatch(since, until client.Timestamp) error {
-	incoming, _ := buildRecordedRequest(f.t, nil, "since=%s&until=%s", since, until)
-	_, err := f.service.handleChanges(f.t.Context(), incoming)
-	return err
-}
-
-func (f *rollbackFixture) waitForLowerBound(timestamp client.Timestamp) error {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
-	defer cancel()
-	return f.service.waitForLowerBounds(ctx, api.ReadOptions{Minimum: timestamp})
-}
-
-// allocateInEarlierTerm returns a timestamp that precedes the epoch that the gateway knows.
-func (f *rollbackFixture) allocateInEarlierTerm() client.Timestamp {
-	timestamp := f.allocateTimestamp()
-	f.stepClock(3 * time.Second)
-	f.restartCoordinator()
-	f.allocateTimestamp()
-	return timestamp
-}
-
-func TestVerifiedLowerBoundNeedsNoCoordinator(t *testing.T) {
+func TestQueryWithTokenNeedsNoCoordinator(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		lowerBound := f.allocateInEarlierTerm()
-		require.NoError(t, f.waitForLowerBound(lowerBound))
+		f := startRollbackFixture(t, 1)
+		tokens := []client.Token{f.createCheckpoint()}
+		rebootNode(f.cluster.CoordinatorNodes[0])
+		tokens = append(tokens, f.allocateToken())
+		f.restartCoordinator()
+		tokens = append(tokens, f.createCheckpoint())
+		// The token of another gateway is above every timestamp that this one has seen.
+		queried := f.service
+		f.restartService()
+		tokens, f.service = append(tokens, f.allocateToken()), queried
+		// The store allocates a timestamp of the new timeline in this time.
+		time.Sleep(time.Second)
 		f.cluster.CoordinatorNodes[0].Stop()
-		require.NoError(t, f.waitForLowerBound(lowerBound))
-	})
-}
-
-func TestVerifiedLowerBoundIsRefusedAfterRollback(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		rollBack := f.copyBeforeClockStep()
-		lowerBound := f.allocateInEarlierTerm()
-		require.NoError(t, f.waitForLowerBound(lowerBound))
-		rollBack()
-		f.allocateTimestamp()
-		// The second request shows that a refused timestamp is not cached.
-		for range 2 {
-			requireSnapshotTooOld(t, f.waitForLowerBound(lowerBound))
+		for _, token := range tokens {
+			require.Equal(t, token, findToken(t, f.requireAccepted(countRequest+"&snapshot=%s", token), "snapshot"))
+			f.requireAccepted(countRequest+"&min_snapshot=%s", token)
+			f.requireAccepted("GET /v1/inlinks?url=%s&cursor=%s", targetURL, encodeCursor(api.ViewInlinks, targetURL, api.Snapshot{Token: token}, targetURL))
 		}
 	})
 }
 
-// The gateway knows only the last epoch.
-func TestUnverifiedLowerBoundNeedsNoCoordinator(t *testing.T) {
+// One coordinator runs at all times, so no rollback of all directories is possible.
+func TestRollingRebootKeepsTimeline(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		lowerBound := f.allocateInEarlierTerm()
-		f.cluster.CoordinatorNodes[0].Stop()
-		err := f.waitForLowerBound(lowerBound)
-		knownbug.ExpectFailure(t, "lower-bound-needs-coordinators", func(t require.TestingT) { require.NoError(t, err) })
+		f := startRollbackFixture(t, 3)
+		initialToken := f.allocateToken()
+		// In the second pass, each leader has rebooted before.
+		for _, node := range slices.Repeat(f.cluster.CoordinatorNodes, 2) {
+			node.Stop()
+			f.stepClock(5 * time.Second)
+			require.True(t, initialToken.HasSameTimeline(f.allocateToken()))
+			rebootNode(node)
+			// The node rejoins in this time.
+			time.Sleep(10 * time.Second)
+		}
+		f.requireAccepted(countRequest+"&snapshot=%s", initialToken)
 	})
 }
 
-func TestLostCheckpointAtMillisecondBoundaryIsRefused(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		keptCheckpoint := f.createCheckpoint()
-		rollBack := f.copyBeforeClockStep()
-		lostCheckpoint := f.allocateTimestamp() >> pb.TimestampCounterBits << pb.TimestampCounterBits
-		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
-		rollBack()
-		f.restartService()
-		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
-		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint-1, f.createCheckpoint()))
-	})
-}
-
-// Failure: the epoch after the rollback starts at the copy's timestamp limit, below the lost checkpoint.
-func TestLostCheckpointBeyondTimestampLimitOfCopyIsRefused(t *testing.T) {
-	for _, lostDuration := range []time.Duration{time.Minute, 5 * time.Minute} {
-		t.Run(lostDuration.String(), func(t *testing.T) {
+func TestCheckpointsSurviveRebootsOfAllNodes(t *testing.T) {
+	for name, createToken := range map[string]func(*rollbackFixture) client.Token{
+		"feed": func(f *rollbackFixture) client.Token {
+			return findToken(f.t, f.requireAccepted("GET /v1/changes?until=now"), "checkpoint")
+		},
+		"export": func(f *rollbackFixture) client.Token {
+			return findToken(f.t, f.requireAccepted("GET /v1/export"), "snapshot")
+		},
+		"backup": func(f *rollbackFixture) client.Token {
+			return findToken(f.t, f.requireAccepted("POST /v1/backup/begin"), "snapshot")
+		},
+		"export at the snapshot of a query": func(f *rollbackFixture) client.Token {
+			return findToken(f.t, f.requireAccepted("GET /v1/export?snapshot=%s", f.allocateToken()), "snapshot")
+		},
+		"feed until the snapshot of a query": func(f *rollbackFixture) client.Token {
+			return findToken(f.t, f.requireAccepted("GET /v1/changes?since=%s&until=%s", f.allocateToken(), f.allocateToken()), "checkpoint")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := startRollbackFixture(t)
-				keptCheckpoint := f.createCheckpoint()
-				rollBack := f.copyBeforeClockStep()
-				f.stepClock(lostDuration)
-				// The stores raise the limit meanwhile.
-				time.Sleep(5 * time.Second)
-				lostCheckpoint := f.allocateTimestamp() >> pb.TimestampCounterBits << pb.TimestampCounterBits
-				require.Greater(t, lostCheckpoint, keptCheckpoint+client.Timestamp(lostDuration.Milliseconds())<<pb.TimestampCounterBits)
-				require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
-				rollBack()
-				time.Sleep(5 * time.Second)
-				requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
-				require.NoError(t, f.requestBatch(keptCheckpoint, f.createCheckpoint()))
+				f := startRollbackFixture(t, 1)
+				checkpoint, querySnapshot := createToken(f), f.allocateToken()
+				ingestCheckpoint := findToken(t, f.ingestLink("http://a.com/", "create_checkpoint=true"), "checkpoint")
+				for range 2 {
+					f.copyRunningCluster()()
+					require.Equal(t, checkpoint, findToken(t, f.requireAccepted("GET /v1/changes?until=now&since=%s", checkpoint), "since"))
+					f.requireAccepted("POST /v1/check-ingest?checkpoint=%s", ingestCheckpoint)
+					f.requireRejected(countRequest+"&snapshot=%s", querySnapshot)
+					f.requireRejected(countRequest+"&snapshot=%s", ingestCheckpoint)
+				}
 			})
 		})
 	}
 }
 
-// Failure: the coordinators record parameter until for all consumers.
-func TestLostCheckpointIsRefusedAfterBatchOfSecondConsumer(t *testing.T) {
+func TestFeedCatchesUpByTimeAcrossReboot(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		keptCheckpoint := f.createCheckpoint()
-		rollBack := f.copyBeforeClockStep()
-		f.allocateTimestamp()
-		lostCheckpoint := keptCheckpoint + 2000<<pb.TimestampCounterBits
-		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
-		rollBack()
-		f.restartService()
-		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
-		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
-		requireSnapshotTooOld(t, f.requestBatch(lostCheckpoint, f.createCheckpoint()))
+		f := startRollbackFixture(t, 1)
+		since := f.createCheckpoint()
+		f.cluster.CoordinatorNodes[0].Stop()
+		f.stepClock(5 * time.Second)
+		rebootNode(f.cluster.CoordinatorNodes[0])
+		f.stepClock(2 * time.Second)
+		startTime := since.Timestamp().Time().UTC()
+		// The steps end below the last ceiling, in the downtime, and in the new timeline.
+		for _, offset := range []time.Duration{time.Second / 2, 3 * time.Second, 6 * time.Second} {
+			untilTime := startTime.Add(offset).Format(time.RFC3339Nano)
+			batch := f.requireAccepted("GET /v1/changes?since=%s&until_time=%s", since, untilTime)
+			checkpoint := findToken(t, batch, "checkpoint")
+			require.Equal(t, startTime.Add(offset), checkpoint.Timestamp().Time().UTC())
+			require.Equal(t, batch, f.requireAccepted("GET /v1/changes?since=%s&until=%s", since, checkpoint))
+			require.Equal(t, checkpoint, findToken(t, f.requireAccepted("GET /v1/changes?since_time=%s&until=now", untilTime), "since"))
+			since = checkpoint
+		}
+		f.copyRunningCluster()()
+		f.requireAccepted("GET /v1/changes?until=now&since=%s", since)
 	})
 }
 
-// Failure: while the clock is behind, timestamps stay below the ceiling that the copy has.
-func TestLostSnapshotIsRefusedWhileOracleIsAheadOfClock(t *testing.T) {
+// Failure: the second start has a restart record, and so continues the timeline of the copy.
+func TestLostCheckpointIsRefusedAfterRollbackAndRestart(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		f.allocateTimestamp()
-		f.stepClock(-120 * time.Second)
-		rollBack := f.copyRunningCluster()
-		f.stepClock(30 * time.Second)
+		f := startRollbackFixture(t, 1)
+		time.Sleep(time.Second + time.Nanosecond)
+		store, coordinator := f.cluster.StoreNodes[0], f.cluster.CoordinatorNodes[0]
+		storeDisk, coordinatorDisk := store.CopyDisk(), coordinator.CopyDisk()
+		lostCheckpoint := f.createCheckpoint()
+		store.Stop()
+		coordinator.Stop()
+		store.Disk, coordinator.Disk = storeDisk, coordinatorDisk
+		rebootNode(coordinator)
 		time.Sleep(3 * time.Second)
-		lostTimestamp := f.allocateTimestamp()
-		// The next epoch starts above lostTimestamp, which would otherwise be refused as a future one.
-		f.stepClock(95 * time.Second)
-		rollBack()
-		require.True(t, f.isRefused(lostTimestamp))
+		f.restartCoordinator()
+		rebootNode(store)
+		f.requireRejected("GET /v1/changes?until=now&since=%s", lostCheckpoint)
 	})
 }
 
-// The epoch after the rollback starts below the lost checkpoint, which is then in no gap.
-func TestLostComputedCheckpointIsRefusedAfterBackwardClockStep(t *testing.T) {
+// The transaction may commit below the checkpoint after the copy, and is then rolled back in it.
+func TestCheckpointAboveUndecidedTransactionDoesNotSurviveRollback(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
+		f := startRollbackFixture(t, 1)
 		keptCheckpoint := f.createCheckpoint()
-		rollBack := f.copyBeforeClockStep()
-		lostCheckpoint := f.allocateTimestamp() >> pb.TimestampCounterBits << pb.TimestampCounterBits
-		require.NoError(t, f.requestBatch(keptCheckpoint, lostCheckpoint))
-		f.stepClock(-4 * time.Second)
+		ctx, stopWriter := context.WithCancel(t.Context())
+		holdUndecidedLock(ctx, t, f.cluster, lockedKey)
+		checkpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now"), "checkpoint")
+		rollBack := f.copyRunningCluster()
+		stopWriter()
 		rollBack()
-		f.restartService()
-		f.stepClock(4 * time.Second)
-		err := f.requestBatch(lostCheckpoint, f.createCheckpoint())
-		knownbug.ExpectFailure(t, "computed-checkpoint-accepted-outside-downtime", func(t require.TestingT) { require.Error(t, err) })
+		f.requireRejected("GET /v1/scan?table=%s&snapshot=%s", lockedKey.Table, checkpoint)
+		f.requireAccepted("GET /v1/scan?table=%s&snapshot=%s", lockedKey.Table, keptCheckpoint)
+	})
+}
+
+// Failure: the transaction commits what it has derived from a lost cell.
+func TestTransactionDoesNotCommitInLaterTimeline(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		rollBack := f.copyRunningCluster()
+		transaction, err := f.service.cluster.Begin(t.Context())
+		require.NoError(t, err)
+		transaction.Set(lockedKey, []byte("derived"))
+		rollBack()
+		_, err = transaction.Commit(t.Context())
+		require.ErrorIs(t, err, client.ErrConflict)
 	})
 }

@@ -3,54 +3,139 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
-	"net/http"
-	"net/http/httptest"
+	"io"
 	"net/url"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// hookedRecorder calls afterWrite, if that is not nil, with the content of each write.
-type hookedRecorder struct {
-	*httptest.ResponseRecorder
-	afterWrite func(content []byte)
+const countRequest = "GET /v1/count?url=" + targetURL
+
+// tokenRequests has each parameter that takes a token, with a verb in its place.
+var tokenRequests = []string{
+	countRequest + "&snapshot=%s", countRequest + "&min_snapshot=%s", countRequest + "&indexed_through=%s",
+	countRequest + "&fresh=true&min_snapshot=%s", countRequest + "&fresh=true&indexed_through=%s",
+	"GET /v1/scan?table=pg&snapshot=%s", "POST /v1/wait?through=%s", "POST /v1/check-ingest?checkpoint=%s",
+	"GET /v1/changes?until=now&since=%s", "GET /v1/export?snapshot=%s", "POST /v1/backup/plan?since=%[1]s&snapshot=%[1]s",
 }
 
-func (r hookedRecorder) SetWriteDeadline(time.Time) error { return nil }
-
-func (r hookedRecorder) Write(content []byte) (int, error) {
-	if r.afterWrite != nil {
-		defer r.afterWrite(content)
+// Each request is the first that its gateway serves after the rollback.
+func TestLostTokenIsRejectedAfterUndetectedRollback(t *testing.T) {
+	for name, clockSteps := range map[string]struct{ beforeCopy, afterCopy, beforeRollback time.Duration }{
+		"below the ceiling of the copy":          {},
+		"above the ceiling of the copy":          {0, 3 * time.Second, time.Second},
+		"above the timestamp limit of the copy":  {0, 5 * time.Minute, time.Second},
+		"oracle ahead of its clock":              {-120 * time.Second, 30 * time.Second, 95 * time.Second},
+		"clock behind the token at the rollback": {0, 3 * time.Second, -3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startRollbackFixture(t, 1)
+				stopWorker := startWorker(t, f.cluster)
+				indexID, keptCheckpoint := f.service.index.GetCreationTimestamp(), f.createCheckpoint()
+				f.stepClock(clockSteps.beforeCopy)
+				rollBack := f.copyRunningCluster()
+				f.stepClock(clockSteps.afterCopy)
+				// The stores raise the timestamp limit in this time.
+				time.Sleep(5 * time.Second)
+				survivorByRequest := map[string]*service{}
+				for _, token := range []client.Token{f.createCheckpoint(), f.allocateToken()} {
+					cursor := encodeCursor(api.ViewInlinks, targetURL, api.Snapshot{Token: token}, targetURL)
+					requestLines := []string{"GET /v1/inlinks?url=" + targetURL + "&cursor=" + cursor, fmt.Sprintf("GET /v1/changes?since=%s&until=%s", keptCheckpoint, token)}
+					for _, format := range tokenRequests {
+						requestLines = append(requestLines, fmt.Sprintf(format, token))
+					}
+					for _, requestLine := range requestLines {
+						f.restartService()
+						f.requireAccepted("%s", requestLine)
+						survivorByRequest[requestLine] = f.service
+					}
+				}
+				stopWorker()
+				f.stepClock(clockSteps.beforeRollback)
+				rollBack()
+				startWorker(t, f.cluster)
+				f.restartService()
+				restarted := f.service
+				f.stepClock(10 * time.Second)
+				f.createCheckpoint()
+				require.Equal(t, indexID, restarted.index.GetCreationTimestamp())
+				// These also make the gateway cache a watermark above the lost tokens.
+				for _, format := range tokenRequests {
+					f.requireAccepted(format, keptCheckpoint)
+				}
+				for requestLine, survivor := range survivorByRequest {
+					for _, f.service = range []*service{survivor, survivor, restarted} {
+						f.requireRejected("%s", requestLine)
+					}
+				}
+			})
+		})
 	}
-	return r.ResponseRecorder.Write(content)
 }
 
-func buildRecordedRequest(t *testing.T, afterWrite func([]byte), query string, arguments ...any) (*request, *bytes.Buffer) {
-	parameters, err := url.ParseQuery(fmt.Sprintf(query, arguments...))
-	require.NoError(t, err)
-	recorder := hookedRecorder{httptest.NewRecorder(), afterWrite}
-	return &request{Request: httptest.NewRequestWithContext(t.Context(), "GET", "/", nil), writer: recorder, parameters: parameters}, recorder.Body
+// Failure: a watermark of the lost timeline is above the new commit, so the query does not wait.
+func TestCachedWatermarkEndsWithItsTimeline(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		stopWorker := startWorker(t, f.cluster)
+		rollBack := f.copyRunningCluster()
+		f.stepClock(6 * time.Second)
+		lostSnapshot := findToken(t, f.requireAccepted("POST /v1/wait"), "snapshot")
+		stopWorker()
+		f.stepClock(-6 * time.Second)
+		rollBack()
+		f.allocateToken()
+		commitToken := findToken(t, f.ingestLink("http://a.com/", ""), "commit_timestamp")
+		require.Less(t, commitToken.Timestamp(), lostSnapshot.Timestamp())
+
+		defaultSnapshot := findToken(t, f.requireAccepted(countRequest), "snapshot")
+		require.Less(t, defaultSnapshot.Timestamp(), f.allocateToken().Timestamp())
+		require.Contains(t, f.serveRequest(countRequest+"&timeout=5s&indexed_through="+commitToken.String(), nil, nil), api.CodeTimeout)
+		startWorker(t, f.cluster)
+		require.Contains(t, f.requireAccepted(countRequest+"&indexed_through=%s", commitToken), `"count":1`)
+	})
 }
 
-// copyBeforeClockStep returns a rollback that loses the timestamps between the two calls. It keeps
-// the gateway running.
-func (f *rollbackFixture) copyBeforeClockStep() (rollBack func()) {
-	restoreCopy, survivor := f.copyRunningCluster(), f.service
-	f.stepClock(3 * time.Second)
-	return func() {
-		f.stepClock(time.Second)
-		restoreCopy()
-		f.service = survivor
+// Failure: a query is checked only before its reads, which are retried.
+func TestRunningQueryFailsOnlyAfterUndetectedRollback(t *testing.T) {
+	for _, isLost := range []bool{true, false} {
+		for _, allocatesTimestamp := range []bool{true, false} {
+			t.Run(fmt.Sprintf("isLost=%t,allocatesTimestamp=%t", isLost, allocatesTimestamp), func(t *testing.T) {
+				clustertest.RunInVirtualTime(t, func(t *testing.T) {
+					f := startRollbackFixture(t, 1)
+					changeTerm := f.copyRunningCluster()
+					if !isLost {
+						changeTerm = f.restartCoordinator
+					}
+					changeTerm = sync.OnceFunc(changeTerm)
+					_, err := f.service.readViews(t.Context(), api.ReadOptions{Exact: f.allocateToken()}, func(reader client.Reader) error {
+						if changeTerm(); allocatesTimestamp {
+							f.allocateToken()
+						}
+						_, err := reader.Get(t.Context(), lockedKey)
+						return err
+					})
+					if isLost {
+						require.ErrorIs(t, err, client.ErrTimelineMismatch)
+					} else {
+						require.NoError(t, err)
+					}
+				})
+			})
+		}
 	}
 }
 
@@ -59,216 +144,114 @@ func (f *rollbackFixture) restartCoordinator() {
 	f.cluster.CoordinatorNodes[0].Start()
 }
 
-func TestFeedCatchesUpInComputedSteps(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		const second = 1000 << pb.TimestampCounterBits
-		f := startRollbackFixture(t)
-		since := f.createCheckpoint()
-		f.stepClock(3 * time.Second)
-		f.restartCoordinator()
-		f.allocateTimestamp()
-		f.stepClock(3 * time.Second)
-		// The steps end above the last checkpoint, between the terms, and in the second term.
-		for _, step := range []client.Timestamp{second / 2, 2 * second, second + 12345, second + 70000} {
-			incoming, body := buildRecordedRequest(t, nil, "since=%s&until=%s", since, since+step)
-			_, err := f.service.handleChanges(t.Context(), incoming)
-			require.NoError(t, err)
-			since += step
-			require.Contains(t, body.String(), fmt.Sprintf(`"checkpoint":"%s"`, since))
-		}
-		f.restartCoordinator()
-		f.restartService()
-		require.False(t, f.isRefused(since))
-
-		incoming, _ := buildRecordedRequest(t, nil, "since=%s&until=%s", since, since+3600*second)
-		_, err := f.service.handleChanges(t.Context(), incoming)
-		require.ErrorIs(t, err, client.ErrFutureTimestamp)
-	})
-}
-
-func TestLowerBoundOfLostCommitsIsRefused(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		startWorker(t, f.cluster)
-		keptTimestamp := f.allocateTimestamp()
-		rollBack := f.copyBeforeClockStep()
-		lostTimestamp := f.allocateTimestamp()
-		rollBack()
-		f.restartService()
-		sendRequests := func(timestamp client.Timestamp) (errs []error) {
-			for _, options := range []api.ReadOptions{
-				{Minimum: timestamp}, {IndexedThrough: timestamp}, {Minimum: timestamp, Fresh: true}, {IndexedThrough: timestamp, Fresh: true},
-			} {
-				_, err := f.service.readViews(t.Context(), options, func(client.Reader) error { return nil })
-				errs = append(errs, err)
-			}
-			incoming, _ := buildRecordedRequest(t, nil, "through=%s", timestamp)
-			_, err := f.service.handleWait(t.Context(), incoming)
-			return append(errs, err)
-		}
-		// These also make the gateway cache a watermark above lostTimestamp.
-		for _, timestamp := range []client.Timestamp{7, keptTimestamp, lostTimestamp >> pb.TimestampCounterBits << pb.TimestampCounterBits, f.allocateTimestamp()} {
-			require.Equal(t, make([]error, 5), sendRequests(timestamp))
-		}
-		for _, err := range sendRequests(lostTimestamp) {
-			requireSnapshotTooOld(t, err)
-		}
-	})
-}
-
 func TestRunningFeedEndsAfterUndetectedRollback(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		rollBack := f.copyBeforeClockStep()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
-		checkpointCount := 0
-		incoming, body := buildRecordedRequest(t, func(content []byte) {
-			if !bytes.Contains(content, []byte(`"type":"checkpoint"`)) {
-				return
-			}
-			if checkpointCount++; checkpointCount == 1 {
-				rollBack()
-			} else {
-				cancel()
-			}
-		}, "interval=1s")
-		require.PanicsWithValue(t, http.ErrAbortHandler, func() { _, _ = f.service.handleChanges(ctx, incoming) })
-		require.Equal(t, 1, checkpointCount)
-		require.Contains(t, body.String(), api.CodeSnapshotTooOld)
-	})
+	for lineType, expectedCheckpointCount := range map[string]int{api.EventBegin: 0, api.EventCheckpoint: 1} {
+		t.Run("after "+lineType, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startRollbackFixture(t, 1)
+				rollBack := sync.OnceFunc(f.copyRunningCluster())
+				response := f.serveRequest("GET /v1/changes?timeout=1m", nil, func(content []byte) {
+					if bytes.Contains(content, []byte(`"type":"`+lineType)) {
+						rollBack()
+					}
+				})
+				require.Equal(t, expectedCheckpointCount, strings.Count(response, `"type":"checkpoint"`))
+				require.Contains(t, response, api.CodeSnapshotTooOld)
+			})
+		})
+	}
 }
 
 // A bulk scan waits on a mutex, which would stop virtual time.
 func TestRunningExportFailsAfterUndetectedRollback(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, clustertest.Options{})
-	clusterClient, _ := openTestIndex(t, cluster)
-	survivor := startService(t.Context(), t, clusterClient)
-	rollBack := copyCluster(cluster)
-	incoming, body := buildRecordedRequest(t, func(content []byte) {
+	f := &rollbackFixture{t: t, cluster: clustertest.Start(t, clustertest.Options{})}
+	f.restartService()
+	rollBack := copyCluster(f.cluster)
+	response := f.serveRequest("GET /v1/export/pages.jsonl?row_count=true", nil, func(content []byte) {
 		if content == nil {
 			rollBack()
 		}
-	}, "row_count=true")
-	incoming.SetPathValue("file", "pages.jsonl")
-	require.PanicsWithValue(t, http.ErrAbortHandler, func() { _, _ = survivor.handleExport(t.Context(), incoming) })
-	require.NotContains(t, body.String(), "row_count")
-	require.Contains(t, body.String(), api.CodeSnapshotTooOld)
+	})
+	require.NotContains(t, response, "row_count")
+	require.Contains(t, response, api.CodeSnapshotTooOld)
 }
 
 func TestBackupChunkRefusesLostSnapshot(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		response, err := f.service.handleBeginBackup(t.Context(), nil)
-		require.NoError(t, err)
-		backup := response.(api.BackupResponse)
-		rollBack := f.copyBeforeClockStep()
+		f := startRollbackFixture(t, 1)
+		var backup api.BackupResponse
+		require.NoError(t, json.Unmarshal([]byte(f.requireAccepted("POST /v1/backup/begin")), &backup))
+		rollBack := f.copyRunningCluster()
 		lostCheckpoint := f.createCheckpoint()
 		rollBack()
-		requestChunk := func(snapshot client.Timestamp) error {
-			incoming, _ := buildRecordedRequest(t, nil, "cursor=%s&since=%s&snapshot=%s", backup.Cursors[0], backup.Snapshot, snapshot)
-			_, err := f.service.handleBackupChunk(t.Context(), incoming)
-			return err
-		}
-		require.NoError(t, requestChunk(f.createCheckpoint()))
-		requireSnapshotTooOld(t, requestChunk(lostCheckpoint))
+		const format = "GET /v1/backup/chunk?cursor=%s&since=%s&snapshot=%s"
+		f.requireRejected(format, backup.Cursors[0], backup.Snapshot, lostCheckpoint)
+		f.requireAccepted(format, backup.Cursors[0], backup.Snapshot, f.createCheckpoint())
 	})
 }
 
-func TestIngestCheckpointDoesNotCoverCommitsOfEarlierTerm(t *testing.T) {
+// eofHook calls itself at the end of a body.
+type eofHook func()
+
+func (h eofHook) Read([]byte) (int, error) {
+	h()
+	return 0, io.EOF
+}
+
+// Failure: the token of the response is of the new timeline, and so covers the lost commits.
+func TestIngestThatSpansRollbackIsNotAcknowledged(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		rollBack := f.copyBeforeClockStep()
+		f := startRollbackFixture(t, 1)
+		rollBack := f.copyRunningCluster()
+		var lines strings.Builder
+		for index := range 2000 {
+			lines.WriteString(formatLine(fmt.Sprintf("http://a.com/%d", index), 1, linkToTarget) + "\n")
+		}
+		body := io.MultiReader(strings.NewReader(lines.String()), eofHook(sync.OnceFunc(func() {
+			time.Sleep(time.Second)
+			assert.Contains(t, f.serveRequest("GET /v1/scan?table=pg", nil, nil), `"row"`)
+			rollBack()
+			f.allocateToken()
+		})))
+		require.Contains(t, f.serveRequest("POST /v1/ingest", body, nil), `"code":"unavailable","message":"a new timeline began`)
+	})
+}
+
+func TestIngestCheckpointDoesNotCoverCommitsOfEarlierTimeline(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
 		ingestRecord := func(afterCommit func()) (*api.IngestResponse, error) {
-			incoming, _ := buildRecordedRequest(t, nil, "create_checkpoint=true")
+			incoming := &request{parameters: url.Values{api.ParameterCreateCheckpoint: {"true"}}}
 			return f.service.ingestWithCheckpoint(t.Context(), incoming, func(context.Context, *request) (*api.IngestResponse, error) {
-				defer afterCommit()
-				return &api.IngestResponse{Committed: 1, CommitTimestamp: f.allocateTimestamp(), IndexID: f.service.index.GetCreationTimestamp()}, nil
+				afterCommit()
+				return &api.IngestResponse{Committed: 1}, nil
 			})
 		}
-		_, err := ingestRecord(rollBack)
+		_, err := ingestRecord(f.copyRunningCluster())
 		require.Error(t, err)
 		require.Equal(t, api.CodeUnavailable, classifyError(t.Context(), err).Code)
-		response, err := ingestRecord(func() {})
+		response, err := ingestRecord(f.restartCoordinator)
 		require.NoError(t, err)
-		require.False(t, f.isRefused(response.Checkpoint))
+		f.requireAccepted("POST /v1/check-ingest?checkpoint=%s", response.Checkpoint)
 	})
 }
 
-func TestGatewayForgetsEpochOfLostTerm(t *testing.T) {
+func TestVerificationDoesNotResumeAtLostSnapshot(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		rollBack := f.copyBeforeClockStep()
-		f.restartCoordinator()
-		lostTimestamp := f.allocateTimestamp()
-		// The epoch after the rollback starts below the lost one, and then passes lostTimestamp.
-		f.stepClock(-4 * time.Second)
+		f := startRollbackFixture(t, 1)
+		rollBack := f.copyRunningCluster()
+		verification, err := f.service.index.BeginVerification(t.Context())
+		require.NoError(t, err)
+		state, err := verification.EncodeCheckpoint()
+		require.NoError(t, err)
+		verification.Close()
+		token := f.service.cluster.GetTimeline().NewToken(verification.GetProgress().Snapshot)
 		rollBack()
-		f.stepClock(4 * time.Second)
-		require.Greater(t, f.allocateTimestamp(), lostTimestamp)
-		isRefusedBySurvivor := f.isRefused(lostTimestamp)
-		survivorTagMask := f.service.cluster.GetCheckpointTagMask()
-		// The counters of the two epochs overlap by chance, so a new gateway gives the expected result.
-		f.restartService()
-		require.Equal(t, f.isRefused(lostTimestamp), isRefusedBySurvivor)
-		require.Equal(t, f.service.cluster.GetCheckpointTagMask(), survivorTagMask)
+		// The first is the checkpoint of an earlier release.
+		for _, suffix := range []string{"", verifyTokenSeparator + token.String()} {
+			body := strings.NewReader(base64.StdEncoding.EncodeToString(state) + suffix)
+			require.Contains(t, f.serveRequest("POST /v1/verify/step", body, nil), api.CodeSnapshotTooOld)
+		}
 	})
-}
-
-// A consumer could have computed the same value of parameter until.
-func TestRepeatedBatchThatSpansCopyIsRefused(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		keptCheckpoint := f.createCheckpoint()
-		rollBack := f.copyBeforeClockStep()
-		lostCheckpoint := f.createCheckpoint()
-		rollBack()
-		incoming, _ := buildRecordedRequest(t, nil, "since=%s&until=%s", keptCheckpoint, lostCheckpoint)
-		_, err := f.service.handleChanges(t.Context(), incoming)
-		knownbug.ExpectFailure(t, "rollback-accepts-snapshot-near-copy", func(t require.TestingT) { require.Error(t, err) })
-	})
-}
-
-// Failure: a query is checked only before its reads, which are retried.
-func TestRunningQueryFailsAfterUndetectedRollback(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		rollBack := f.copyBeforeClockStep()
-		_, err := f.service.readViews(t.Context(), api.ReadOptions{Exact: f.allocateTimestamp()}, func(reader client.Reader) error {
-			rollBack()
-			_, err := reader.Get(t.Context(), lockedKey)
-			require.NoError(t, err)
-			return nil
-		})
-		requireSnapshotTooOld(t, err)
-	})
-}
-
-// Failure: the query is not checked again, although the gateway has learnt of the new term.
-func TestRunningQueryIsCheckedAgainInNewTerm(t *testing.T) {
-	for _, isLost := range []bool{true, false} {
-		t.Run(fmt.Sprintf("isLost=%t", isLost), func(t *testing.T) {
-			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := startRollbackFixture(t)
-				changeTerm := f.copyBeforeClockStep()
-				if !isLost {
-					changeTerm = f.restartCoordinator
-				}
-				changeTerm = sync.OnceFunc(changeTerm)
-				_, err := f.service.readViews(t.Context(), api.ReadOptions{Exact: f.allocateTimestamp()}, func(reader client.Reader) error {
-					changeTerm()
-					f.allocateTimestamp()
-					_, err := reader.Get(t.Context(), lockedKey)
-					require.NoError(t, err)
-					return nil
-				})
-				if isLost {
-					requireSnapshotTooOld(t, err)
-				} else {
-					require.NoError(t, err)
-				}
-			})
-		})
-	}
 }

@@ -3,10 +3,15 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"net/url"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,7 +24,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/loader"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // copyCluster restarts all nodes, and returns a function that reboots them on their disks of that moment.
@@ -48,7 +52,7 @@ func TestIngestCheckpointIsRefusedAfterUndetectedRollback(t *testing.T) {
 		load, err := loader.Open(t.Context(), loader.Config{
 			Paths: []string{filepath.Join(directory, name)}, CheckpointPath: filepath.Join(directory, name+".checkpoint"), Concurrency: 1,
 			GetIndexID: gateway.GetIndexID,
-			CheckCommits: func(ctx context.Context, checkpoint client.Timestamp) error {
+			CheckCommits: func(ctx context.Context, checkpoint client.Token) error {
 				_, err := gateway.CheckIngestCheckpoint(ctx, checkpoint)
 				return err
 			},
@@ -82,7 +86,7 @@ func TestIngestCheckpointIsRefusedAfterUndetectedRollback(t *testing.T) {
 	require.EqualValues(t, 1, summary.ResumedRecords)
 }
 
-// rollbackFixture has a cluster of one coordinator and one store, whose clock changes only by stepClock.
+// rollbackFixture has a cluster with one store, whose clock changes only by stepClock.
 type rollbackFixture struct {
 	t           *testing.T
 	cluster     *clustertest.Cluster
@@ -90,41 +94,37 @@ type rollbackFixture struct {
 	service     *service
 }
 
-func startRollbackFixture(t *testing.T) *rollbackFixture {
+func startRollbackFixture(t *testing.T, coordinatorCount int) *rollbackFixture {
 	f, startTime := &rollbackFixture{t: t}, time.Now()
-	f.cluster = clustertest.Start(t, clustertest.Options{Network: new(memnet.Network), Clock: func() time.Time { return startTime.Add(time.Duration(f.clockOffset.Load())) }})
+	f.cluster = clustertest.Start(t, clustertest.Options{
+		CoordinatorCount: coordinatorCount, Network: new(memnet.Network), Clock: func() time.Time { return startTime.Add(time.Duration(f.clockOffset.Load())) },
+	})
 	f.restartService()
 	return f
 }
 
+// restartService starts no background task, so the service learns of a timeline only from a request.
 func (f *rollbackFixture) restartService() {
-	clusterClient, _ := openTestIndex(f.t, f.cluster)
-	f.service = startService(f.t.Context(), f.t, clusterClient)
+	clusterClient, index := openTestIndex(f.t, f.cluster)
+	ctx := f.t.Context()
+	f.service = newService(ctx, ctx, clusterClient, index, index.GetCreationTimestamp(), defaultIngestLimits, slog.New(slog.DiscardHandler))
 }
 
 func (f *rollbackFixture) stepClock(step time.Duration) { f.clockOffset.Add(int64(step)) }
 
-func (f *rollbackFixture) createCheckpoint() client.Timestamp {
-	snapshot, err := f.service.openTaggedSnapshot(f.t.Context())
+func (f *rollbackFixture) createCheckpoint() client.Token {
+	snapshot, err := f.service.cluster.NewCheckpoint(f.t.Context())
 	require.NoError(f.t, err)
-	return snapshot.Timestamp()
+	return snapshot.Token()
 }
 
-func (f *rollbackFixture) allocateTimestamp() client.Timestamp {
-	timestamp, err := f.service.cluster.AllocateTimestamp(f.t.Context())
+func (f *rollbackFixture) allocateToken() client.Token {
+	snapshot, err := f.service.cluster.NewSnapshot(f.t.Context())
 	require.NoError(f.t, err)
-	return timestamp
+	return snapshot.Token()
 }
 
-func (f *rollbackFixture) isRefused(timestamp client.Timestamp) bool {
-	_, err := f.service.openSnapshot(f.t.Context(), api.ReadOptions{Exact: timestamp, IndexID: f.service.index.GetCreationTimestamp()})
-	if err != nil {
-		requireSnapshotTooOld(f.t, err)
-	}
-	return err != nil
-}
-
-// copyRunningCluster is copyCluster without the first restart, so that the oracle's term goes on.
+// copyRunningCluster is copyCluster without the first restart, so that the oracle's term continues.
 func (f *rollbackFixture) copyRunningCluster() (rollBack func()) {
 	// The virtual clock advances only while all nodes are idle, and no timer of theirs ends at this instant.
 	time.Sleep(time.Second + time.Nanosecond)
@@ -136,46 +136,69 @@ func (f *rollbackFixture) copyRunningCluster() (rollBack func()) {
 		store.Disk, store.Memory, coordinator.Disk, coordinator.Memory = storeDisk, vfs.NewMem(), coordinatorDisk, vfs.NewMem()
 		coordinator.Start()
 		store.Start()
-		f.restartService()
 	}
 }
 
-func TestSnapshotOfLostCommitsIsRefusedAfterUndetectedRollback(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		indexID, keptTimestamps := f.service.index.GetCreationTimestamp(), []client.Timestamp{f.createCheckpoint(), f.allocateTimestamp()}
-		rollBack := f.copyRunningCluster()
-		// The first is below the ceiling that the copy has.
-		lostTimestamps := []client.Timestamp{f.createCheckpoint()}
-		f.stepClock(3 * time.Second)
-		lostTimestamps = append(lostTimestamps, f.createCheckpoint(), f.allocateTimestamp())
-		f.stepClock(time.Second)
-		rollBack()
-		require.Equal(t, indexID, f.service.index.GetCreationTimestamp())
-		f.createCheckpoint()
-		for _, timestamp := range lostTimestamps {
-			require.True(t, f.isRefused(timestamp))
-			_, err := f.service.handleChanges(t.Context(), &request{parameters: url.Values{"since": {fmt.Sprint(timestamp)}}})
-			requireSnapshotTooOld(t, err)
-		}
-		for _, timestamp := range keptTimestamps {
-			require.False(t, f.isRefused(timestamp))
-		}
-	})
+func rebootNode(node *clustertest.Node) {
+	node.Stop()
+	node.Memory = vfs.NewMem()
+	node.Start()
 }
 
-// An ordinary timestamp is not committed, so only the ceiling bounds it.
-func TestSnapshotOfQueryJustAfterCopyIsRefusedAfterUndetectedRollback(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t)
-		rollBack := f.copyRunningCluster()
-		lostTimestamp, err := f.service.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-			transaction.Set(lockedKey, []byte("lost"))
-			return nil
-		})
-		require.NoError(t, err)
-		rollBack()
-		isRefused := f.isRefused(lostTimestamp)
-		knownbug.ExpectFailure(t, "rollback-accepts-snapshot-near-copy", func(t require.TestingT) { require.True(t, isRefused) })
-	})
+// hookedRecorder calls afterWrite, if that is not nil, with the content of each write.
+type hookedRecorder struct {
+	*httptest.ResponseRecorder
+	afterWrite func(content []byte)
+}
+
+func (r hookedRecorder) SetReadDeadline(time.Time) error  { return nil }
+func (r hookedRecorder) SetWriteDeadline(time.Time) error { return nil }
+
+func (r hookedRecorder) Write(content []byte) (int, error) {
+	if r.afterWrite != nil {
+		defer r.afterWrite(content)
+	}
+	return r.ResponseRecorder.Write(content)
+}
+
+// serveRequest returns the body of the response, which for an aborted stream ends with its error.
+// requestLine is a method and a target.
+func (f *rollbackFixture) serveRequest(requestLine string, body io.Reader, afterWrite func([]byte)) (response string) {
+	method, target, _ := strings.Cut(requestLine, " ")
+	recorder := hookedRecorder{httptest.NewRecorder(), afterWrite}
+	defer func() {
+		require.Contains(f.t, []any{nil, http.ErrAbortHandler}, recover())
+		response = recorder.Body.String()
+	}()
+	var current currentService
+	current.Store(f.service)
+	newHandler(&current, accessPolicy{}, newRequestMetrics(nil), f.service.logger).ServeHTTP(recorder, httptest.NewRequestWithContext(f.t.Context(), method, target, body))
+	return ""
+}
+
+func (f *rollbackFixture) requireAccepted(format string, arguments ...any) string {
+	f.t.Helper()
+	response := f.serveRequest(fmt.Sprintf(format, arguments...), nil, nil)
+	require.NotContains(f.t, response, `"error"`, format)
+	return response
+}
+
+func (f *rollbackFixture) requireRejected(format string, arguments ...any) {
+	f.t.Helper()
+	require.Regexp(f.t, `^\{"error":\{"code":"`+api.CodeSnapshotTooOld, f.serveRequest(fmt.Sprintf(format, arguments...), nil, nil), format)
+}
+
+// findToken returns the last value of a field in response.
+func findToken(t *testing.T, response, fieldName string) client.Token {
+	t.Helper()
+	matches := regexp.MustCompile(`"`+fieldName+`":"([^"]+)"`).FindAllStringSubmatch(response, -1)
+	require.NotEmpty(t, matches, response)
+	token, err := client.ParseToken(matches[len(matches)-1][1])
+	require.NoError(t, err)
+	return token
+}
+
+// ingestLink returns the response to an ingest of one page that links to targetURL.
+func (f *rollbackFixture) ingestLink(source, query string) string {
+	return f.serveRequest("POST /v1/ingest?"+query, strings.NewReader(formatLine(source, 1, linkToTarget)), nil)
 }

@@ -24,6 +24,8 @@ type scanQuery struct {
 	rows    client.Range
 	limit   int
 	options api.ReadOptions
+	// cursorSnapshot is zero for the first page, and for kinds without a snapshot.
+	cursorSnapshot client.Token
 	// identity binds a cursor to the kind and the range.
 	identity string
 	// skipCount is the number of entries of rows.Start and rows.StartColumn that earlier pages had.
@@ -53,17 +55,25 @@ func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanR
 			return n.Key, api.ScanEntry{Timestamp: n.Timestamp, Observer: escapeBytes(n.Observer), State: n.State, Cause: n.Cause}
 		})
 	}
-	s.pinCursor(query.options)
-	snapshot, err := s.openSnapshot(ctx, query.options)
-	if err != nil {
-		return nil, err
-	}
+	s.pinCursor(query.cursorSnapshot)
+	var response *api.ScanResponse
+	err := s.runInOneTimeline(ctx, func(marks *watermarks) error {
+		snapshot, err := s.openSnapshot(ctx, marks, query.options)
+		if err == nil {
+			response, err = s.scanSnapshot(ctx, snapshot, query)
+		}
+		return err
+	})
+	return response, err
+}
+
+func (s *service) scanSnapshot(ctx context.Context, snapshot *client.Snapshot, query scanQuery) (*api.ScanResponse, error) {
 	if query.kind == api.ScanCounters {
-		return fillScanPage(query, s.describeSnapshot(snapshot.Timestamp()), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {
+		return fillScanPage(query, s.describeSnapshot(snapshot.Token()), snapshot.ScanCounters(ctx, query.rows), func(counter client.Counter) (client.Key, api.ScanEntry) {
 			return counter.Key, api.ScanEntry{Sums: counter.Values}
 		})
 	}
-	return fillScanPage(query, s.describeSnapshot(snapshot.Timestamp()), snapshot.Scan(ctx, query.rows), func(cell client.Cell) (client.Key, api.ScanEntry) {
+	return fillScanPage(query, s.describeSnapshot(snapshot.Token()), snapshot.Scan(ctx, query.rows), func(cell client.Cell) (client.Key, api.ScanEntry) {
 		return cell.Key, api.ScanEntry{Timestamp: cell.Timestamp, Value: new(escapeBytes(string(cell.Value)))}
 	})
 }
@@ -71,7 +81,7 @@ func (s *service) readScanPage(ctx context.Context, query scanQuery) (*api.ScanR
 // fillScanPage returns the first results of scan. Its cursor has the last row and column,
 // and the number of their entries so far.
 func fillScanPage[Result any](query scanQuery, snapshot api.Snapshot, scan iter.Seq2[Result, error], convert func(Result) (client.Key, api.ScanEntry)) (*api.ScanResponse, error) {
-	response := &api.ScanResponse{Snapshot: snapshot.Timestamp, IndexID: snapshot.IndexID, Entries: []api.ScanEntry{}}
+	response := &api.ScanResponse{Snapshot: snapshot.Token, IndexID: snapshot.IndexID, Entries: []api.ScanEntry{}}
 	row, column, columnEntryCount, byteCount := query.rows.Start, query.rows.StartColumn, 0, 0
 	for result, err := range scan {
 		if err != nil {
@@ -112,11 +122,12 @@ func (r *request) getScanQuery() (query scanQuery, err error) {
 		return query, newInvalidRequestError("%s are listed as they are now, so no snapshot can be selected", kind)
 	}
 	if cursor := r.parameters.Get("cursor"); cursor != "" {
-		cursorOptions, position, err := decodeCursor(cursor, query.kind, query.identity)
+		snapshot, position, err := r.acceptCursor(cursor, query.kind, query.identity)
 		if err != nil || len(position) < scanCursorHeaderBytes || len(position) < scanCursorHeaderBytes+int(position[scanCursorHeaderBytes-1]) {
 			return query, cmp.Or(err, newInvalidRequestError("parameter cursor is too short"))
 		}
-		query.options, query.skipCount = cursorOptions, int(binary.BigEndian.Uint32([]byte(position)))
+		query.cursorSnapshot, query.options = snapshot, api.ReadOptions{Exact: snapshot}
+		query.skipCount = int(binary.BigEndian.Uint32([]byte(position)))
 		rowOffset := scanCursorHeaderBytes + int(position[scanCursorHeaderBytes-1])
 		query.rows.StartColumn, query.rows.Start = position[scanCursorHeaderBytes:rowOffset], position[rowOffset:]
 	}

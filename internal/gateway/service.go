@@ -24,13 +24,7 @@ type service struct {
 	isStopping atomic.Bool
 	running    context.Context
 
-	// floor is the lowest timestamp that a default query may read at.
-	floor monotonicTimestamp
-	// visible is the greatest snapshot of a wait, and at or below floor. Unlike floor it has been
-	// stable in all shards, so a restarted gateway does not read below it.
-	visible monotonicTimestamp
-	// processed is a watermark whose changes are reflected at visible.
-	processed monotonicTimestamp
+	watermarks atomic.Pointer[watermarks]
 
 	limits           ingestLimits
 	liveBatcher      *ingest.Batcher
@@ -75,7 +69,8 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	}
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())
 	s.feedMemory = changefeed.NewMemory(s.readMemory, limits.maxReservedBytes)
-	s.floor.raise(floor)
+	s.watermarks.Store(&watermarks{timeline: cluster.GetTimeline()})
+	s.watermarks.Load().floor.Raise(floor)
 	s.sampler.readStatus = s.readStatus
 	return s
 }

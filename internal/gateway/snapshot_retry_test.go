@@ -20,6 +20,7 @@ func TestQueryMovesToALaterSnapshotUnlessItNamedOne(t *testing.T) {
 		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network), Retention: retention})
 		s := &service{}
 		s.cluster, s.index = openTestIndex(t, cluster)
+		s.watermarks.Store(&watermarks{})
 		runStalledQuery := func(options api.ReadOptions) error {
 			wasCollected := false
 			_, err := s.readViews(t.Context(), options, func(reader client.Reader) error {
@@ -39,6 +40,6 @@ func TestQueryMovesToALaterSnapshotUnlessItNamedOne(t *testing.T) {
 		require.NoError(t, runStalledQuery(api.ReadOptions{Fresh: true}))
 		now, err := s.cluster.AllocateTimestamp(t.Context())
 		require.NoError(t, err)
-		require.ErrorIs(t, runStalledQuery(api.ReadOptions{Exact: now}), client.ErrSnapshotTooOld)
+		require.ErrorIs(t, runStalledQuery(api.ReadOptions{Exact: s.cluster.GetTimeline().NewToken(now)}), client.ErrSnapshotTooOld)
 	})
 }

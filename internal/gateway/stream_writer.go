@@ -16,9 +16,22 @@ type streamWriter struct {
 	writer     http.ResponseWriter
 	format     api.ExportFormat
 	hasWritten bool
+	tokens     *requestTokens
 }
 
+func (r *request) newStreamWriter(format api.ExportFormat) *streamWriter {
+	return &streamWriter{writer: r.writer, format: format, tokens: &r.requestTokens}
+}
+
+// Write fails if a token of the request has become invalid.
 func (w *streamWriter) Write(content []byte) (int, error) {
+	if err := w.tokens.recheckTokens(); err != nil {
+		return 0, err
+	}
+	return w.sendContent(content)
+}
+
+func (w *streamWriter) sendContent(content []byte) (int, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if !w.hasWritten {
@@ -45,7 +58,7 @@ func (w *streamWriter) abortStream(failure *api.Error) {
 		if w.format == api.FormatParquet {
 			line = append([]byte{'\n'}, line...)
 		}
-		_, _ = w.Write(append(line, '\n'))
+		_, _ = w.sendContent(append(line, '\n'))
 	}
 	panic(http.ErrAbortHandler)
 }

@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -13,6 +16,9 @@ import (
 // verifyStepDuration is the work that a failure can lose. The stores are partly idle at
 // the end of each step, until the longest queue of scans is empty.
 const verifyStepDuration = 10 * time.Second
+
+// verifyTokenSeparator is between the state and the snapshot's token in the checkpoint of a verification.
+const verifyTokenSeparator = ":"
 
 func (s *service) handleVerify(ctx context.Context, incoming *request) (any, error) {
 	return s.runVerification(ctx, incoming, func(ctx context.Context) (*linkindex.RepairReport, error) {
@@ -30,26 +36,40 @@ func (s *service) handleVerifyStep(ctx context.Context, incoming *request) (any,
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, err := base64.StdEncoding.AppendDecode(nil, body)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", linkindex.ErrInvalidCheckpoint, err)
-	}
 	var response api.VerifyStepResponse
 	response.Result, err = s.runVerification(ctx, incoming, func(ctx context.Context) (*linkindex.RepairReport, error) {
-		report, err := s.runVerifyStep(ctx, checkpoint, &response)
+		report, err := s.runVerifyStep(ctx, incoming, string(body), &response)
 		return &linkindex.RepairReport{Report: report}, err
 	})
 	return response, err
 }
 
-// runVerifyStep returns the report, or else sets the checkpoint of response.
-func (s *service) runVerifyStep(ctx context.Context, checkpoint []byte, response *api.VerifyStepResponse) (report *linkindex.Report, err error) {
-	var verification *linkindex.Verification
-	if len(checkpoint) == 0 {
-		verification, err = s.index.BeginVerification(ctx)
-	} else {
-		verification, err = s.index.ResumeVerification(ctx, checkpoint)
+func (s *service) openVerification(ctx context.Context, incoming *request, checkpoint string) (*linkindex.Verification, error) {
+	if checkpoint = strings.TrimSpace(checkpoint); checkpoint == "" {
+		return s.index.BeginVerification(ctx)
 	}
+	stateText, tokenText, _ := strings.Cut(checkpoint, verifyTokenSeparator)
+	state, stateErr := base64.StdEncoding.DecodeString(stateText)
+	token, tokenErr := client.ParseToken(cmp.Or(tokenText, "0"))
+	if err := cmp.Or(stateErr, tokenErr); err != nil {
+		return nil, fmt.Errorf("%w: %w", linkindex.ErrInvalidCheckpoint, err)
+	}
+	const advice = "start a new verification"
+	if err := incoming.acceptToken(token, "the checkpoint", advice); err != nil {
+		return nil, err
+	}
+	verification, err := s.index.ResumeVerification(ctx, state)
+	if err == nil && token.IsZero() {
+		verification.Close()
+		return nil, newError(api.CodeSnapshotTooOld, "the checkpoint is of an earlier release, and names no timeline; %s", advice)
+	}
+	return verification, err
+}
+
+// runVerifyStep returns the report, or else sets the checkpoint of response.
+func (s *service) runVerifyStep(ctx context.Context, incoming *request, checkpoint string, response *api.VerifyStepResponse) (report *linkindex.Report, err error) {
+	timeline := s.cluster.GetTimeline()
+	verification, err := s.openVerification(ctx, incoming, checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -61,8 +81,9 @@ func (s *service) runVerifyStep(ctx context.Context, checkpoint []byte, response
 		s.cursorPins.extendJobPin(progress.Snapshot)
 	}
 	if report == nil && err == nil {
-		checkpoint, err = verification.EncodeCheckpoint()
-		response.Checkpoint = base64.StdEncoding.EncodeToString(checkpoint)
+		var state []byte
+		state, err = verification.EncodeCheckpoint()
+		response.Checkpoint = base64.StdEncoding.EncodeToString(state) + verifyTokenSeparator + timeline.NewToken(progress.Snapshot).String()
 	}
 	return report, err
 }
@@ -73,7 +94,11 @@ func (s *service) runVerification(ctx context.Context, incoming *request, verify
 	if err != nil {
 		return nil, err
 	}
+	timeline := s.cluster.GetTimeline()
 	report, err := verify(ctx)
+	if err == nil {
+		err = s.checkTimelineUnchanged(ctx, timeline)
+	}
 	if err != nil || report.Report == nil {
 		return nil, err
 	}
@@ -95,7 +120,7 @@ func (s *service) runVerification(ctx context.Context, incoming *request, verify
 		}
 	}
 	response.OK = len(response.Differences) == 0 && len(response.ReplicaMismatches) == 0
-	response.Snapshot = s.describeSnapshot(report.Snapshot)
+	response.Snapshot = s.describeSnapshot(timeline.NewToken(report.Snapshot))
 	return response, nil
 }
 

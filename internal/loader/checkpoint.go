@@ -2,7 +2,7 @@ package loader
 
 import (
 	"bufio"
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -64,7 +64,7 @@ type checkpointEntry struct {
 	fileProgress
 	ReaderVersion int `json:"reader_version"`
 	// ClusterCheckpoint covers the records of this entry and of all earlier ones.
-	ClusterCheckpoint client.Timestamp `json:"cluster_checkpoint,omitzero"`
+	ClusterCheckpoint client.Token `json:"cluster_checkpoint,omitzero"`
 }
 
 // checkpoint is an append-only log of the progress of ingests into one index. Every
@@ -75,9 +75,9 @@ type checkpoint struct {
 	// unsaved holds the files that have advanced since saveTime.
 	unsaved  map[*inputFile]struct{}
 	saveTime time.Time
-	// clusterCheckpoint is the greatest api.IngestResponse.Checkpoint. An index that accepts it
+	// clusterCheckpoint is that of the pipeline. An index that accepts it
 	// has all recorded progress. The index ID cannot show that, since a rollback may keep it.
-	clusterCheckpoint client.Timestamp
+	clusterCheckpoint client.Token
 }
 
 // openCheckpoint creates or loads the checkpoint file at path, and locks it.
@@ -115,10 +115,10 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	}
 	for err == nil {
 		line, err = lines.ReadBytes('\n')
-		// A crash can leave an incomplete line.
+		// A crash can leave an incomplete line, and an earlier release a bare timestamp.
 		if entry := (checkpointEntry{}); json.Unmarshal(line, &entry) == nil && entry.ReaderVersion == readerVersion {
 			c.progress[entry.fileVersion] = entry.fileProgress
-			c.clusterCheckpoint = max(c.clusterCheckpoint, entry.ClusterCheckpoint)
+			c.clusterCheckpoint = cmp.Or(entry.ClusterCheckpoint, c.clusterCheckpoint)
 		}
 	}
 	if !errors.Is(err, io.EOF) {
@@ -177,21 +177,6 @@ func (c *checkpoint) restoreProgress(files []*inputFile, ignoresDigests bool) ([
 		file.resumedRecordCount, file.hasPendingRevisits = file.progress.RecordCount, file.progress.PendingRevisitCount > 0
 	}
 	return files, nil
-}
-
-// addClusterCheckpoint makes clusterCheckpoint cover next, which may be zero. A change of the
-// tag shows a new leader of the coordinators, and so possibly a rollback during this run.
-func (c *checkpoint) addClusterCheckpoint(ctx context.Context, next client.Timestamp, checkCommits func(context.Context, client.Timestamp) error) error {
-	knownTag, isKnown := c.clusterCheckpoint.GetTag()
-	if nextTag, isTagged := next.GetTag(); isKnown && isTagged && nextTag != knownTag {
-		for _, timestamp := range []client.Timestamp{c.clusterCheckpoint, next} {
-			if err := checkCommits(ctx, timestamp); err != nil {
-				return err
-			}
-		}
-	}
-	c.clusterCheckpoint = max(c.clusterCheckpoint, next)
-	return nil
 }
 
 // recordProgress notes that file has advanced, and saves if it is complete or a save is due.

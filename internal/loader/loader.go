@@ -32,8 +32,8 @@ type Config struct {
 	// GetIndexID identifies the index that Send writes to. Only a checkpoint needs it.
 	GetIndexID func(context.Context) (client.Timestamp, error)
 	// CheckCommits fails unless the index has the records of the response whose
-	// api.IngestResponse.Checkpoint is the argument. Only a checkpoint needs it.
-	CheckCommits func(context.Context, client.Timestamp) error
+	// api.IngestResponse.Checkpoint is the argument.
+	CheckCommits func(context.Context, client.Token) error
 	// Send commits one request body, with retries. Calls are concurrent. If attemptCount
 	// is 1, body is reused after the call.
 	Send func(ctx context.Context, body []byte) (response *api.IngestResponse, attemptCount int, err error)
@@ -62,9 +62,9 @@ type Summary struct {
 	ResumedRecords  int64 `json:"resumed_records"`
 	RejectedEarlier int64 `json:"rejected_earlier"`
 	// Complete reports that every valid record of every input is committed.
-	Complete        bool             `json:"complete"`
-	CommitTimestamp client.Timestamp `json:"commit_timestamp"`
-	ElapsedSeconds  float64          `json:"elapsed_seconds"`
+	Complete        bool         `json:"complete"`
+	CommitTimestamp client.Token `json:"commit_timestamp"`
+	ElapsedSeconds  float64      `json:"elapsed_seconds"`
 }
 
 // Progress is the state of a running load.
@@ -104,6 +104,9 @@ func Open(ctx context.Context, config Config) (*Loader, error) {
 	}
 	l.totalBytes, l.pipeline = sumInputBytes(l.files), newPipeline(config, l.checkpoint)
 	l.pipeline.indexID.Store(uint64(l.indexID))
+	if l.checkpoint != nil {
+		l.pipeline.clusterCheckpoint = l.checkpoint.clusterCheckpoint
+	}
 	return l, nil
 }
 
@@ -129,7 +132,7 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
 	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, l.indexID); err == nil {
 		l.files, err = l.checkpoint.restoreProgress(l.files, l.config.Overrides.IgnoresDigests)
 	}
-	if err == nil && l.checkpoint.clusterCheckpoint != 0 {
+	if err == nil && !l.checkpoint.clusterCheckpoint.IsZero() {
 		err = l.config.CheckCommits(ctx, l.checkpoint.clusterCheckpoint)
 	}
 	if err != nil {

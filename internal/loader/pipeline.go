@@ -105,6 +105,8 @@ type pipeline struct {
 
 	mutex   sync.Mutex
 	pending *ingestBatch
+	// clusterCheckpoint is the latest api.IngestResponse.Checkpoint, and covers all settled batches.
+	clusterCheckpoint client.Token
 }
 
 func newPipeline(config Config, checkpoint *checkpoint) *pipeline {
@@ -372,7 +374,7 @@ func (p *pipeline) settleBatch(batch *ingestBatch, summary *Summary) {
 	summary.Committed += batch.response.Committed
 	summary.Unchanged += batch.response.Unchanged
 	summary.DroppedLinks += batch.droppedLinks + batch.response.DroppedLinks
-	summary.CommitTimestamp = max(summary.CommitTimestamp, batch.response.CommitTimestamp)
+	summary.CommitTimestamp = client.SelectLaterToken(summary.CommitTimestamp, batch.response.CommitTimestamp)
 	p.settledBytes.Store(batch.readBytes)
 }
 
@@ -382,15 +384,27 @@ func (p *pipeline) reportMessage(message string) {
 	p.config.Report(message)
 }
 
+// addClusterCheckpoint makes clusterCheckpoint cover next, which may be zero. A change of the
+// timeline shows a possible rollback, which may have lost the records of either.
+func (p *pipeline) addClusterCheckpoint(ctx context.Context, next client.Token) error {
+	if known := p.clusterCheckpoint; !known.IsZero() && !next.IsZero() && !known.HasSameTimeline(next) {
+		for _, token := range []client.Token{known, next} {
+			if err := p.config.CheckCommits(ctx, token); err != nil {
+				return fmt.Errorf("check the records that were committed earlier: %w", err)
+			}
+		}
+	}
+	p.clusterCheckpoint = client.SelectLaterToken(p.clusterCheckpoint, next)
+	return nil
+}
+
 // advanceFiles adds a settled batch to the progress of its files and to the checkpoint.
 // All files advance first, because saving one saves the others too.
 func (p *pipeline) advanceFiles(ctx context.Context, batch *ingestBatch) error {
-	if p.checkpoint == nil {
-		return nil
-	}
-	if err := p.checkpoint.addClusterCheckpoint(ctx, batch.response.Checkpoint, p.config.CheckCommits); err != nil {
+	if err := p.addClusterCheckpoint(ctx, batch.response.Checkpoint); err != nil || p.checkpoint == nil {
 		return err
 	}
+	p.checkpoint.clusterCheckpoint = p.clusterCheckpoint
 	for file, progress := range batch.progressByFile {
 		file.progress.addProgress(progress)
 	}

@@ -21,7 +21,6 @@ type knownHistory struct {
 	// clusterID is zero until the first response, and never changes after that.
 	clusterID      atomic.Uint64
 	startTimestamp atomic.Uint64
-	epoch          atomic.Pointer[pb.OracleEpoch]
 }
 
 // learnHistory must be called before anything else of a coordinator's response is used.
@@ -47,9 +46,6 @@ func (r *Router) learnHistory(history *pb.History) error {
 	return nil
 }
 
-// GetOracleEpoch returns the epoch of the last response with timestamps, or nil. It must not be modified.
-func (r *Router) GetOracleEpoch() *pb.OracleEpoch { return r.history.epoch.Load() }
-
 // BindCluster makes a new router belong to clusterID, unless that is zero.
 func (r *Router) BindCluster(clusterID uint64) { r.history.clusterID.CompareAndSwap(0, clusterID) }
 
@@ -61,19 +57,23 @@ func (r *Router) RecordHistoryStart(timestamp uint64) {
 	raiseTimestamp(&r.history.startTimestamp, timestamp)
 }
 
-// checkTimestamps learns the history of a response from the oracle or a relay. It refuses
-// timestamps that precede the known history, as all of a replaced coordinator group do.
-func (r *Router) checkTimestamps(response *pb.TimestampResponse) error {
+// checkTimestamps learns the history and the timeline of a response from the oracle or a relay. It
+// refuses timestamps that precede the known history, as all of a replaced coordinator group do.
+// known is the timeline that request named.
+func (r *Router) checkTimestamps(known *Timeline, request *pb.TimestampRequest, response *pb.TimestampResponse) error {
 	if err := r.learnHistory(response.History); err != nil {
 		return err
 	}
 	if start := r.GetHistoryStart(); response.First < start {
 		return status.Errorf(codes.Unavailable, "timestamp %d precedes the history that starts at %d; its coordinators may have been replaced", response.First, start)
 	}
-	// After a rollback the current epoch can start below the known one. The oracle has confirmed its
-	// leadership for this response, so only a concurrent response can be newer.
-	r.history.epoch.Store(response.History.GetEpoch())
-	return nil
+	timeline, err := r.learnTimeline(known, response)
+	if err == nil {
+		timeline.LastTimestamp.Raise(response.First + request.Count - 1)
+		// A relay passes them on to the clients that lack them.
+		response.Timelines = timeline.lineage
+	}
+	return err
 }
 
 // GetContext returns a context that ends with the router. Its cause is ErrClosed or

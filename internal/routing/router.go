@@ -33,10 +33,10 @@ type Router struct {
 	dialOptions      []grpc.DialOption
 	coordinators     *coordinators
 	timestampWaiters *queue.Queue[timestampWaiter]
-	lastTimestamp    atomic.Uint64
 	// oracleDelay is the time.Duration of the oracle's last answer, or zero if that was within oracleTimeout.
 	oracleDelay atomic.Int64
 	history     knownHistory
+	timeline    knownTimeline
 	relays      relaySelector
 	// registryRelays is separate from relays, so that slow coordinator fsyncs move no timestamp client.
 	registryRelays relaySelector
@@ -76,6 +76,7 @@ func New(coordinatorAddresses []string, dialOptions []grpc.DialOption) (*Router,
 	r.timestampResults.New = func() any { return make(chan uint64, 1) }
 	r.timestampRetrySemaphore = make(chan struct{}, 1)
 	r.setDirectory(&Directory{})
+	r.timeline.current.Store(&Timeline{})
 	go r.reportLinkFaults()
 	go r.runTimestampBatcher()
 	return r, nil

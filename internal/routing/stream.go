@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -144,6 +145,7 @@ func (c *storeClient) runStream(stream *storeStream) error {
 	rpc.ObserveReceivedBytes(transport.Context(), func() { stream.hasReceived.Store(true) })
 	go c.sendRequests(stream, transport)
 	var answered []*exchange
+	var timelineID []byte
 	for {
 		batch, err := transport.Recv()
 		if err != nil {
@@ -152,6 +154,10 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		stream.downloadBytes.Store(int64(batch.NextBatchBytes))
 		stream.hasReceived.Store(true)
 		raiseTimestamp(&c.router.history.startTimestamp, batch.HistoryStartTimestamp)
+		if len(batch.TimelineId) > 0 && !bytes.Equal(batch.TimelineId, timelineID) {
+			timelineID = bytes.Clone(batch.TimelineId)
+			c.router.reportStoreTimeline(timelineID)
+		}
 		c.mutex.Lock()
 		c.lastError = nil
 		for _, response := range batch.Responses {

@@ -76,11 +76,12 @@ func (r *Router) AllocateTimestamps(ctx context.Context, count int) (uint64, err
 	}
 }
 
-// GetLastTimestamp returns the greatest timestamp that this router has allocated or recorded.
-func (r *Router) GetLastTimestamp() uint64 { return r.lastTimestamp.Load() }
+// GetLastTimestamp returns the greatest timestamp that this router has allocated or recorded in
+// its timeline.
+func (r *Router) GetLastTimestamp() uint64 { return r.GetTimeline().LastTimestamp.Load() }
 
 // RecordTimestamp tells the router of a timestamp that another process has allocated.
-func (r *Router) RecordTimestamp(timestamp uint64) { raiseTimestamp(&r.lastTimestamp, timestamp) }
+func (r *Router) RecordTimestamp(timestamp uint64) { r.GetTimeline().LastTimestamp.Raise(timestamp) }
 
 func (r *Router) runTimestampBatcher() {
 	batcher := requestBatcher[timestampWaiter]{waiters: r.timestampWaiters, laneCount: clientLaneCount, overlapDelay: clientOverlapDelay}
@@ -109,7 +110,6 @@ func (r *Router) allocateBatch(lane *clientLane, waiters []timestampWaiter) {
 			return
 		}
 	}
-	raiseTimestamp(&r.lastTimestamp, response.First+uint64(countTimestamps(waiters))-1)
 	next := response.First
 	for _, waiter := range waiters {
 		waiter.result <- next
@@ -148,11 +148,12 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 	if relay == nil {
 		return nil
 	}
-	request.RelayNodeId = relay.NodeId
+	known := r.GetTimeline()
+	request.RelayNodeId, request.TimelineId = relay.NodeId, known.ID[:]
 	startTime := time.Now()
 	response, err := stream.exchange(r.ctx, relay.connection, request, r.relays.getTimeout())
 	r.relays.recordResult(relay, time.Since(startTime), err)
-	if err != nil || r.checkTimestamps(response) != nil {
+	if err != nil || r.checkTimestamps(known, request, response) != nil {
 		return nil
 	}
 	r.relays.updateList(response.GetRelayList())
@@ -162,7 +163,8 @@ func (r *Router) requestFromRelay(stream *timestampStream, request *pb.Timestamp
 // requestFromOracle tries each coordinator once. After a late answer it acts as with waitsWhileLive.
 func (r *Router) requestFromOracle(stream *timestampStream, request *pb.TimestampRequest, waitsWhileLive bool) (response *pb.TimestampResponse, err error) {
 	_, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		startTime := time.Now()
+		startTime, known := time.Now(), r.GetTimeline()
+		request.TimelineId = known.ID[:]
 		if waitsWhileLive || r.oracleDelay.Load() != 0 {
 			response, err = r.exchangeWhileLive(connection, request)
 		} else {
@@ -175,7 +177,7 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 			return err
 		}
 		r.recordOracleDelay(time.Since(startTime))
-		return r.checkTimestamps(response)
+		return r.checkTimestamps(known, request, response)
 	})
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"bytes"
 	"context"
 	"math"
 	"time"
@@ -59,7 +60,7 @@ func (r *Router) StartRelayServer(nodeID uint64) *TimestampServer {
 		answerWaiters(waiters, func(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
 			request.RelayListVersion = r.relays.getList().GetVersion()
 			response, err := r.requestFromOracle(&streams[laneIndex], request, false)
-			return &pb.TimestampResponse{First: response.GetFirst(), History: response.GetHistory(), RelayList: r.relays.getList()}, err
+			return &pb.TimestampResponse{First: response.GetFirst(), History: response.GetHistory(), Timelines: response.GetTimelines(), RelayList: r.relays.getList()}, err
 		})
 	})
 	return s
@@ -78,6 +79,9 @@ func answerWaiters(waiters []*streamWaiter, allocate func(*pb.TimestampRequest) 
 		waiter.response, waiter.err = &pb.TimestampResponse{First: first, History: response.GetHistory()}, err
 		if list := response.GetRelayList(); list.GetVersion() != waiter.request.RelayListVersion {
 			waiter.response.RelayList = list
+		}
+		if timelines := response.GetTimelines(); err == nil && !bytes.Equal(timelines[len(timelines)-1].Id, waiter.request.TimelineId) {
+			waiter.response.Timelines = timelines
 		}
 		first += waiter.request.Count
 		waiter.done <- struct{}{}

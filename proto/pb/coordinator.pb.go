@@ -2909,10 +2909,10 @@ type CoordinatorState struct {
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	// The timestamp of the last restore that has imported every chunk.
 	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
-	// The latest, oldest first. Unlike the other messages here, they are modified.
-	OracleEpochs []*OracleEpoch `protobuf:"bytes,240,rep,name=oracle_epochs,json=oracleEpochs,proto3" json:"oracle_epochs,omitempty"`
-	// The latest timestamps that clients have made checkpoints, and that oracle_epochs would refuse.
-	ComputedCheckpoints []uint64 `protobuf:"fixed64,242,rep,packed,name=computed_checkpoints,json=computedCheckpoints,proto3" json:"computed_checkpoints,omitempty"`
+	// The latest timelines of the current history, oldest first.
+	Timelines []*Timeline `protobuf:"bytes,243,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	// Oldest first. Unlike the other messages here, they are modified.
+	LegacyEpochs []*LegacyEpoch `protobuf:"bytes,240,rep,name=legacy_epochs,json=legacyEpochs,proto3" json:"legacy_epochs,omitempty"`
 	// The last command of each term that had one, oldest first.
 	LastTermCommands []*TermCommand `protobuf:"bytes,270,rep,name=last_term_commands,json=lastTermCommands,proto3" json:"last_term_commands,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
@@ -3067,16 +3067,16 @@ func (x *CoordinatorState) GetImportedRestoreTimestamp() uint64 {
 	return 0
 }
 
-func (x *CoordinatorState) GetOracleEpochs() []*OracleEpoch {
+func (x *CoordinatorState) GetTimelines() []*Timeline {
 	if x != nil {
-		return x.OracleEpochs
+		return x.Timelines
 	}
 	return nil
 }
 
-func (x *CoordinatorState) GetComputedCheckpoints() []uint64 {
+func (x *CoordinatorState) GetLegacyEpochs() []*LegacyEpoch {
 	if x != nil {
-		return x.ComputedCheckpoints
+		return x.LegacyEpochs
 	}
 	return nil
 }
@@ -3279,11 +3279,13 @@ type CoordinatorCommand struct {
 	TimestampLimit           uint64                  `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	HistoryStartTimestamp    uint64                  `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	ImportedRestoreTimestamp uint64                  `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
-	OracleEpoch              *OracleEpoch            `protobuf:"bytes,240,opt,name=oracle_epoch,json=oracleEpoch,proto3" json:"oracle_epoch,omitempty"`
-	// Raises OracleEpoch.last_checkpoint.
-	Checkpoint uint64 `protobuf:"varint,241,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// Is appended to CoordinatorState.computed_checkpoints.
-	ComputedCheckpoint uint64 `protobuf:"varint,242,opt,name=computed_checkpoint,json=computedCheckpoint,proto3" json:"computed_checkpoint,omitempty"`
+	// Is appended to CoordinatorState.timelines.
+	NewTimeline *Timeline `protobuf:"bytes,243,opt,name=new_timeline,json=newTimeline,proto3" json:"new_timeline,omitempty"`
+	// The request of RaiseCheckpoints.
+	Checkpoints *Timeline `protobuf:"bytes,244,opt,name=checkpoints,proto3" json:"checkpoints,omitempty"`
+	// Only entries of data directory version 6 have these two.
+	LegacyEpoch      *LegacyEpoch `protobuf:"bytes,240,opt,name=legacy_epoch,json=legacyEpoch,proto3" json:"legacy_epoch,omitempty"`
+	LegacyCheckpoint uint64       `protobuf:"varint,241,opt,name=legacy_checkpoint,json=legacyCheckpoint,proto3" json:"legacy_checkpoint,omitempty"`
 	// A random number that the leader draws for its term. Zero in entries of earlier versions.
 	TermId           uint64             `protobuf:"fixed64,270,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
@@ -3406,23 +3408,30 @@ func (x *CoordinatorCommand) GetImportedRestoreTimestamp() uint64 {
 	return 0
 }
 
-func (x *CoordinatorCommand) GetOracleEpoch() *OracleEpoch {
+func (x *CoordinatorCommand) GetNewTimeline() *Timeline {
 	if x != nil {
-		return x.OracleEpoch
+		return x.NewTimeline
 	}
 	return nil
 }
 
-func (x *CoordinatorCommand) GetCheckpoint() uint64 {
+func (x *CoordinatorCommand) GetCheckpoints() *Timeline {
 	if x != nil {
-		return x.Checkpoint
+		return x.Checkpoints
 	}
-	return 0
+	return nil
 }
 
-func (x *CoordinatorCommand) GetComputedCheckpoint() uint64 {
+func (x *CoordinatorCommand) GetLegacyEpoch() *LegacyEpoch {
 	if x != nil {
-		return x.ComputedCheckpoint
+		return x.LegacyEpoch
+	}
+	return nil
+}
+
+func (x *CoordinatorCommand) GetLegacyCheckpoint() uint64 {
+	if x != nil {
+		return x.LegacyCheckpoint
 	}
 	return 0
 }
@@ -3775,7 +3784,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xbf\v\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc6\v\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -3796,9 +3805,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
 	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
-	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12;\n" +
-	"\roracle_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.OracleEpochR\foracleEpochs\x122\n" +
-	"\x14computed_checkpoints\x18\xf2\x01 \x03(\x06R\x13computedCheckpoints\x12D\n" +
+	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x121\n" +
+	"\ttimelines\x18\xf3\x01 \x03(\v2\x12.cutwater.TimelineR\ttimelines\x12;\n" +
+	"\rlegacy_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.LegacyEpochR\flegacyEpochs\x12D\n" +
 	"\x12last_term_commands\x18\x8e\x02 \x03(\v2\x15.cutwater.TermCommandR\x10lastTermCommands\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
@@ -3811,7 +3820,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01\x1aD\n" +
 	"\x16StoreIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8b\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x06\b\xf2\x01\x10\xf3\x01\"\x8b\x02\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -3832,7 +3841,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x9a\b\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xec\b\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3847,18 +3856,17 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
-	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x129\n" +
-	"\foracle_epoch\x18\xf0\x01 \x01(\v2\x15.cutwater.OracleEpochR\voracleEpoch\x12\x1f\n" +
-	"\n" +
-	"checkpoint\x18\xf1\x01 \x01(\x04R\n" +
-	"checkpoint\x120\n" +
-	"\x13computed_checkpoint\x18\xf2\x01 \x01(\x04R\x12computedCheckpoint\x12\x18\n" +
+	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x126\n" +
+	"\fnew_timeline\x18\xf3\x01 \x01(\v2\x12.cutwater.TimelineR\vnewTimeline\x125\n" +
+	"\vcheckpoints\x18\xf4\x01 \x01(\v2\x12.cutwater.TimelineR\vcheckpoints\x129\n" +
+	"\flegacy_epoch\x18\xf0\x01 \x01(\v2\x15.cutwater.LegacyEpochR\vlegacyEpoch\x12,\n" +
+	"\x11legacy_checkpoint\x18\xf1\x01 \x01(\x04R\x10legacyCheckpoint\x12\x18\n" +
 	"\aterm_id\x18\x8e\x02 \x01(\x06R\x06termId\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
 	"\x0fShardTermsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x012\xa9\f\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x06\b\xf2\x01\x10\xf3\x012\x9c\f\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -3867,9 +3875,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
-	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x12Y\n" +
-	"\x10CreateCheckpoint\x12!.cutwater.CreateCheckpointRequest\x1a\".cutwater.CreateCheckpointResponse\x12S\n" +
-	"\x0eCheckTimestamp\x12\x1f.cutwater.CheckTimestampRequest\x1a .cutwater.CheckTimestampResponse\x12>\n" +
+	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x127\n" +
+	"\x10RaiseCheckpoints\x12\x12.cutwater.Timeline\x1a\x0f.cutwater.Empty\x12h\n" +
+	"\x15CheckLegacyCheckpoint\x12&.cutwater.CheckLegacyCheckpointRequest\x1a'.cutwater.CheckLegacyCheckpointResponse\x12>\n" +
 	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
@@ -3898,204 +3906,206 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_cutwater_coordinator_proto_goTypes = []any{
-	(DiskStatus_Level)(0),            // 0: cutwater.DiskStatus.Level
-	(*Empty)(nil),                    // 1: cutwater.Empty
-	(*IdentifyResponse)(nil),         // 2: cutwater.IdentifyResponse
-	(*ProcessUsage)(nil),             // 3: cutwater.ProcessUsage
-	(*StoreRecord)(nil),              // 4: cutwater.StoreRecord
-	(*Barriers)(nil),                 // 5: cutwater.Barriers
-	(*RebuildAttempts)(nil),          // 6: cutwater.RebuildAttempts
-	(*Directory)(nil),                // 7: cutwater.Directory
-	(*LocateShardsRequest)(nil),      // 8: cutwater.LocateShardsRequest
-	(*LocateShardsResponse)(nil),     // 9: cutwater.LocateShardsResponse
-	(*AllocateShardIDResponse)(nil),  // 10: cutwater.AllocateShardIDResponse
-	(*ShardReport)(nil),              // 11: cutwater.ShardReport
-	(*DiskStatus)(nil),               // 12: cutwater.DiskStatus
-	(*DiskQuota)(nil),                // 13: cutwater.DiskQuota
-	(*HeartbeatRequest)(nil),         // 14: cutwater.HeartbeatRequest
-	(*HeartbeatResponse)(nil),        // 15: cutwater.HeartbeatResponse
-	(*AssignmentRequest)(nil),        // 16: cutwater.AssignmentRequest
-	(*StoreLoad)(nil),                // 17: cutwater.StoreLoad
-	(*AssignmentResponse)(nil),       // 18: cutwater.AssignmentResponse
-	(*PinRequest)(nil),               // 19: cutwater.PinRequest
-	(*AdvanceOracleRequest)(nil),     // 20: cutwater.AdvanceOracleRequest
-	(*StartHistoryRequest)(nil),      // 21: cutwater.StartHistoryRequest
-	(*RetireStoreRequest)(nil),       // 22: cutwater.RetireStoreRequest
-	(*AdmitMoveRequest)(nil),         // 23: cutwater.AdmitMoveRequest
-	(*FenceStoresRequest)(nil),       // 24: cutwater.FenceStoresRequest
-	(*FenceStoresResponse)(nil),      // 25: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),               // 26: cutwater.ShardTerms
-	(*RegisteredShards)(nil),         // 27: cutwater.RegisteredShards
-	(*PeerMembership)(nil),           // 28: cutwater.PeerMembership
-	(*IncarnationRequest)(nil),       // 29: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),      // 30: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),         // 31: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),             // 32: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),            // 33: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),             // 34: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),        // 35: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),              // 36: cutwater.StoreStatus
-	(*ShardStatus)(nil),              // 37: cutwater.ShardStatus
-	(*CoordinatorState)(nil),         // 38: cutwater.CoordinatorState
-	(*CollectorState)(nil),           // 39: cutwater.CollectorState
-	(*Rebuild)(nil),                  // 40: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),       // 41: cutwater.CoordinatorCommand
-	nil,                              // 42: cutwater.HeartbeatRequest.EventsEntry
-	nil,                              // 43: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                              // 44: cutwater.ShardTerms.TermsEntry
-	nil,                              // 45: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                              // 46: cutwater.StoreStatus.EventsEntry
-	nil,                              // 47: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                              // 48: cutwater.CoordinatorState.ShardCommitsEntry
-	nil,                              // 49: cutwater.CoordinatorState.StoreIncarnationsEntry
-	(*CollectorState_Sample)(nil),    // 50: cutwater.CollectorState.Sample
-	nil,                              // 51: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*CoordinatorGroup)(nil),         // 52: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),      // 53: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),            // 54: cutwater.ShardLocation
-	(*History)(nil),                  // 55: cutwater.History
-	(*ShardDescriptor)(nil),          // 56: cutwater.ShardDescriptor
-	(*Membership)(nil),               // 57: cutwater.Membership
-	(*LinkFault)(nil),                // 58: cutwater.LinkFault
-	(*OracleEpoch)(nil),              // 59: cutwater.OracleEpoch
-	(*TermCommand)(nil),              // 60: cutwater.TermCommand
-	(*RegisterCommitsRequest)(nil),   // 61: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),              // 62: cutwater.ShardCommit
-	(*TimestampRequest)(nil),         // 63: cutwater.TimestampRequest
-	(*CreateCheckpointRequest)(nil),  // 64: cutwater.CreateCheckpointRequest
-	(*CheckTimestampRequest)(nil),    // 65: cutwater.CheckTimestampRequest
-	(*LinkReport)(nil),               // 66: cutwater.LinkReport
-	(*TimestampResponse)(nil),        // 67: cutwater.TimestampResponse
-	(*CreateCheckpointResponse)(nil), // 68: cutwater.CreateCheckpointResponse
-	(*CheckTimestampResponse)(nil),   // 69: cutwater.CheckTimestampResponse
-	(*RegisterCommitsResponse)(nil),  // 70: cutwater.RegisterCommitsResponse
+	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
+	(*Empty)(nil),                         // 1: cutwater.Empty
+	(*IdentifyResponse)(nil),              // 2: cutwater.IdentifyResponse
+	(*ProcessUsage)(nil),                  // 3: cutwater.ProcessUsage
+	(*StoreRecord)(nil),                   // 4: cutwater.StoreRecord
+	(*Barriers)(nil),                      // 5: cutwater.Barriers
+	(*RebuildAttempts)(nil),               // 6: cutwater.RebuildAttempts
+	(*Directory)(nil),                     // 7: cutwater.Directory
+	(*LocateShardsRequest)(nil),           // 8: cutwater.LocateShardsRequest
+	(*LocateShardsResponse)(nil),          // 9: cutwater.LocateShardsResponse
+	(*AllocateShardIDResponse)(nil),       // 10: cutwater.AllocateShardIDResponse
+	(*ShardReport)(nil),                   // 11: cutwater.ShardReport
+	(*DiskStatus)(nil),                    // 12: cutwater.DiskStatus
+	(*DiskQuota)(nil),                     // 13: cutwater.DiskQuota
+	(*HeartbeatRequest)(nil),              // 14: cutwater.HeartbeatRequest
+	(*HeartbeatResponse)(nil),             // 15: cutwater.HeartbeatResponse
+	(*AssignmentRequest)(nil),             // 16: cutwater.AssignmentRequest
+	(*StoreLoad)(nil),                     // 17: cutwater.StoreLoad
+	(*AssignmentResponse)(nil),            // 18: cutwater.AssignmentResponse
+	(*PinRequest)(nil),                    // 19: cutwater.PinRequest
+	(*AdvanceOracleRequest)(nil),          // 20: cutwater.AdvanceOracleRequest
+	(*StartHistoryRequest)(nil),           // 21: cutwater.StartHistoryRequest
+	(*RetireStoreRequest)(nil),            // 22: cutwater.RetireStoreRequest
+	(*AdmitMoveRequest)(nil),              // 23: cutwater.AdmitMoveRequest
+	(*FenceStoresRequest)(nil),            // 24: cutwater.FenceStoresRequest
+	(*FenceStoresResponse)(nil),           // 25: cutwater.FenceStoresResponse
+	(*ShardTerms)(nil),                    // 26: cutwater.ShardTerms
+	(*RegisteredShards)(nil),              // 27: cutwater.RegisteredShards
+	(*PeerMembership)(nil),                // 28: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),            // 29: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),           // 30: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),              // 31: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),                  // 32: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),                 // 33: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),                  // 34: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),             // 35: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),                   // 36: cutwater.StoreStatus
+	(*ShardStatus)(nil),                   // 37: cutwater.ShardStatus
+	(*CoordinatorState)(nil),              // 38: cutwater.CoordinatorState
+	(*CollectorState)(nil),                // 39: cutwater.CollectorState
+	(*Rebuild)(nil),                       // 40: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),            // 41: cutwater.CoordinatorCommand
+	nil,                                   // 42: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 43: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 44: cutwater.ShardTerms.TermsEntry
+	nil,                                   // 45: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 46: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 47: cutwater.CoordinatorState.ShardTermsEntry
+	nil,                                   // 48: cutwater.CoordinatorState.ShardCommitsEntry
+	nil,                                   // 49: cutwater.CoordinatorState.StoreIncarnationsEntry
+	(*CollectorState_Sample)(nil),         // 50: cutwater.CollectorState.Sample
+	nil,                                   // 51: cutwater.CoordinatorCommand.ShardTermsEntry
+	(*CoordinatorGroup)(nil),              // 52: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 53: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 54: cutwater.ShardLocation
+	(*History)(nil),                       // 55: cutwater.History
+	(*ShardDescriptor)(nil),               // 56: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 57: cutwater.Membership
+	(*LinkFault)(nil),                     // 58: cutwater.LinkFault
+	(*Timeline)(nil),                      // 59: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 60: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 61: cutwater.TermCommand
+	(*RegisterCommitsRequest)(nil),        // 62: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 63: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 64: cutwater.TimestampRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 65: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 66: cutwater.LinkReport
+	(*TimestampResponse)(nil),             // 67: cutwater.TimestampResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 68: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 69: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
-	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	32, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	52, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	53, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	6,  // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	4,  // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	54, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	7,  // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	55, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	56, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	12, // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	53, // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,  // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	11, // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	42, // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	43, // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	32, // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	12, // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	52, // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	6,  // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	53, // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,  // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	56, // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	56, // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13, // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	52, // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17, // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,  // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	55, // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	44, // 34: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	56, // 35: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	57, // 36: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	45, // 37: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	35, // 38: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	36, // 39: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	37, // 40: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	34, // 41: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19, // 42: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	58, // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	55, // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,  // 45: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 46: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 47: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	46, // 48: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12, // 49: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 50: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11, // 51: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	57, // 52: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,  // 53: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	56, // 54: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	56, // 55: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	47, // 56: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	48, // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	40, // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	49, // 59: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	59, // 60: cutwater.CoordinatorState.oracle_epochs:type_name -> cutwater.OracleEpoch
-	60, // 61: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	56, // 62: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	39, // 63: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	50, // 64: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 65: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	56, // 66: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	56, // 67: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	51, // 68: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	61, // 69: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	40, // 70: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	29, // 71: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	59, // 72: cutwater.CoordinatorCommand.oracle_epoch:type_name -> cutwater.OracleEpoch
-	56, // 73: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	39, // 74: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	62, // 75: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,  // 76: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	63, // 77: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,  // 78: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 79: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	14, // 80: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16, // 81: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19, // 82: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	20, // 83: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	64, // 84: cutwater.Coordinator.CreateCheckpoint:input_type -> cutwater.CreateCheckpointRequest
-	65, // 85: cutwater.Coordinator.CheckTimestamp:input_type -> cutwater.CheckTimestampRequest
-	21, // 86: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22, // 87: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24, // 88: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23, // 89: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	26, // 90: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	61, // 91: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	27, // 92: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 93: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	66, // 94: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	29, // 95: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	29, // 96: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 97: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 98: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	67, // 99: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,  // 100: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10, // 101: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	15, // 102: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18, // 103: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 104: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 105: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	68, // 106: cutwater.Coordinator.CreateCheckpoint:output_type -> cutwater.CreateCheckpointResponse
-	69, // 107: cutwater.Coordinator.CheckTimestamp:output_type -> cutwater.CheckTimestampResponse
-	1,  // 108: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 109: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25, // 110: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 111: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	26, // 112: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	70, // 113: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	27, // 114: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	28, // 115: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 116: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	30, // 117: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	30, // 118: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	33, // 119: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	98, // [98:120] is the sub-list for method output_type
-	76, // [76:98] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
+	32,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	4,   // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
+	52,  // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	53,  // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,   // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	4,   // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	54,  // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	7,   // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	55,  // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	56,  // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,   // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	12,  // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
+	53,  // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,   // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11,  // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	42,  // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	43,  // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,   // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	32,  // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12,  // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,   // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	52,  // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	6,   // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	53,  // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,   // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	56,  // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	56,  // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13,  // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	52,  // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17,  // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,   // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	55,  // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	44,  // 34: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
+	56,  // 35: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	57,  // 36: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	45,  // 37: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	35,  // 38: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	36,  // 39: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	37,  // 40: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	34,  // 41: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19,  // 42: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	58,  // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	55,  // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	3,   // 45: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 46: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 47: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	46,  // 48: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 49: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 50: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 51: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	57,  // 52: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 53: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	56,  // 54: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 55: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	47,  // 56: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	48,  // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	40,  // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	49,  // 59: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	59,  // 60: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	60,  // 61: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	61,  // 62: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	56,  // 63: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	39,  // 64: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	50,  // 65: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,   // 66: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	56,  // 67: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 68: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	51,  // 69: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	62,  // 70: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	40,  // 71: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	29,  // 72: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	59,  // 73: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	59,  // 74: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	60,  // 75: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	56,  // 76: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	39,  // 77: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	63,  // 78: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,   // 79: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	64,  // 80: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 81: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 82: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	14,  // 83: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 84: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 85: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	20,  // 86: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	59,  // 87: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	65,  // 88: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 89: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 90: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 91: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 92: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	26,  // 93: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	62,  // 94: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	27,  // 95: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 96: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	66,  // 97: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	29,  // 98: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	29,  // 99: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 100: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,   // 101: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	67,  // 102: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 103: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 104: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	15,  // 105: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 106: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 107: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,   // 108: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 109: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	68,  // 110: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 111: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 112: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 113: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 114: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	26,  // 115: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	69,  // 116: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	27,  // 117: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	28,  // 118: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 119: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	30,  // 120: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	30,  // 121: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	33,  // 122: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	101, // [101:123] is the sub-list for method output_type
+	79,  // [79:101] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

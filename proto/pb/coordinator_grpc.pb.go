@@ -27,8 +27,8 @@ const (
 	Coordinator_AssignStores_FullMethodName             = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName              = "/cutwater.Coordinator/PinSnapshot"
 	Coordinator_AdvanceOracle_FullMethodName            = "/cutwater.Coordinator/AdvanceOracle"
-	Coordinator_CreateCheckpoint_FullMethodName         = "/cutwater.Coordinator/CreateCheckpoint"
-	Coordinator_CheckTimestamp_FullMethodName           = "/cutwater.Coordinator/CheckTimestamp"
+	Coordinator_RaiseCheckpoints_FullMethodName         = "/cutwater.Coordinator/RaiseCheckpoints"
+	Coordinator_CheckLegacyCheckpoint_FullMethodName    = "/cutwater.Coordinator/CheckLegacyCheckpoint"
 	Coordinator_StartHistory_FullMethodName             = "/cutwater.Coordinator/StartHistory"
 	Coordinator_RetireStore_FullMethodName              = "/cutwater.Coordinator/RetireStore"
 	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
@@ -60,10 +60,10 @@ type CoordinatorClient interface {
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
-	// Returns a tagged timestamp above all earlier ones, once the group has committed it.
-	CreateCheckpoint(ctx context.Context, in *CreateCheckpointRequest, opts ...grpc.CallOption) (*CreateCheckpointResponse, error)
-	// Compares a timestamp with the oracle's epochs.
-	CheckTimestamp(ctx context.Context, in *CheckTimestampRequest, opts ...grpc.CallOption) (*CheckTimestampResponse, error)
+	// Raises the checkpoints of the current timeline. It has no effect if that has another ID.
+	RaiseCheckpoints(ctx context.Context, in *Timeline, opts ...grpc.CallOption) (*Empty, error)
+	// Compares a checkpoint of an earlier release with CoordinatorState.legacy_epochs.
+	CheckLegacyCheckpoint(ctx context.Context, in *CheckLegacyCheckpointRequest, opts ...grpc.CallOption) (*CheckLegacyCheckpointResponse, error)
 	// Raises History.start_timestamp to a timestamp that has been allocated.
 	StartHistory(ctx context.Context, in *StartHistoryRequest, opts ...grpc.CallOption) (*Empty, error)
 	RetireStore(ctx context.Context, in *RetireStoreRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -179,20 +179,20 @@ func (c *coordinatorClient) AdvanceOracle(ctx context.Context, in *AdvanceOracle
 	return out, nil
 }
 
-func (c *coordinatorClient) CreateCheckpoint(ctx context.Context, in *CreateCheckpointRequest, opts ...grpc.CallOption) (*CreateCheckpointResponse, error) {
+func (c *coordinatorClient) RaiseCheckpoints(ctx context.Context, in *Timeline, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CreateCheckpointResponse)
-	err := c.cc.Invoke(ctx, Coordinator_CreateCheckpoint_FullMethodName, in, out, cOpts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_RaiseCheckpoints_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
 	return out, nil
 }
 
-func (c *coordinatorClient) CheckTimestamp(ctx context.Context, in *CheckTimestampRequest, opts ...grpc.CallOption) (*CheckTimestampResponse, error) {
+func (c *coordinatorClient) CheckLegacyCheckpoint(ctx context.Context, in *CheckLegacyCheckpointRequest, opts ...grpc.CallOption) (*CheckLegacyCheckpointResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CheckTimestampResponse)
-	err := c.cc.Invoke(ctx, Coordinator_CheckTimestamp_FullMethodName, in, out, cOpts...)
+	out := new(CheckLegacyCheckpointResponse)
+	err := c.cc.Invoke(ctx, Coordinator_CheckLegacyCheckpoint_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -336,10 +336,10 @@ type CoordinatorServer interface {
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
-	// Returns a tagged timestamp above all earlier ones, once the group has committed it.
-	CreateCheckpoint(context.Context, *CreateCheckpointRequest) (*CreateCheckpointResponse, error)
-	// Compares a timestamp with the oracle's epochs.
-	CheckTimestamp(context.Context, *CheckTimestampRequest) (*CheckTimestampResponse, error)
+	// Raises the checkpoints of the current timeline. It has no effect if that has another ID.
+	RaiseCheckpoints(context.Context, *Timeline) (*Empty, error)
+	// Compares a checkpoint of an earlier release with CoordinatorState.legacy_epochs.
+	CheckLegacyCheckpoint(context.Context, *CheckLegacyCheckpointRequest) (*CheckLegacyCheckpointResponse, error)
 	// Raises History.start_timestamp to a timestamp that has been allocated.
 	StartHistory(context.Context, *StartHistoryRequest) (*Empty, error)
 	RetireStore(context.Context, *RetireStoreRequest) (*Empty, error)
@@ -396,11 +396,11 @@ func (UnimplementedCoordinatorServer) PinSnapshot(context.Context, *PinRequest) 
 func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceOracle not implemented")
 }
-func (UnimplementedCoordinatorServer) CreateCheckpoint(context.Context, *CreateCheckpointRequest) (*CreateCheckpointResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method CreateCheckpoint not implemented")
+func (UnimplementedCoordinatorServer) RaiseCheckpoints(context.Context, *Timeline) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseCheckpoints not implemented")
 }
-func (UnimplementedCoordinatorServer) CheckTimestamp(context.Context, *CheckTimestampRequest) (*CheckTimestampResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method CheckTimestamp not implemented")
+func (UnimplementedCoordinatorServer) CheckLegacyCheckpoint(context.Context, *CheckLegacyCheckpointRequest) (*CheckLegacyCheckpointResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckLegacyCheckpoint not implemented")
 }
 func (UnimplementedCoordinatorServer) StartHistory(context.Context, *StartHistoryRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method StartHistory not implemented")
@@ -592,38 +592,38 @@ func _Coordinator_AdvanceOracle_Handler(srv interface{}, ctx context.Context, de
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_CreateCheckpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CreateCheckpointRequest)
+func _Coordinator_RaiseCheckpoints_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Timeline)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CoordinatorServer).CreateCheckpoint(ctx, in)
+		return srv.(CoordinatorServer).RaiseCheckpoints(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Coordinator_CreateCheckpoint_FullMethodName,
+		FullMethod: Coordinator_RaiseCheckpoints_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).CreateCheckpoint(ctx, req.(*CreateCheckpointRequest))
+		return srv.(CoordinatorServer).RaiseCheckpoints(ctx, req.(*Timeline))
 	}
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_CheckTimestamp_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CheckTimestampRequest)
+func _Coordinator_CheckLegacyCheckpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckLegacyCheckpointRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CoordinatorServer).CheckTimestamp(ctx, in)
+		return srv.(CoordinatorServer).CheckLegacyCheckpoint(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Coordinator_CheckTimestamp_FullMethodName,
+		FullMethod: Coordinator_CheckLegacyCheckpoint_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).CheckTimestamp(ctx, req.(*CheckTimestampRequest))
+		return srv.(CoordinatorServer).CheckLegacyCheckpoint(ctx, req.(*CheckLegacyCheckpointRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -880,12 +880,12 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Coordinator_AdvanceOracle_Handler,
 		},
 		{
-			MethodName: "CreateCheckpoint",
-			Handler:    _Coordinator_CreateCheckpoint_Handler,
+			MethodName: "RaiseCheckpoints",
+			Handler:    _Coordinator_RaiseCheckpoints_Handler,
 		},
 		{
-			MethodName: "CheckTimestamp",
-			Handler:    _Coordinator_CheckTimestamp_Handler,
+			MethodName: "CheckLegacyCheckpoint",
+			Handler:    _Coordinator_CheckLegacyCheckpoint_Handler,
 		},
 		{
 			MethodName: "StartHistory",

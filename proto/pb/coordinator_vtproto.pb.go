@@ -1009,17 +1009,19 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 		}
 		r.StoreIncarnations = tmpContainer
 	}
-	if rhs := m.OracleEpochs; rhs != nil {
-		tmpContainer := make([]*OracleEpoch, len(rhs))
+	if rhs := m.Timelines; rhs != nil {
+		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.OracleEpochs = tmpContainer
+		r.Timelines = tmpContainer
 	}
-	if rhs := m.ComputedCheckpoints; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.ComputedCheckpoints = tmpContainer
+	if rhs := m.LegacyEpochs; rhs != nil {
+		tmpContainer := make([]*LegacyEpoch, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.LegacyEpochs = tmpContainer
 	}
 	if rhs := m.LastTermCommands; rhs != nil {
 		tmpContainer := make([]*TermCommand, len(rhs))
@@ -1125,9 +1127,10 @@ func (m *CoordinatorCommand) CloneVT() *CoordinatorCommand {
 	r.TimestampLimit = m.TimestampLimit
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
 	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
-	r.OracleEpoch = m.OracleEpoch.CloneVT()
-	r.Checkpoint = m.Checkpoint
-	r.ComputedCheckpoint = m.ComputedCheckpoint
+	r.NewTimeline = m.NewTimeline.CloneVT()
+	r.Checkpoints = m.Checkpoints.CloneVT()
+	r.LegacyEpoch = m.LegacyEpoch.CloneVT()
+	r.LegacyCheckpoint = m.LegacyCheckpoint
 	r.TermId = m.TermId
 	r.Collector = m.Collector.CloneVT()
 	if rhs := m.Stores; rhs != nil {
@@ -2724,30 +2727,38 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 			}
 		}
 	}
-	if len(this.OracleEpochs) != len(that.OracleEpochs) {
+	if len(this.LegacyEpochs) != len(that.LegacyEpochs) {
 		return false
 	}
-	for i, vx := range this.OracleEpochs {
-		vy := that.OracleEpochs[i]
+	for i, vx := range this.LegacyEpochs {
+		vy := that.LegacyEpochs[i]
 		if p, q := vx, vy; p != q {
 			if p == nil {
-				p = &OracleEpoch{}
+				p = &LegacyEpoch{}
 			}
 			if q == nil {
-				q = &OracleEpoch{}
+				q = &LegacyEpoch{}
 			}
 			if !p.EqualVT(q) {
 				return false
 			}
 		}
 	}
-	if len(this.ComputedCheckpoints) != len(that.ComputedCheckpoints) {
+	if len(this.Timelines) != len(that.Timelines) {
 		return false
 	}
-	for i, vx := range this.ComputedCheckpoints {
-		vy := that.ComputedCheckpoints[i]
-		if vx != vy {
-			return false
+	for i, vx := range this.Timelines {
+		vy := that.Timelines[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Timeline{}
+			}
+			if q == nil {
+				q = &Timeline{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
@@ -2974,13 +2985,16 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 	if !this.Commits.EqualVT(that.Commits) {
 		return false
 	}
-	if !this.OracleEpoch.EqualVT(that.OracleEpoch) {
+	if !this.LegacyEpoch.EqualVT(that.LegacyEpoch) {
 		return false
 	}
-	if this.Checkpoint != that.Checkpoint {
+	if this.LegacyCheckpoint != that.LegacyCheckpoint {
 		return false
 	}
-	if this.ComputedCheckpoint != that.ComputedCheckpoint {
+	if !this.NewTimeline.EqualVT(that.NewTimeline) {
+		return false
+	}
+	if !this.Checkpoints.EqualVT(that.Checkpoints) {
 		return false
 	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
@@ -5727,20 +5741,23 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if len(m.ComputedCheckpoints) > 0 {
-		for iNdEx := len(m.ComputedCheckpoints) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 8
-			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ComputedCheckpoints[iNdEx]))
+	if len(m.Timelines) > 0 {
+		for iNdEx := len(m.Timelines) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Timelines[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0xf
+			i--
+			dAtA[i] = 0x9a
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ComputedCheckpoints)*8))
-		i--
-		dAtA[i] = 0xf
-		i--
-		dAtA[i] = 0x92
 	}
-	if len(m.OracleEpochs) > 0 {
-		for iNdEx := len(m.OracleEpochs) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.OracleEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.LegacyEpochs) > 0 {
+		for iNdEx := len(m.LegacyEpochs) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.LegacyEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -6147,22 +6164,39 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.ComputedCheckpoint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComputedCheckpoint))
+	if m.Checkpoints != nil {
+		size, err := m.Checkpoints.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0xf
 		i--
-		dAtA[i] = 0x90
+		dAtA[i] = 0xa2
 	}
-	if m.Checkpoint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Checkpoint))
+	if m.NewTimeline != nil {
+		size, err := m.NewTimeline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.LegacyCheckpoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LegacyCheckpoint))
 		i--
 		dAtA[i] = 0xf
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.OracleEpoch != nil {
-		size, err := m.OracleEpoch.MarshalToSizedBufferVT(dAtA[:i])
+	if m.LegacyEpoch != nil {
+		size, err := m.LegacyEpoch.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -7423,14 +7457,17 @@ func (m *CoordinatorState) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if len(m.OracleEpochs) > 0 {
-		for _, e := range m.OracleEpochs {
+	if len(m.LegacyEpochs) > 0 {
+		for _, e := range m.LegacyEpochs {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.ComputedCheckpoints) > 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ComputedCheckpoints)*8)) + len(m.ComputedCheckpoints)*8
+	if len(m.Timelines) > 0 {
+		for _, e := range m.Timelines {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
@@ -7578,15 +7615,20 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 		l = m.Commits.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.OracleEpoch != nil {
-		l = m.OracleEpoch.SizeVT()
+	if m.LegacyEpoch != nil {
+		l = m.LegacyEpoch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Checkpoint != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Checkpoint))
+	if m.LegacyCheckpoint != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LegacyCheckpoint))
 	}
-	if m.ComputedCheckpoint != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ComputedCheckpoint))
+	if m.NewTimeline != nil {
+		l = m.NewTimeline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Checkpoints != nil {
+		l = m.Checkpoints.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
@@ -15089,7 +15131,7 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OracleEpochs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEpochs", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -15116,63 +15158,45 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OracleEpochs = append(m.OracleEpochs, &OracleEpoch{})
-			if err := m.OracleEpochs[len(m.OracleEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.LegacyEpochs = append(m.LegacyEpochs, &LegacyEpoch{})
+			if err := m.LegacyEpochs[len(m.LegacyEpochs)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 242:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.ComputedCheckpoints) == 0 {
-					m.ComputedCheckpoints = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoints", wireType)
+		case 243:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timelines", wireType)
 			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timelines = append(m.Timelines, &Timeline{})
+			if err := m.Timelines[len(m.Timelines)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
@@ -16116,7 +16140,7 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OracleEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEpoch", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -16143,18 +16167,18 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.OracleEpoch == nil {
-				m.OracleEpoch = &OracleEpoch{}
+			if m.LegacyEpoch == nil {
+				m.LegacyEpoch = &LegacyEpoch{}
 			}
-			if err := m.OracleEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LegacyEpoch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 241:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyCheckpoint", wireType)
 			}
-			m.Checkpoint = 0
+			m.LegacyCheckpoint = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16164,16 +16188,16 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Checkpoint |= uint64(b&0x7F) << shift
+				m.LegacyCheckpoint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 242:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoint", wireType)
+		case 243:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewTimeline", wireType)
 			}
-			m.ComputedCheckpoint = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16183,11 +16207,64 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ComputedCheckpoint |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewTimeline == nil {
+				m.NewTimeline = &Timeline{}
+			}
+			if err := m.NewTimeline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 244:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Checkpoints == nil {
+				m.Checkpoints = &Timeline{}
+			}
+			if err := m.Checkpoints.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
@@ -23822,7 +23899,7 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OracleEpochs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEpochs", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -23849,63 +23926,45 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.OracleEpochs = append(m.OracleEpochs, &OracleEpoch{})
-			if err := m.OracleEpochs[len(m.OracleEpochs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.LegacyEpochs = append(m.LegacyEpochs, &LegacyEpoch{})
+			if err := m.LegacyEpochs[len(m.LegacyEpochs)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 242:
-			if wireType == 1 {
-				var v uint64
-				if (iNdEx + 8) > l {
-					return io.ErrUnexpectedEOF
-				}
-				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-				iNdEx += 8
-				m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				elementCount = packedLen / 8
-				if elementCount != 0 && len(m.ComputedCheckpoints) == 0 {
-					m.ComputedCheckpoints = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					if (iNdEx + 8) > l {
-						return io.ErrUnexpectedEOF
-					}
-					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-					iNdEx += 8
-					m.ComputedCheckpoints = append(m.ComputedCheckpoints, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoints", wireType)
+		case 243:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timelines", wireType)
 			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timelines = append(m.Timelines, &Timeline{})
+			if err := m.Timelines[len(m.Timelines)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)
@@ -24849,7 +24908,7 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 240:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OracleEpoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyEpoch", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -24876,18 +24935,18 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.OracleEpoch == nil {
-				m.OracleEpoch = &OracleEpoch{}
+			if m.LegacyEpoch == nil {
+				m.LegacyEpoch = &LegacyEpoch{}
 			}
-			if err := m.OracleEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LegacyEpoch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
 		case 241:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoint", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LegacyCheckpoint", wireType)
 			}
-			m.Checkpoint = 0
+			m.LegacyCheckpoint = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -24897,16 +24956,16 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Checkpoint |= uint64(b&0x7F) << shift
+				m.LegacyCheckpoint |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 242:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ComputedCheckpoint", wireType)
+		case 243:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewTimeline", wireType)
 			}
-			m.ComputedCheckpoint = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -24916,11 +24975,64 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ComputedCheckpoint |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NewTimeline == nil {
+				m.NewTimeline = &Timeline{}
+			}
+			if err := m.NewTimeline.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 244:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Checkpoints", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Checkpoints == nil {
+				m.Checkpoints = &Timeline{}
+			}
+			if err := m.Checkpoints.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportedRestoreTimestamp", wireType)

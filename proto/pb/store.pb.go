@@ -376,8 +376,10 @@ type ResponseBatch struct {
 	Responses      []*Response `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The greatest History.start_timestamp that the store knew once the responses were complete.
 	HistoryStartTimestamp uint64 `protobuf:"varint,2,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The ID of the store's timeline at that time.
+	TimelineId    []byte `protobuf:"bytes,13,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -429,6 +431,13 @@ func (x *ResponseBatch) GetHistoryStartTimestamp() uint64 {
 		return x.HistoryStartTimestamp
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetTimelineId() []byte {
+	if x != nil {
+		return x.TimelineId
+	}
+	return nil
 }
 
 type Request struct {
@@ -4257,11 +4266,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x126\n" +
-	"\x17history_start_timestamp\x18x \x01(\x04R\x15historyStartTimestamp\"\xa3\x01\n" +
+	"\x17history_start_timestamp\x18x \x01(\x04R\x15historyStartTimestamp\"\xc4\x01\n" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
-	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\"\xd4\x10\n" +
+	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\x12\x1f\n" +
+	"\vtimeline_id\x18\r \x01(\fR\n" +
+	"timelineId\"\xd4\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -60,6 +60,11 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 		}
 		r.Responses = tmpContainer
 	}
+	if rhs := m.TimelineId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TimelineId = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1609,6 +1614,9 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		}
 	}
 	if this.HistoryStartTimestamp != that.HistoryStartTimestamp {
+		return false
+	}
+	if string(this.TimelineId) != string(that.TimelineId) {
 		return false
 	}
 	if this.NextBatchBytes != that.NextBatchBytes {
@@ -4148,6 +4156,13 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBatchBytes))
 		i--
 		dAtA[i] = 0x70
+	}
+	if len(m.TimelineId) > 0 {
+		i -= len(m.TimelineId)
+		copy(dAtA[i:], m.TimelineId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimelineId)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.HistoryStartTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartTimestamp))
@@ -7886,6 +7901,10 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.HistoryStartTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryStartTimestamp))
 	}
+	l = len(m.TimelineId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.NextBatchBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBatchBytes))
 	}
@@ -9652,6 +9671,40 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = append(m.TimelineId[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimelineId == nil {
+				m.TimelineId = []byte{}
+			}
+			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextBatchBytes", wireType)
@@ -18530,6 +18583,37 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NextBatchBytes", wireType)

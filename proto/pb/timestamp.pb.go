@@ -31,7 +31,9 @@ type TimestampRequest struct {
 	// The version of the sender's relay list.
 	RelayListVersion uint64 `protobuf:"fixed64,4,opt,name=relay_list_version,json=relayListVersion,proto3" json:"relay_list_version,omitempty"`
 	// The store that the request is for, or zero if it is for a coordinator.
-	RelayNodeId   uint64 `protobuf:"fixed64,5,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
+	RelayNodeId uint64 `protobuf:"fixed64,5,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
+	// The ID of the sender's current timeline.
+	TimelineId    []byte `protobuf:"bytes,20,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,13 +103,22 @@ func (x *TimestampRequest) GetRelayNodeId() uint64 {
 	return 0
 }
 
+func (x *TimestampRequest) GetTimelineId() []byte {
+	if x != nil {
+		return x.TimelineId
+	}
+	return nil
+}
+
 type TimestampResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first of count consecutive timestamps.
 	First uint64 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	// If set, it replaces the sender's list.
-	RelayList     *RelayList `protobuf:"bytes,2,opt,name=relay_list,json=relayList,proto3" json:"relay_list,omitempty"`
-	History       *History   `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	RelayList *RelayList `protobuf:"bytes,2,opt,name=relay_list,json=relayList,proto3" json:"relay_list,omitempty"`
+	History   *History   `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	// As in CoordinatorState. Empty if the last one has the request's timeline_id.
+	Timelines     []*Timeline `protobuf:"bytes,20,rep,name=timelines,proto3" json:"timelines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +174,13 @@ func (x *TimestampResponse) GetHistory() *History {
 	return nil
 }
 
+func (x *TimestampResponse) GetTimelines() []*Timeline {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
 // History identifies an unbroken sequence of commits. What a process has read or
 // confirmed in one history need not hold in another.
 type History struct {
@@ -172,10 +190,8 @@ type History struct {
 	// The timestamp of the last restore, recovery of shards or rebuild of the
 	// coordinators, or zero. Within one cluster it only increases.
 	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
-	// The last one, without its last_checkpoint. Unset before the first.
-	Epoch         *OracleEpoch `protobuf:"bytes,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
@@ -222,48 +238,36 @@ func (x *History) GetStartTimestamp() uint64 {
 	return 0
 }
 
-func (x *History) GetEpoch() *OracleEpoch {
-	if x != nil {
-		return x.Epoch
-	}
-	return nil
+// Timeline is a part of a history during which the coordinators can rule out a rollback of all
+// data directories. It is stored on disk.
+type Timeline struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 16 bytes from crypto/rand.
+	Id []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Its timestamps are above this one.
+	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// Every transaction that commits at or below this timestamp is decided.
+	SnapshotCheckpoint uint64 `protobuf:"varint,3,opt,name=snapshot_checkpoint,json=snapshotCheckpoint,proto3" json:"snapshot_checkpoint,omitempty"`
+	// The state has every commit that was acknowledged before this timestamp was allocated.
+	CommitCheckpoint uint64 `protobuf:"varint,4,opt,name=commit_checkpoint,json=commitCheckpoint,proto3" json:"commit_checkpoint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-// OracleEpoch describes the timestamps that one leader allocates, from start_timestamp up to the
-// start of the next epoch. It is stored on disk.
-type OracleEpoch struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	StartTimestamp uint64                 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
-	// No timestamp between this one and start_timestamp was allocated.
-	PreviousCeiling uint64 `protobuf:"varint,2,opt,name=previous_ceiling,json=previousCeiling,proto3" json:"previous_ceiling,omitempty"`
-	// The random range of counters that each millisecond uses. A count of zero stands for all.
-	FirstCounter uint32 `protobuf:"varint,3,opt,name=first_counter,json=firstCounter,proto3" json:"first_counter,omitempty"`
-	CounterCount uint32 `protobuf:"varint,4,opt,name=counter_count,json=counterCount,proto3" json:"counter_count,omitempty"`
-	// Random, not zero, and the same within a term. A checkpoint's tag is the caller's XOR this.
-	TagMask uint32 `protobuf:"varint,5,opt,name=tag_mask,json=tagMask,proto3" json:"tag_mask,omitempty"`
-	// The greatest checkpoint that was created in the epoch.
-	LastCheckpoint uint64 `protobuf:"varint,6,opt,name=last_checkpoint,json=lastCheckpoint,proto3" json:"last_checkpoint,omitempty"`
-	// Set if all directories may have been rolled back since the previous epoch, as after a reboot
-	// of all coordinators. Lost commits would then lie between previous_ceiling and start_timestamp.
-	MayFollowRollback bool `protobuf:"varint,7,opt,name=may_follow_rollback,json=mayFollowRollback,proto3" json:"may_follow_rollback,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *OracleEpoch) Reset() {
-	*x = OracleEpoch{}
+func (x *Timeline) Reset() {
+	*x = Timeline{}
 	mi := &file_cutwater_timestamp_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *OracleEpoch) String() string {
+func (x *Timeline) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*OracleEpoch) ProtoMessage() {}
+func (*Timeline) ProtoMessage() {}
 
-func (x *OracleEpoch) ProtoReflect() protoreflect.Message {
+func (x *Timeline) ProtoReflect() protoreflect.Message {
 	mi := &file_cutwater_timestamp_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -275,135 +279,143 @@ func (x *OracleEpoch) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use OracleEpoch.ProtoReflect.Descriptor instead.
-func (*OracleEpoch) Descriptor() ([]byte, []int) {
+// Deprecated: Use Timeline.ProtoReflect.Descriptor instead.
+func (*Timeline) Descriptor() ([]byte, []int) {
 	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *OracleEpoch) GetStartTimestamp() uint64 {
+func (x *Timeline) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Timeline) GetStartTimestamp() uint64 {
 	if x != nil {
 		return x.StartTimestamp
 	}
 	return 0
 }
 
-func (x *OracleEpoch) GetPreviousCeiling() uint64 {
+func (x *Timeline) GetSnapshotCheckpoint() uint64 {
+	if x != nil {
+		return x.SnapshotCheckpoint
+	}
+	return 0
+}
+
+func (x *Timeline) GetCommitCheckpoint() uint64 {
+	if x != nil {
+		return x.CommitCheckpoint
+	}
+	return 0
+}
+
+// LegacyEpoch describes the timestamps that a leader of data directory version 6 allocated, from
+// start_timestamp up to the start of the next epoch. It is stored on disk.
+type LegacyEpoch struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	StartTimestamp uint64                 `protobuf:"varint,1,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// No timestamp between this one and start_timestamp was allocated.
+	PreviousCeiling uint64 `protobuf:"varint,2,opt,name=previous_ceiling,json=previousCeiling,proto3" json:"previous_ceiling,omitempty"`
+	// The low 16 bits of a checkpoint are this value XOR a hash of the index ID.
+	TagMask uint32 `protobuf:"varint,5,opt,name=tag_mask,json=tagMask,proto3" json:"tag_mask,omitempty"`
+	// The greatest checkpoint that was created in the epoch.
+	LastCheckpoint uint64 `protobuf:"varint,6,opt,name=last_checkpoint,json=lastCheckpoint,proto3" json:"last_checkpoint,omitempty"`
+	// Set if all directories may have been rolled back since the previous epoch.
+	MayFollowRollback bool `protobuf:"varint,7,opt,name=may_follow_rollback,json=mayFollowRollback,proto3" json:"may_follow_rollback,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *LegacyEpoch) Reset() {
+	*x = LegacyEpoch{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegacyEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegacyEpoch) ProtoMessage() {}
+
+func (x *LegacyEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegacyEpoch.ProtoReflect.Descriptor instead.
+func (*LegacyEpoch) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LegacyEpoch) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *LegacyEpoch) GetPreviousCeiling() uint64 {
 	if x != nil {
 		return x.PreviousCeiling
 	}
 	return 0
 }
 
-func (x *OracleEpoch) GetFirstCounter() uint32 {
-	if x != nil {
-		return x.FirstCounter
-	}
-	return 0
-}
-
-func (x *OracleEpoch) GetCounterCount() uint32 {
-	if x != nil {
-		return x.CounterCount
-	}
-	return 0
-}
-
-func (x *OracleEpoch) GetTagMask() uint32 {
+func (x *LegacyEpoch) GetTagMask() uint32 {
 	if x != nil {
 		return x.TagMask
 	}
 	return 0
 }
 
-func (x *OracleEpoch) GetLastCheckpoint() uint64 {
+func (x *LegacyEpoch) GetLastCheckpoint() uint64 {
 	if x != nil {
 		return x.LastCheckpoint
 	}
 	return 0
 }
 
-func (x *OracleEpoch) GetMayFollowRollback() bool {
+func (x *LegacyEpoch) GetMayFollowRollback() bool {
 	if x != nil {
 		return x.MayFollowRollback
 	}
 	return false
 }
 
-type CreateCheckpointRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Tag   uint32                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	// If not zero, this past timestamp becomes the checkpoint, instead of a new one. Before an epoch
-	// with may_follow_rollback, the next timestamp with that epoch's tag does.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CreateCheckpointRequest) Reset() {
-	*x = CreateCheckpointRequest{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CreateCheckpointRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CreateCheckpointRequest) ProtoMessage() {}
-
-func (x *CreateCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CreateCheckpointRequest.ProtoReflect.Descriptor instead.
-func (*CreateCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *CreateCheckpointRequest) GetTag() uint32 {
-	if x != nil {
-		return x.Tag
-	}
-	return 0
-}
-
-func (x *CreateCheckpointRequest) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-type CreateCheckpointResponse struct {
+type CheckLegacyCheckpointRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	IndexId       uint64                 `protobuf:"varint,2,opt,name=index_id,json=indexId,proto3" json:"index_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CreateCheckpointResponse) Reset() {
-	*x = CreateCheckpointResponse{}
+func (x *CheckLegacyCheckpointRequest) Reset() {
+	*x = CheckLegacyCheckpointRequest{}
 	mi := &file_cutwater_timestamp_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CreateCheckpointResponse) String() string {
+func (x *CheckLegacyCheckpointRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CreateCheckpointResponse) ProtoMessage() {}
+func (*CheckLegacyCheckpointRequest) ProtoMessage() {}
 
-func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
+func (x *CheckLegacyCheckpointRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_cutwater_timestamp_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -415,41 +427,46 @@ func (x *CreateCheckpointResponse) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CreateCheckpointResponse.ProtoReflect.Descriptor instead.
-func (*CreateCheckpointResponse) Descriptor() ([]byte, []int) {
+// Deprecated: Use CheckLegacyCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*CheckLegacyCheckpointRequest) Descriptor() ([]byte, []int) {
 	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *CreateCheckpointResponse) GetTimestamp() uint64 {
+func (x *CheckLegacyCheckpointRequest) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
 	}
 	return 0
 }
 
-type CheckTimestampRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// As in CreateCheckpointRequest.
-	Tag           uint32 `protobuf:"varint,2,opt,name=tag,proto3" json:"tag,omitempty"`
+func (x *CheckLegacyCheckpointRequest) GetIndexId() uint64 {
+	if x != nil {
+		return x.IndexId
+	}
+	return 0
+}
+
+type CheckLegacyCheckpointResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsValid       bool                   `protobuf:"varint,1,opt,name=is_valid,json=isValid,proto3" json:"is_valid,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *CheckTimestampRequest) Reset() {
-	*x = CheckTimestampRequest{}
+func (x *CheckLegacyCheckpointResponse) Reset() {
+	*x = CheckLegacyCheckpointResponse{}
 	mi := &file_cutwater_timestamp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *CheckTimestampRequest) String() string {
+func (x *CheckLegacyCheckpointResponse) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*CheckTimestampRequest) ProtoMessage() {}
+func (*CheckLegacyCheckpointResponse) ProtoMessage() {}
 
-func (x *CheckTimestampRequest) ProtoReflect() protoreflect.Message {
+func (x *CheckLegacyCheckpointResponse) ProtoReflect() protoreflect.Message {
 	mi := &file_cutwater_timestamp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -461,65 +478,14 @@ func (x *CheckTimestampRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use CheckTimestampRequest.ProtoReflect.Descriptor instead.
-func (*CheckTimestampRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use CheckLegacyCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*CheckLegacyCheckpointResponse) Descriptor() ([]byte, []int) {
 	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *CheckTimestampRequest) GetTimestamp() uint64 {
+func (x *CheckLegacyCheckpointResponse) GetIsValid() bool {
 	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *CheckTimestampRequest) GetTag() uint32 {
-	if x != nil {
-		return x.Tag
-	}
-	return 0
-}
-
-type CheckTimestampResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsForeign     bool                   `protobuf:"varint,1,opt,name=is_foreign,json=isForeign,proto3" json:"is_foreign,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CheckTimestampResponse) Reset() {
-	*x = CheckTimestampResponse{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CheckTimestampResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CheckTimestampResponse) ProtoMessage() {}
-
-func (x *CheckTimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CheckTimestampResponse.ProtoReflect.Descriptor instead.
-func (*CheckTimestampResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *CheckTimestampResponse) GetIsForeign() bool {
-	if x != nil {
-		return x.IsForeign
+		return x.IsValid
 	}
 	return false
 }
@@ -537,7 +503,7 @@ type RelayList struct {
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[8]
+	mi := &file_cutwater_timestamp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +515,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[8]
+	mi := &file_cutwater_timestamp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +528,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RelayList) GetVersion() uint64 {
@@ -589,7 +555,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[9]
+	mi := &file_cutwater_timestamp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +567,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[9]
+	mi := &file_cutwater_timestamp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +580,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -635,42 +601,41 @@ var File_cutwater_timestamp_proto protoreflect.FileDescriptor
 
 const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\n" +
-	"\x18cutwater/timestamp.proto\x12\bcutwater\"\xc2\x01\n" +
+	"\x18cutwater/timestamp.proto\x12\bcutwater\"\xe3\x01\n" +
 	"\x10TimestampRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12#\n" +
 	"\rrequest_count\x18\x02 \x01(\x04R\frequestCount\x12!\n" +
 	"\fclient_count\x18\x03 \x01(\x04R\vclientCount\x12,\n" +
 	"\x12relay_list_version\x18\x04 \x01(\x06R\x10relayListVersion\x12\"\n" +
-	"\rrelay_node_id\x18\x05 \x01(\x06R\vrelayNodeId\"\x8a\x01\n" +
+	"\rrelay_node_id\x18\x05 \x01(\x06R\vrelayNodeId\x12\x1f\n" +
+	"\vtimeline_id\x18\x14 \x01(\fR\n" +
+	"timelineId\"\xbc\x01\n" +
 	"\x11TimestampResponse\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x122\n" +
 	"\n" +
 	"relay_list\x18\x02 \x01(\v2\x13.cutwater.RelayListR\trelayList\x12+\n" +
-	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"~\n" +
+	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\x120\n" +
+	"\ttimelines\x18\x14 \x03(\v2\x12.cutwater.TimelineR\ttimelines\"W\n" +
 	"\aHistory\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12+\n" +
-	"\x05epoch\x18\x03 \x01(\v2\x15.cutwater.OracleEpochR\x05epoch\"\x9f\x02\n" +
-	"\vOracleEpoch\x12'\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestampJ\x04\b\x03\x10\x04\"\xa1\x01\n" +
+	"\bTimeline\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12/\n" +
+	"\x13snapshot_checkpoint\x18\x03 \x01(\x04R\x12snapshotCheckpoint\x12+\n" +
+	"\x11commit_checkpoint\x18\x04 \x01(\x04R\x10commitCheckpoint\"\xe1\x01\n" +
+	"\vLegacyEpoch\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10previous_ceiling\x18\x02 \x01(\x04R\x0fpreviousCeiling\x12#\n" +
-	"\rfirst_counter\x18\x03 \x01(\rR\ffirstCounter\x12#\n" +
-	"\rcounter_count\x18\x04 \x01(\rR\fcounterCount\x12\x19\n" +
+	"\x10previous_ceiling\x18\x02 \x01(\x04R\x0fpreviousCeiling\x12\x19\n" +
 	"\btag_mask\x18\x05 \x01(\rR\atagMask\x12'\n" +
 	"\x0flast_checkpoint\x18\x06 \x01(\x04R\x0elastCheckpoint\x12.\n" +
-	"\x13may_follow_rollback\x18\a \x01(\bR\x11mayFollowRollback\"I\n" +
-	"\x17CreateCheckpointRequest\x12\x10\n" +
-	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"8\n" +
-	"\x18CreateCheckpointResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"G\n" +
-	"\x15CheckTimestampRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x10\n" +
-	"\x03tag\x18\x02 \x01(\rR\x03tag\"7\n" +
-	"\x16CheckTimestampResponse\x12\x1d\n" +
-	"\n" +
-	"is_foreign\x18\x01 \x01(\bR\tisForeign\"N\n" +
+	"\x13may_follow_rollback\x18\a \x01(\bR\x11mayFollowRollbackJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"W\n" +
+	"\x1cCheckLegacyCheckpointRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x19\n" +
+	"\bindex_id\x18\x02 \x01(\x04R\aindexId\":\n" +
+	"\x1dCheckLegacyCheckpointResponse\x12\x19\n" +
+	"\bis_valid\x18\x01 \x01(\bR\aisValid\"N\n" +
 	"\tRelayList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12'\n" +
 	"\x06relays\x18\x02 \x03(\v2\x0f.cutwater.RelayR\x06relays\":\n" +
@@ -690,24 +655,23 @@ func file_cutwater_timestamp_proto_rawDescGZIP() []byte {
 	return file_cutwater_timestamp_proto_rawDescData
 }
 
-var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cutwater_timestamp_proto_goTypes = []any{
-	(*TimestampRequest)(nil),         // 0: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),        // 1: cutwater.TimestampResponse
-	(*History)(nil),                  // 2: cutwater.History
-	(*OracleEpoch)(nil),              // 3: cutwater.OracleEpoch
-	(*CreateCheckpointRequest)(nil),  // 4: cutwater.CreateCheckpointRequest
-	(*CreateCheckpointResponse)(nil), // 5: cutwater.CreateCheckpointResponse
-	(*CheckTimestampRequest)(nil),    // 6: cutwater.CheckTimestampRequest
-	(*CheckTimestampResponse)(nil),   // 7: cutwater.CheckTimestampResponse
-	(*RelayList)(nil),                // 8: cutwater.RelayList
-	(*Relay)(nil),                    // 9: cutwater.Relay
+	(*TimestampRequest)(nil),              // 0: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 1: cutwater.TimestampResponse
+	(*History)(nil),                       // 2: cutwater.History
+	(*Timeline)(nil),                      // 3: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 4: cutwater.LegacyEpoch
+	(*CheckLegacyCheckpointRequest)(nil),  // 5: cutwater.CheckLegacyCheckpointRequest
+	(*CheckLegacyCheckpointResponse)(nil), // 6: cutwater.CheckLegacyCheckpointResponse
+	(*RelayList)(nil),                     // 7: cutwater.RelayList
+	(*Relay)(nil),                         // 8: cutwater.Relay
 }
 var file_cutwater_timestamp_proto_depIdxs = []int32{
-	8, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
+	7, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
 	2, // 1: cutwater.TimestampResponse.history:type_name -> cutwater.History
-	3, // 2: cutwater.History.epoch:type_name -> cutwater.OracleEpoch
-	9, // 3: cutwater.RelayList.relays:type_name -> cutwater.Relay
+	3, // 2: cutwater.TimestampResponse.timelines:type_name -> cutwater.Timeline
+	8, // 3: cutwater.RelayList.relays:type_name -> cutwater.Relay
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -726,7 +690,7 @@ func file_cutwater_timestamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_timestamp_proto_rawDesc), len(file_cutwater_timestamp_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,7 +30,7 @@ func (c *cluster) readExport(t *testing.T, arguments ...string) *feedcopy.Copy {
 		require.NoError(t, err)
 		contentByFile[fileName] = content
 	}
-	views, err := feedcopy.New(snapshot.Timestamp, contentByFile)
+	views, err := feedcopy.New(snapshot.Token, contentByFile)
 	require.NoError(t, err)
 	return views
 }
@@ -91,12 +91,12 @@ func TestExportPlusFeedEqualsLaterExportThroughFaults(t *testing.T) {
 		background.waitForProgress(t, progressChangeCount)
 	}
 	background.stopLoad(t)
-	end := decodeJSON[api.WaitResponse](t, c.runClient(t, nil, "wait")).Timestamp
+	end := decodeJSON[api.WaitResponse](t, c.runClient(t, nil, "wait")).Token
 
 	input, err := os.Open(feed.Name())
 	require.NoError(t, err)
 	defer input.Close()
-	for lines := bufio.NewReader(input); actual.Checkpoint < end; {
+	for lines := bufio.NewReader(input); actual.Checkpoint.Timestamp() < end.Timestamp(); {
 		var line []byte
 		waitUntil(t, "watch prints a line", func() bool {
 			part, err := lines.ReadBytes('\n')

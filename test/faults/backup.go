@@ -60,7 +60,7 @@ func (r *run) checkBackup() error {
 			return runCommand(ctx, restored.getEndpoint(), "restore", "--input-dir", backupDirectory)
 		},
 		func() error {
-			return r.waitForProgress("read the restored state", func(ctx context.Context) error { return storage.RecordRestoredState(ctx, reader.Snapshot) })
+			return r.waitForProgress("read the restored state", func(ctx context.Context) error { return storage.RecordRestoredState(ctx, reader.Snapshot.Timestamp()) })
 		},
 		func() error { return writeBackfillMarker(restoredDirectory) },
 		restored.listProcesses(roleWorker)[0].start,

@@ -39,18 +39,18 @@ func formatRowKey(fileName string, row jsonRow) string {
 
 // Copy is the rows of all export files at Checkpoint.
 type Copy struct {
-	Checkpoint client.Timestamp
+	Checkpoint client.Token
 	// EventCounts counts the applied events by type.
 	EventCounts map[string]int
 
 	rows map[string]jsonRow
 	// batch has the new rows of the open batch, with nil for a deleted one. It is nil between batches.
 	batch    map[string]jsonRow
-	batchEnd client.Timestamp
+	batchEnd client.Token
 }
 
 // New returns the copy of an export at snapshot, given the content of each file.
-func New(snapshot client.Timestamp, contentByFile map[string][]byte) (*Copy, error) {
+func New(snapshot client.Token, contentByFile map[string][]byte) (*Copy, error) {
 	c := &Copy{Checkpoint: snapshot, EventCounts: map[string]int{}, rows: map[string]jsonRow{}}
 	for fileName, content := range contentByFile {
 		for line := range bytes.Lines(content) {
@@ -69,7 +69,7 @@ func New(snapshot client.Timestamp, contentByFile map[string][]byte) (*Copy, err
 func (c *Copy) ApplyLine(line []byte) error {
 	var header struct {
 		Type                     string
-		Since, Until, Checkpoint client.Timestamp
+		Since, Until, Checkpoint client.Token
 		Events                   int
 	}
 	err := json.Unmarshal(line, &header)

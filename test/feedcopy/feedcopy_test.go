@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 const validBatch = `{"type":"begin","since":"1","until":"2"}
@@ -22,18 +23,18 @@ const validBatch = `{"type":"begin","since":"1","until":"2"}
 
 // checkBatch returns the first error of batch, or else the differences after it.
 func checkBatch(t *testing.T, batch string) string {
-	actual, err := New(1, map[string][]byte{
+	actual, err := New(tokentest.NewToken(1, 1), map[string][]byte{
 		api.FileInlinks: []byte(`{"target":"a","source":"s"}`), api.FileInlinkCounts: []byte(`{"target":"a","count":1}`),
 		api.FileClusters: []byte(`{"content_hash":"h","size":1}`), api.FileDomains: []byte(`{"domain":"d","pages":1,"inlinks":1}`),
 	})
 	require.NoError(t, err)
-	expected, err := New(2, map[string][]byte{
+	expected, err := New(tokentest.NewToken(1, 2), map[string][]byte{
 		api.FileInlinks: []byte(`{"target":"b","source":"s","anchor":"new"}`), api.FileInlinkCounts: []byte(`{"target":"b","count":1}`),
 		api.FileDomains: []byte(`{"domain":"d","pages":1,"inlinks":3}`), api.FilePages: []byte(`{"url":"s","deleted":true}`),
 	})
 	require.NoError(t, err)
 	for line := range strings.Lines(batch) {
-		if err := actual.ApplyLine([]byte(line)); err != nil {
+		if err := actual.ApplyLine([]byte(tokentest.ExpandFeedPositions(line))); err != nil {
 			return err.Error()
 		}
 	}

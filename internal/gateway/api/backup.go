@@ -47,7 +47,7 @@ func DecompressChunk(content []byte) ([]byte, error) { return chunkDecoder.Decod
 // BackupResponse starts one pass of a backup, as client.Client.ReadBackupChunk defines them.
 type BackupResponse struct {
 	// Snapshot stays pinned for a minute, and for 1 to 15 after each request that has it as since.
-	Snapshot client.Timestamp `json:"snapshot"`
+	Snapshot client.Token     `json:"snapshot"`
 	IndexID  client.Timestamp `json:"index_id"`
 	// SchemaVersion is that of the link index.
 	SchemaVersion string `json:"schema_version"`
@@ -127,10 +127,10 @@ func (c *Client) BeginBackup(ctx context.Context) (*BackupResponse, error) {
 }
 
 // ReadBackupChunk returns the chunk at cursor. snapshot is zero in the first pass.
-func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, since, snapshot client.Timestamp) (BackupChunk, error) {
+func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, since, snapshot client.Token) (BackupChunk, error) {
 	query := url.Values{"cursor": {cursor}}
-	setTimestamp(query, "since", since)
-	setTimestamp(query, "snapshot", snapshot)
+	setToken(query, "since", since)
+	setToken(query, "snapshot", snapshot)
 	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/backup/chunk", query, nil)
 	if err != nil {
 		return BackupChunk{}, err

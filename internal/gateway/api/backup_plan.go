@@ -13,13 +13,13 @@ import (
 type BackupShare struct {
 	Partition client.Partition
 	// Minimum is a lower bound of the snapshot, and the same in all partitions of a backup.
-	Minimum client.Timestamp
+	Minimum client.Token
 }
 
 // BackupPlan is the second pass of one partition of a backup.
 type BackupPlan struct {
-	Since         client.Timestamp `json:"since"`
-	Snapshot      client.Timestamp `json:"snapshot"`
+	Since         client.Token     `json:"since"`
+	Snapshot      client.Token     `json:"snapshot"`
 	IndexID       client.Timestamp `json:"index_id"`
 	SchemaVersion string           `json:"schema_version"`
 	// The Range of a segment is a cursor.
@@ -28,9 +28,9 @@ type BackupPlan struct {
 
 // PlanBackup takes the snapshots of the two passes from partition 1/N. For another partition
 // it ignores them, and fails with CodeOverloaded until that one has called.
-func (c *Client) PlanBackup(ctx context.Context, share BackupShare, since, snapshot client.Timestamp) (*BackupPlan, error) {
+func (c *Client) PlanBackup(ctx context.Context, share BackupShare, since, snapshot client.Token) (*BackupPlan, error) {
 	query := ReadOptions{Minimum: share.Minimum, Exact: snapshot}.encodeQuery(url.Values{"partition": {share.Partition.String()}})
-	setTimestamp(query, "since", since)
+	setToken(query, "since", since)
 	return call[BackupPlan](ctx, c, http.MethodPost, "/v1/backup/plan", query, nil)
 }
 

@@ -64,12 +64,14 @@ func ListFeedViews() []string {
 // ChangeOptions selects a change feed.
 type ChangeOptions struct {
 	// Since is a checkpoint or the snapshot of an export. Zero means now.
-	Since client.Timestamp
+	Since client.Token
 	// IndexID refuses any other index, unless it is zero.
 	IndexID client.Timestamp
 	// Until or IsUntilNow ends the feed after one batch.
-	Until      client.Timestamp
+	Until      client.Token
 	IsUntilNow bool
+	// For SinceTime or UntilTime the gateway chooses a token, unless Since or Until is set.
+	SinceTime, UntilTime time.Time
 	// Views is empty for all but FeedPages, as far as the filter applies to them.
 	Views []string
 	// Domain or URLPrefix filters links and counts by their target.
@@ -83,7 +85,9 @@ type ChangeOptions struct {
 }
 
 // HasEnd reports whether the feed ends after one batch.
-func (o *ChangeOptions) HasEnd() bool { return o.Until != 0 || o.IsUntilNow }
+func (o *ChangeOptions) HasEnd() bool {
+	return !o.Until.IsZero() || !o.UntilTime.IsZero() || o.IsUntilNow
+}
 
 func (o *ChangeOptions) encodeQuery() url.Values {
 	query := Filter{o.Domain, o.URLPrefix}.encodeQuery(url.Values{})
@@ -96,8 +100,8 @@ func (o *ChangeOptions) encodeQuery() url.Values {
 	if o.IsUntilNow {
 		query.Set("until", UntilNow)
 	}
-	setTimestamp(query, "since", o.Since)
-	setTimestamp(query, "until", o.Until)
+	setFeedPosition(query, "since", o.Since, o.SinceTime)
+	setFeedPosition(query, "until", o.Until, o.UntilTime)
 	setTimestamp(query, ParameterIndexID, o.IndexID)
 	if o.HasTotals {
 		query.Set("totals", "true")
@@ -108,6 +112,24 @@ func (o *ChangeOptions) encodeQuery() url.Values {
 	return query
 }
 
+func setFeedPosition(query url.Values, name string, token client.Token, position time.Time) {
+	if setToken(query, name, token); token.IsZero() && !position.IsZero() {
+		query.Set(name+"_time", position.Format(time.RFC3339Nano))
+	}
+}
+
+// ConvertedCheckpoint is the token of a checkpoint from a release without tokens.
+type ConvertedCheckpoint struct {
+	Checkpoint client.Token     `json:"checkpoint"`
+	IndexID    client.Timestamp `json:"index_id"`
+}
+
+// ConvertCheckpoint fails with CodeSnapshotTooOld unless the gateway serves the index indexID, and that has checkpoint.
+func (c *Client) ConvertCheckpoint(ctx context.Context, checkpoint, indexID client.Timestamp) (*ConvertedCheckpoint, error) {
+	query := url.Values{ParameterCheckpoint: {checkpoint.String()}, ParameterIndexID: {indexID.String()}}
+	return call[ConvertedCheckpoint](ctx, c, http.MethodPost, "/v1/convert-checkpoint", query, nil)
+}
+
 // Watcher delivers each line of a change feed once, over any number of connections.
 // It is not safe for concurrent use.
 type Watcher struct {
@@ -115,7 +137,7 @@ type Watcher struct {
 	// options.Since is the last checkpoint, and options.IndexID its index.
 	options ChangeOptions
 	// batchEnd is zero between batches. Inside one, delivered describes its lines so far.
-	batchEnd  client.Timestamp
+	batchEnd  client.Token
 	delivered lineDigest
 	isDone    bool
 }
@@ -137,7 +159,7 @@ func (c *Client) NewWatcher(options ChangeOptions) *Watcher {
 }
 
 // GetCheckpoint returns the end of the last batch that was delivered whole, or else the start of the feed.
-func (w *Watcher) GetCheckpoint() client.Timestamp { return w.options.Since }
+func (w *Watcher) GetCheckpoint() client.Token { return w.options.Since }
 
 // ReadLines calls visit with each line, newline included, which is valid until visit
 // returns. It returns nil at the end of a feed that has one. After an error for which
@@ -184,12 +206,12 @@ func (w *Watcher) readResponse(ctx context.Context, visit func([]byte, bool) err
 }
 
 func (w *Watcher) deliverLine(line []byte, isCheckpoint bool, visit func([]byte, bool) error) error {
-	if w.batchEnd == 0 {
+	if w.batchEnd.IsZero() {
 		var begin struct {
-			Since, Until client.Timestamp
+			Since, Until client.Token
 			IndexID      client.Timestamp `json:"index_id"`
 		}
-		if json.Unmarshal(line, &begin) != nil || begin.Until == 0 {
+		if json.Unmarshal(line, &begin) != nil || begin.Until.IsZero() {
 			return w.newProtocolError("expected the start of a batch, got %.200q", line)
 		}
 		w.options.Since, w.options.IndexID, w.batchEnd = begin.Since, begin.IndexID, begin.Until
@@ -198,7 +220,7 @@ func (w *Watcher) deliverLine(line []byte, isCheckpoint bool, visit func([]byte,
 		return err
 	}
 	if w.delivered.addLine(line); isCheckpoint {
-		w.options.Since, w.batchEnd, w.delivered, w.isDone = w.batchEnd, 0, lineDigest{}, w.options.HasEnd()
+		w.options.Since, w.batchEnd, w.delivered, w.isDone = w.batchEnd, client.Token{}, lineDigest{}, w.options.HasEnd()
 	}
 	return nil
 }

@@ -4,12 +4,15 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 const (
@@ -19,20 +22,23 @@ const (
 	tooOldLine  = `{"error":{"code":"snapshot_too_old","message":"too old"}}` + "\n"
 )
 
+var tokenSuffixPattern = regexp.MustCompile(`\.[\w-]{34}`)
+
 // watchResponses reads a feed from timestamp 1 until it fails for good. getBody is
-// given the number of earlier requests and the query string.
+// given the number of earlier requests and the query string. That, its result and output have tokens
+// without their suffixes.
 func watchResponses(t *testing.T, getBody func(requestIndex int64, query string) string) (output string, err error) {
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		_, _ = io.WriteString(writer, getBody(requestCount.Add(1)-1, request.URL.RawQuery))
+		_, _ = io.WriteString(writer, tokentest.ExpandFeedPositions(getBody(requestCount.Add(1)-1, tokenSuffixPattern.ReplaceAllString(request.URL.RawQuery, ""))))
 	}))
 	defer server.Close()
 	gateway, err := NewClient(server.URL)
 	require.NoError(t, err)
 	defer gateway.Close()
-	for watcher := gateway.NewWatcher(ChangeOptions{Since: 1}); ; {
+	for watcher := gateway.NewWatcher(ChangeOptions{Since: tokentest.NewToken(1, 1)}); ; {
 		err := watcher.ReadLines(t.Context(), func(line []byte, _ bool) error {
-			output += string(line)
+			output += tokenSuffixPattern.ReplaceAllString(string(line), "")
 			return nil
 		})
 		if !IsRetryable(err) || requestCount.Load() > 5 {

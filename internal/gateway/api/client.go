@@ -118,9 +118,9 @@ func (c *Client) IngestWithPriority(ctx context.Context, body []byte, priority P
 // quarantined page holds the watermark back. Only ctx bounds the wait: just before
 // its deadline the call fails with CodeTimeout, or with CodeBlocked if pages wait
 // for an unavailable shard.
-func (c *Client) Wait(ctx context.Context, through client.Timestamp) (*WaitResponse, error) {
+func (c *Client) Wait(ctx context.Context, through client.Token) (*WaitResponse, error) {
 	query := url.Values{}
-	setTimestamp(query, "through", through)
+	setToken(query, "through", through)
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) > 2*waitResponseMargin {
 		query.Set("timeout", (time.Until(deadline) - waitResponseMargin).Round(time.Millisecond).String())
 	}
@@ -210,9 +210,9 @@ func (o ReadOptions) encodeQuery(query url.Values) url.Values {
 	if o.Fresh {
 		query.Set("fresh", "true")
 	}
-	setTimestamp(query, "min_snapshot", o.Minimum)
-	setTimestamp(query, "snapshot", o.Exact)
-	setTimestamp(query, "indexed_through", o.IndexedThrough)
+	setToken(query, "min_snapshot", o.Minimum)
+	setToken(query, "snapshot", o.Exact)
+	setToken(query, "indexed_through", o.IndexedThrough)
 	setTimestamp(query, ParameterIndexID, o.IndexID)
 	return query
 }
@@ -226,6 +226,12 @@ func (o ListOptions) encodeQuery(query url.Values) url.Values {
 		return query
 	}
 	return o.ReadOptions.encodeQuery(query)
+}
+
+func setToken(query url.Values, name string, token client.Token) {
+	if !token.IsZero() {
+		query.Set(name, token.String())
+	}
 }
 
 func setTimestamp(query url.Values, name string, timestamp client.Timestamp) {

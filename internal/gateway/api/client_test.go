@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 func startServer(t *testing.T, handler http.HandlerFunc) *Client {
@@ -62,7 +64,8 @@ func TestCutResponseIsRetryableAndCancellationIsNot(t *testing.T) {
 // serveExport sends body with the row count trailer, or without if it is empty.
 func serveExport(body, rowCount string, isAborted bool) http.HandlerFunc {
 	return func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set(HeaderSnapshot, "42")
+		writer.Header().Set(HeaderSnapshot, tokentest.NewToken(1, 42).String())
+		writer.Header().Set(HeaderIndexID, "3")
 		writer.Header().Set(HeaderSnapshotAge, "7")
 		writer.Header().Set("Trailer", TrailerRowCount)
 		_, _ = io.WriteString(writer, body)
@@ -88,7 +91,7 @@ func TestExportStreamReturnsLinesOfAnyLength(t *testing.T) {
 	require.NoError(t, err)
 	defer stream.Close()
 	require.NoError(t, iotest.TestReader(stream, []byte(body)))
-	require.Equal(t, Snapshot{Timestamp: 42, AgeMilliseconds: 7}, stream.Snapshot)
+	require.Equal(t, Snapshot{Token: tokentest.NewToken(1, 42), IndexID: 3, AgeMilliseconds: 7}, stream.Snapshot)
 	require.EqualValues(t, 3, stream.GetRowCount())
 }
 

@@ -108,7 +108,7 @@ func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(f
 			return Snapshot{}, err
 		}
 		streams = append(streams, stream)
-		options = ReadOptions{Exact: stream.Snapshot.Timestamp, IndexID: stream.Snapshot.IndexID}
+		options = ReadOptions{Exact: stream.Snapshot.Token, IndexID: stream.Snapshot.IndexID}
 	}
 	var group errgroup.Group
 	for index, stream := range streams {
@@ -139,17 +139,16 @@ func (c *Client) openExportStream(ctx context.Context, fileName string, query ur
 	if err != nil {
 		return nil, err
 	}
-	timestamp, timestampErr := client.ParseTimestamp(response.Header.Get(HeaderSnapshot))
+	token, tokenErr := client.ParseToken(response.Header.Get(HeaderSnapshot))
+	indexID, indexErr := client.ParseTimestamp(response.Header.Get(HeaderIndexID))
 	age, ageErr := strconv.ParseInt(response.Header.Get(HeaderSnapshotAge), 10, 64)
-	if err := errors.Join(timestampErr, ageErr); err != nil {
+	if err := errors.Join(tokenErr, indexErr, ageErr); err != nil {
 		_ = response.Body.Close()
 		return nil, &Error{StatusCode: response.StatusCode, Code: CodeInternal,
 			Message: fmt.Sprintf("export file %s has invalid snapshot headers: %v", fileName, err)}
 	}
-	// A gateway of an earlier release does not send it.
-	indexID, _ := client.ParseTimestamp(response.Header.Get(HeaderIndexID))
 	return &ExportStream{
-		Snapshot:    Snapshot{Timestamp: timestamp, IndexID: indexID, AgeMilliseconds: age},
+		Snapshot:    Snapshot{Token: token, IndexID: indexID, AgeMilliseconds: age},
 		format:      GetExportFormat(fileName),
 		response:    response,
 		lines:       bufio.NewReaderSize(response.Body, exportBufferBytes),

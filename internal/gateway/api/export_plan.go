@@ -55,6 +55,6 @@ func (c *Client) PlanExport(ctx context.Context, options ExportOptions) (*Export
 }
 
 // OpenSegment is OpenExport for one segment of a plan.
-func (c *Client) OpenSegment(ctx context.Context, fileName string, segment Segment, snapshot client.Timestamp, filter Filter) (*ExportStream, error) {
+func (c *Client) OpenSegment(ctx context.Context, fileName string, segment Segment, snapshot client.Token, filter Filter) (*ExportStream, error) {
 	return c.openExportStream(ctx, fileName, filter.encodeQuery(url.Values{"range": {segment.Range}, "snapshot": {snapshot.String()}}))
 }

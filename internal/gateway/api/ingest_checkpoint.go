@@ -37,6 +37,6 @@ type IngestCheckResponse struct {
 
 // CheckIngestCheckpoint fails with CodeSnapshotTooOld if the index may lack the records of the
 // response that had checkpoint.
-func (c *Client) CheckIngestCheckpoint(ctx context.Context, checkpoint client.Timestamp) (*IngestCheckResponse, error) {
+func (c *Client) CheckIngestCheckpoint(ctx context.Context, checkpoint client.Token) (*IngestCheckResponse, error) {
 	return call[IngestCheckResponse](ctx, c, http.MethodPost, "/v1/check-ingest", url.Values{ParameterCheckpoint: {checkpoint.String()}}, nil)
 }

@@ -43,7 +43,7 @@ type ScanEntry struct {
 
 // ScanResponse is one page of a scan. Locks and notifications have no snapshot.
 type ScanResponse struct {
-	Snapshot   client.Timestamp `json:"snapshot,omitempty"`
+	Snapshot   client.Token     `json:"snapshot,omitzero"`
 	IndexID    client.Timestamp `json:"index_id,omitempty"`
 	Entries    []ScanEntry      `json:"entries"`
 	NextCursor string           `json:"next_cursor,omitempty"`

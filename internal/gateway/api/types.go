@@ -22,10 +22,10 @@ const (
 
 // Snapshot identifies the snapshot that an answer was read from.
 type Snapshot struct {
-	Timestamp client.Timestamp `json:"snapshot"`
-	// IndexID is the ReadyResponse.IndexID of the index that Timestamp is a snapshot of.
+	Token client.Token `json:"snapshot"`
+	// IndexID is the ReadyResponse.IndexID of the index that Token is a snapshot of.
 	IndexID client.Timestamp `json:"index_id"`
-	// AgeMilliseconds is the age of Timestamp by the gateway's clock.
+	// AgeMilliseconds is the age of Token by the gateway's clock.
 	AgeMilliseconds int64 `json:"snapshot_age_ms"`
 }
 
@@ -35,12 +35,12 @@ type ReadOptions struct {
 	// Fresh reads at a timestamp allocated after the request arrived.
 	Fresh bool
 	// Minimum reads at this timestamp or a later one.
-	Minimum client.Timestamp
+	Minimum client.Token
 	// Exact reads at this timestamp.
-	Exact client.Timestamp
+	Exact client.Token
 	// IndexedThrough first waits until the views reflect every change committed
 	// at or below this timestamp, such as IngestResponse.CommitTimestamp.
-	IndexedThrough client.Timestamp
+	IndexedThrough client.Token
 	// IndexID refuses any other index, unless it is zero.
 	IndexID client.Timestamp
 }
@@ -94,11 +94,11 @@ type ReadyResponse struct {
 type IngestResponse struct {
 	// CommitTimestamp is a timestamp at which every valid record, or a version
 	// that wins over it, is committed. It is zero if there was no valid record.
-	CommitTimestamp client.Timestamp `json:"commit_timestamp"`
+	CommitTimestamp client.Token `json:"commit_timestamp"`
 	// IndexID is the ReadyResponse.IndexID of the index that has the valid records, if there are any.
 	IndexID client.Timestamp `json:"index_id,omitzero"`
 	// Checkpoint is set for ParameterCreateCheckpoint, if there are valid records.
-	Checkpoint client.Timestamp `json:"checkpoint,omitzero"`
+	Checkpoint client.Token `json:"checkpoint,omitzero"`
 	// Committed counts the valid page changes.
 	Committed int64 `json:"committed"`
 	// Unchanged counts those of Committed that needed no write, because the same

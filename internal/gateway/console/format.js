@@ -29,7 +29,7 @@ export function formatDuration(milliseconds) {
   return `${decimalFormat.format(milliseconds / length)} ${name}`;
 }
 
-/** Returns the Unix milliseconds of a cluster timestamp, which is a decimal string. */
+/** Returns the Unix milliseconds of a cluster timestamp, which is a decimal string, or of a token. */
 export function getTimestampTime(timestamp) {
-  return Number(BigInt(timestamp) >> TIMESTAMP_COUNTER_BITS);
+  return Number(BigInt(timestamp.split(".")[0]) >> TIMESTAMP_COUNTER_BITS);
 }

@@ -104,7 +104,7 @@ export const searchPage = {
       .map(([name, label, count]) => [name, renderCountedLabel(label, count)]);
     const cards = [renderPage(result), renderDomain(result)];
     return [
-      renderHeading(createElement("span.crawled", isDomainQuery ? query : selected.url), `At snapshot ${snapshot}, ${formatClock(getTimestampTime(snapshot))}`,
+      renderHeading(createElement("span.crawled", isDomainQuery ? query : selected.url), `At snapshot ${snapshot.split(".")[0]}, ${formatClock(getTimestampTime(snapshot))}`,
         createElement("button.button", { name: "refresh" }, "Refresh")),
       createElement("div.columns", isDomainQuery ? cards.toReversed() : cards),
       renderCard(null, [renderChoices(pinnedRoute, "tab", tabs, result.tab), isDomainQuery && createElement("p", "of the home page")], renderList(pinnedRoute, result)),

@@ -66,7 +66,7 @@ func addFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], ap
 		return encodeRows(ctx, source, scan, rows, func() rowEncoder[Row] { return &lineEncoder[Row]{output: output, appendLine: appendLine} })
 	}}
 	fileByName[api.FormatParquet.GetFileName(fileName)] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
-		file := newParquetFile(output, source.Snapshot.Timestamp(), newRecord)
+		file := newParquetFile(output, source.Snapshot.Token(), newRecord)
 		rowCount, err := encodeRows(ctx, source, scan, rows, file.newEncoder)
 		if err != nil {
 			return 0, err

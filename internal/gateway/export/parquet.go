@@ -38,7 +38,7 @@ type parquetFile[Row, Record any] struct {
 	writer *parquet.GenericWriter[Record]
 }
 
-func newParquetFile[Row, Record any](output io.Writer, snapshot client.Timestamp, newRecord func(Row) (Record, int)) *parquetFile[Row, Record] {
+func newParquetFile[Row, Record any](output io.Writer, snapshot client.Token, newRecord func(Row) (Record, int)) *parquetFile[Row, Record] {
 	// Version 1 data pages in plain encoding are what every reader supports.
 	return &parquetFile[Row, Record]{newRecord: newRecord, writer: parquet.NewGenericWriter[Record](output,
 		parquet.Compression(parquetCodec),

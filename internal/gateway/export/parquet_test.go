@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 func TestConcurrentEncodersWriteEveryRowInBoundedRowGroups(t *testing.T) {
@@ -23,7 +24,7 @@ func TestConcurrentEncodersWriteEveryRowInBoundedRowGroups(t *testing.T) {
 		return hex.EncodeToString(content)
 	}
 	response := new(bytes.Buffer)
-	file := newParquetFile(response, 7, newInlinkCountRecord)
+	file := newParquetFile(response, tokentest.NewToken(1, 7), newInlinkCountRecord)
 	var group errgroup.Group
 	for encoderIndex := range int64(encoderCount) {
 		encoder := file.newEncoder()

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -34,8 +33,8 @@ type pendingPage struct {
 
 // Outcome sums up the committed pages of a submission.
 type Outcome struct {
-	// MinTimestamp and MaxTimestamp bound the pages' linkindex.PageResult.Timestamp.
-	MinTimestamp, MaxTimestamp client.Timestamp
+	// MaxTimestamp is the greatest of the pages' linkindex.PageResult.Timestamp.
+	MaxTimestamp client.Timestamp
 	// Unchanged counts those of Committed that needed no write.
 	Committed, Unchanged int64
 }
@@ -141,7 +140,6 @@ func (s *Submission) recordResult(page *pendingPage, result linkindex.PageResult
 		}
 		return
 	}
-	s.outcome.MinTimestamp = min(cmp.Or(s.outcome.MinTimestamp, result.Timestamp), result.Timestamp)
 	s.outcome.MaxTimestamp = max(s.outcome.MaxTimestamp, result.Timestamp)
 	if s.outcome.Committed++; !result.IsWritten {
 		s.outcome.Unchanged++

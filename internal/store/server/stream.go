@@ -124,7 +124,7 @@ func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.Reque
 				if count == 1 {
 					pending[0] = s.prepareUnbatchedResponse(pending[0], transport.Send)
 				}
-				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.server.Router.GetHistoryStart()})
+				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.server.Router.GetHistoryStart(), TimelineId: s.server.Router.GetTimeline().ID[:]})
 				s.budget.ReleaseResponses(pending[:count])
 				pending = pending[count:]
 				s.pendingCount.Add(-int64(count))

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/test/faults/history"
@@ -95,7 +96,7 @@ func (c *Crawl) CheckFinalViews(ctx context.Context) error {
 // VerifyRestoredViews waits for the index of a restored cluster, and verifies it. That
 // finds a page whose notification the backup lacks.
 func (c *Crawl) VerifyRestoredViews(ctx context.Context) error {
-	if _, err := c.Gateway.Wait(ctx, 0); err != nil {
+	if _, err := c.Gateway.Wait(ctx, client.Token{}); err != nil {
 		return err
 	}
 	return c.recordVerification(ctx, CheckRestoredViews)
@@ -178,7 +179,7 @@ func (c *Crawl) runProbe(ctx context.Context, sendRequest requestSender) error {
 	return sendRequest(ctx, "count", func(ctx context.Context) error {
 		response, err := c.Gateway.CountInlinks(ctx, target, api.ReadOptions{})
 		if err == nil {
-			subject := fmt.Sprintf("count of %s at snapshot %s", target, response.Timestamp)
+			subject := fmt.Sprintf("count of %s at snapshot %s", target, response.Token)
 			c.recordComparison(CheckQueryAfterWait, subject, strconv.Itoa(sourceCount), strconv.FormatInt(response.Count, 10))
 		}
 		return err
@@ -195,7 +196,7 @@ func (c *Crawl) TryReads(ctx context.Context) error {
 }
 
 func (c *Crawl) waitForIndex(ctx context.Context) error {
-	_, err := c.Gateway.Wait(ctx, 0)
+	_, err := c.Gateway.Wait(ctx, client.Token{})
 	return err
 }
 
@@ -210,7 +211,7 @@ func (c *Crawl) recordVerification(ctx context.Context, check string) error {
 	if !response.OK {
 		differences = fmt.Sprintf("%+v", response.Differences)
 	}
-	c.recordComparison(check, fmt.Sprintf("differences at snapshot %s, watermark %s", response.Timestamp, response.Processed), "", differences)
+	c.recordComparison(check, fmt.Sprintf("differences at snapshot %s, watermark %s", response.Token, response.Processed), "", differences)
 	return nil
 }
 
@@ -249,6 +250,6 @@ func (c *Crawl) compareExport(ctx context.Context, check string, input []byte) e
 		return err
 	}
 	differences = comparison.FormatDifferences()
-	c.recordComparison(check, fmt.Sprintf("differences in %s at snapshot %s", filepath.Base(exportDirectory), snapshot.Timestamp), "", differences)
+	c.recordComparison(check, fmt.Sprintf("differences in %s at snapshot %s", filepath.Base(exportDirectory), snapshot.Token), "", differences)
 	return nil
 }

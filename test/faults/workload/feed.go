@@ -57,7 +57,7 @@ func (f *FeedConsumer) Run(ctx context.Context) {
 func (f *FeedConsumer) RunSession(ctx context.Context) (err error) {
 	if f.views == nil {
 		f.minCheckpointTime = time.Now()
-		if f.views, err = f.readExport(ctx, 0); err != nil {
+		if f.views, err = f.readExport(ctx, client.Token{}); err != nil {
 			return err
 		}
 	}
@@ -76,13 +76,13 @@ func (f *FeedConsumer) RunSession(ctx context.Context) (err error) {
 	return nil
 }
 
-// readExport reads at a new snapshot if timestamp is zero.
-func (f *FeedConsumer) readExport(ctx context.Context, timestamp client.Timestamp) (*feedcopy.Copy, error) {
+// readExport reads at a new snapshot if token is zero.
+func (f *FeedConsumer) readExport(ctx context.Context, token client.Token) (*feedcopy.Copy, error) {
 	var mutex sync.Mutex
 	var views *feedcopy.Copy
 	err := f.Crawl.tryRequest(ctx, "export for the feed", func(ctx context.Context) error {
 		contentByFile := map[string][]byte{}
-		snapshot, err := f.Crawl.Gateway.Export(ctx, api.ReadOptions{Exact: timestamp}, func(fileName string, stream *api.ExportStream) error {
+		snapshot, err := f.Crawl.Gateway.Export(ctx, api.ReadOptions{Exact: token}, func(fileName string, stream *api.ExportStream) error {
 			content, err := io.ReadAll(stream)
 			mutex.Lock()
 			defer mutex.Unlock()
@@ -90,7 +90,7 @@ func (f *FeedConsumer) readExport(ctx context.Context, timestamp client.Timestam
 			return err
 		})
 		if err == nil {
-			views, err = feedcopy.New(snapshot.Timestamp, contentByFile)
+			views, err = feedcopy.New(snapshot.Token, contentByFile)
 		}
 		return err
 	})

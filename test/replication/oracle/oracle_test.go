@@ -99,21 +99,3 @@ func TestConcurrentTimestampsAreUniqueAndInRealTimeOrder(t *testing.T) {
 		group.Wait()
 	})
 }
-
-// Failure: a gateway takes an allocated timestamp for the tagged snapshot of another index.
-func TestOracleAllocatesNoTaggedTimestamp(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{StoreCount: 1, Clock: new(fixture.ManualClock).GetTime})
-		for _, expectedTag := range []uint16{0, 7, 0xffff} {
-			before := f.AllocateTimestamp()
-			snapshot, err := f.Client.NewTaggedSnapshot(f.Ctx, expectedTag)
-			require.NoError(t, err)
-			tag, isTagged := snapshot.Timestamp().GetTag()
-			require.Equal(t, []any{expectedTag, true}, []any{tag, isTagged})
-			after := f.AllocateTimestamp()
-			require.IsIncreasing(t, []uint64{before, uint64(snapshot.Timestamp()), after})
-			_, isTagged = pb.GetTimestampTag(after)
-			require.False(t, isTagged)
-		}
-	})
-}

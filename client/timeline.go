@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cutwater/cutwater/internal/routing"
+)
+
+// ErrTimelineMismatch is the ErrSnapshotTooOld of a Token that the current timeline rejects.
+var ErrTimelineMismatch = fmt.Errorf("%w", ErrSnapshotTooOld)
+
+// Timeline is a period in which a cluster has lost no commit. A new one begins with each history,
+// and whenever all coordinators have rebooted, since all data directories may then be old copies.
+// A failover begins none. The Timelines of one client are comparable.
+type Timeline struct{ state *routing.Timeline }
+
+// GetTimeline returns the timeline of the client's last timestamp. It sends no request.
+func (c *Client) GetTimeline() Timeline { return Timeline{c.router.GetTimeline()} }
+
+// ConfirmTimeline is GetTimeline, but as recent as the client's last read too. It sends a request
+// only if a store has reported another timeline.
+func (c *Client) ConfirmTimeline(ctx context.Context) (Timeline, error) {
+	state, err := c.router.ConfirmTimeline(ctx)
+	return Timeline{state}, err
+}
+
+// StartTimestamp returns a timestamp that precedes all those that were allocated in t.
+func (t Timeline) StartTimestamp() Timestamp { return Timestamp(t.state.StartTimestamp) }
+
+// NewToken returns the token of a timestamp from a call, such as Update. t must be the result of
+// ConfirmTimeline from before that call.
+func (t Timeline) NewToken(timestamp Timestamp) Token {
+	if timestamp == 0 {
+		return Token{}
+	}
+	return Token{timestamp: timestamp, timelineID: t.state.ID}
+}
+
+func (t Timeline) acceptsToken(token Token) bool {
+	if token.timelineID == t.state.ID {
+		return true
+	}
+	ancestor := t.state.FindAncestor(token.timelineID)
+	if token.kind == commitToken {
+		return uint64(token.timestamp) <= ancestor.GetCommitCheckpoint()
+	}
+	return uint64(token.timestamp) <= ancestor.GetSnapshotCheckpoint()
+}
+
+// CheckToken fails with ErrTimelineMismatch unless token is of the timeline of the client's last
+// timestamp or read, or is covered by a checkpoint that this timeline has inherited.
+func (c *Client) CheckToken(ctx context.Context, token Token) error {
+	return checkToken(ctx, c.router, token)
+}
+
+func checkToken(ctx context.Context, router *routing.Router, token Token) error {
+	if token.IsZero() {
+		return nil
+	}
+	if state, err := router.ConfirmTimeline(ctx); err != nil || (Timeline{state}).acceptsToken(token) {
+		return err
+	}
+	// The token may be of a later timeline, which only a new timestamp reveals.
+	if _, err := router.AllocateTimestamp(ctx); err != nil || (Timeline{router.GetTimeline()}).acceptsToken(token) {
+		return err
+	}
+	return fmt.Errorf("%w: token %s is of another cluster, or precedes a restore, a recovery or a reboot of all coordinators that may have lost its commits",
+		ErrTimelineMismatch, token)
+}

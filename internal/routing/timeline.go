@@ -1,0 +1,125 @@
+package routing
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// TimelineID is a pb.Timeline.Id.
+type TimelineID [16]byte
+
+// String returns the ID in hexadecimal.
+func (id TimelineID) String() string { return hex.EncodeToString(id[:]) }
+
+func decodeTimelineID(encoded []byte) (id TimelineID) {
+	copy(id[:], encoded)
+	return id
+}
+
+// Maximum is a number that never decreases. It is safe for concurrent use.
+type Maximum[Value ~uint64] struct{ value atomic.Uint64 }
+
+// Load returns the greatest argument of Raise, or zero.
+func (m *Maximum[Value]) Load() Value { return Value(m.value.Load()) }
+
+// Raise stores value, if it is greater.
+func (m *Maximum[Value]) Raise(value Value) { raiseTimestamp(&m.value, uint64(value)) }
+
+// Timeline is what a router knows of a pb.Timeline. It holds the router's cached timestamps, since
+// those of a lost timeline may be above the oracle's.
+type Timeline struct {
+	// ID is zero before the router's first timestamp.
+	ID             TimelineID
+	StartTimestamp uint64
+	// LastTimestamp is the greatest that is known to be allocated.
+	LastTimestamp Maximum[uint64]
+	// No view reads below StableTimestamp, and none below PreferredTimestamp unless it meets a lock.
+	StableTimestamp, PreferredTimestamp Maximum[uint64]
+	// SnapshotCheckpoint is the greatest that this router has committed.
+	SnapshotCheckpoint Maximum[uint64]
+
+	// historyStart is the greatest that a response with this timeline has had.
+	historyStart Maximum[uint64]
+	// lineage has the ancestors, whose checkpoints are final, and then this timeline.
+	lineage []*pb.Timeline
+}
+
+// FindAncestor returns nil unless t descends from the timeline with id.
+func (t *Timeline) FindAncestor(id TimelineID) *pb.Timeline {
+	for _, ancestor := range t.lineage[:max(len(t.lineage), 1)-1] {
+		if bytes.Equal(ancestor.Id, id[:]) {
+			return ancestor
+		}
+	}
+	return nil
+}
+
+// InheritTimestamp lowers a timestamp of the router's previous timeline to one that t has allocated.
+func (t *Timeline) InheritTimestamp(previous *Timeline, timestamp uint64) uint64 {
+	if previous.lineage == nil {
+		return timestamp
+	}
+	return min(timestamp, t.StartTimestamp)
+}
+
+// knownTimeline follows the oracle. Timeline IDs have no order, so another ID from a store shows
+// only that either the store or the router is stale.
+type knownTimeline struct {
+	current atomic.Pointer[Timeline]
+	// mismatchCount counts those reports, and resolvedCount the ones that precede an allocation.
+	mismatchCount atomic.Uint64
+	resolvedCount Maximum[uint64]
+}
+
+// GetTimeline returns the timeline of the router's last timestamp.
+func (r *Router) GetTimeline() *Timeline { return r.timeline.current.Load() }
+
+// ConfirmTimeline returns a timeline that is as recent as every response so far. It needs the
+// coordinators only if a store has reported another timeline or history.
+func (r *Router) ConfirmTimeline(ctx context.Context) (*Timeline, error) {
+	mismatchCount, resolvedCount := r.timeline.mismatchCount.Load(), r.timeline.resolvedCount.Load()
+	if known := r.GetTimeline(); mismatchCount <= resolvedCount && known.lineage != nil && known.historyStart.Load() >= r.GetHistoryStart() {
+		return known, nil
+	}
+	if _, err := r.AllocateTimestamp(ctx); err != nil {
+		return nil, err
+	}
+	r.timeline.resolvedCount.Raise(mismatchCount)
+	return r.GetTimeline(), nil
+}
+
+// reportStoreTimeline must be called before the responses that came with encodedID are used. A
+// store without a timeline has allocated no timestamp, and so serves no read.
+func (r *Router) reportStoreTimeline(encodedID []byte) {
+	if id := decodeTimelineID(encodedID); id != (TimelineID{}) && id != r.GetTimeline().ID {
+		r.timeline.mismatchCount.Add(1)
+	}
+}
+
+// learnTimeline returns the timeline of response, whose request named known. That request began
+// after known was learned, so only a concurrent response can have a later timeline.
+func (r *Router) learnTimeline(known *Timeline, response *pb.TimestampResponse) (*Timeline, error) {
+	responseID := known.ID
+	if lineage := response.Timelines; len(lineage) > 0 {
+		last := lineage[len(lineage)-1]
+		responseID = decodeTimelineID(last.Id)
+		next := &Timeline{ID: responseID, StartTimestamp: last.StartTimestamp, lineage: lineage}
+		next.LastTimestamp.Raise(response.First)
+		next.StableTimestamp.Raise(next.InheritTimestamp(known, known.StableTimestamp.Load()))
+		next.PreferredTimestamp.Raise(next.InheritTimestamp(known, known.PreferredTimestamp.Load()))
+		r.timeline.current.CompareAndSwap(known, next)
+	}
+	current := r.GetTimeline()
+	if current.ID != responseID {
+		return nil, status.Errorf(codes.Unavailable, "timestamp %d is of timeline %s, but a concurrent response had timeline %s", response.First, responseID, current.ID)
+	}
+	current.historyStart.Raise(response.History.GetStartTimestamp())
+	return current, nil
+}

@@ -1,0 +1,28 @@
+package routing
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestDelayedResponseDoesNotRestoreEarlierTimeline(t *testing.T) {
+	router, initial := &Router{}, &Timeline{}
+	router.timeline.current.Store(initial)
+	receive := func(known *Timeline, first uint64, lineage ...*pb.Timeline) error {
+		return router.checkTimestamps(known, &pb.TimestampRequest{Count: 1}, &pb.TimestampResponse{First: first, Timelines: lineage})
+	}
+	require.NoError(t, receive(initial, 900, &pb.Timeline{Id: []byte{1}}))
+	lost := router.GetTimeline()
+	lost.StableTimestamp.Raise(800)
+	require.NoError(t, receive(lost, 501, &pb.Timeline{Id: []byte{2}, StartTimestamp: 500}))
+
+	require.Error(t, receive(lost, 901))
+	require.Error(t, receive(initial, 902, &pb.Timeline{Id: []byte{1}}))
+	require.NoError(t, receive(lost, 502, &pb.Timeline{Id: []byte{2}, StartTimestamp: 500}))
+	current := router.GetTimeline()
+	require.Equal(t, TimelineID{2}, current.ID)
+	require.Equal(t, []uint64{502, 500}, []uint64{router.GetLastTimestamp(), current.StableTimestamp.Load()})
+}
