@@ -28,6 +28,8 @@ type Status struct {
 	Shards       []ShardStatus       `json:"shards"`
 	Workers      []WorkerStatus      `json:"workers"`
 	LinkFaults   []LinkFault         `json:"link_faults"`
+	// CoordinatorTolerance is what the coordinators tolerate while all their voters run.
+	CoordinatorTolerance FaultTolerance `json:"coordinator_tolerance"`
 	// IsLeaderNew reports that the coordinators' leader may not have heard from every
 	// running store and worker yet.
 	IsLeaderNew bool `json:"leader_is_new"`
@@ -37,6 +39,23 @@ type Status struct {
 	Pins []PinStatus `json:"pins,omitempty"`
 	// Events sums the Events of the stores.
 	Events map[string]uint64 `json:"events"`
+}
+
+// FaultTolerance counts the simultaneous faults that a group of VoterCount members survives.
+type FaultTolerance struct {
+	VoterCount int `json:"voters"`
+	DownCount  int `json:"down"`
+	// RollbackCount counts further members that resume from a snapshot of their memory.
+	RollbackCount int `json:"rollbacks"`
+}
+
+func newFaultTolerance(membership *pb.Membership) FaultTolerance {
+	voterCount := membership.GetVoterSetSize()
+	tolerance := FaultTolerance{VoterCount: voterCount, DownCount: (voterCount - 1) / 2}
+	if membership.ToleratesRollback() {
+		tolerance.RollbackCount = 1
+	}
+	return tolerance
 }
 
 // CoordinatorStatus describes one coordinator.
@@ -180,6 +199,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
+		CoordinatorTolerance: newFaultTolerance(cluster.CoordinatorMembership),
 	}
 	for _, coordinator := range cluster.Coordinators {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, coordinator.StallCause, newProcessUsage(coordinator.Usage)})

@@ -66,7 +66,7 @@ type Cluster struct {
 	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on. Zero
 	// selects the number of stores that ran at RebuildCoordinators, or 1. A negative value omits the flag.
 	RebuildStoreCount int
-	// LostCoordinators has the addresses that a coordinator gets as --declare-lost at its start.
+	// LostCoordinators has the addresses that a coordinator gets as --declare-lost, with --accept-data-loss, at its start.
 	LostCoordinators []string
 
 	t       testing.TB
@@ -197,7 +197,7 @@ func (c *Cluster) newLogger(nodeName string) *slog.Logger {
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {
 	return coordinator.Run(ctx, coordinator.Config{
 		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
-		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock,
+		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock, AcceptsDataLoss: len(c.LostCoordinators)+len(c.formerCoordinators) > 0,
 		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
 	})
 }

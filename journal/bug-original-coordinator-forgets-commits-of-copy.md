@@ -6,6 +6,6 @@
 
 **Cause:** C never saw the incarnation of the copy, and alone confirms the proof of the original. No store had heard of the commit.
 
-**Not fixed.** B and C have the same state as in a history in which the copy never ran and A crashed. They can tell the two apart only by waiting for A, which would stop every group that restarts while one member is down. The alternative is to remove `--declare-lost`, without which a group whose member has lost its disk can wait without limit. No code was tried.
+**Fix:** `--declare-lost` excused a voter without fencing it. A copy now [recovers from a blocking set](coordinator-recovery.md) and registers its incarnation with each member of it. The original asks a quorum less itself, and those two sets intersect. So groups of four and six need no flag, and the original is refused its proof. The flag remains for a power failure after which a member stays down. It needs `--accept-data-loss`, whose message names this case, and starts a new timeline.
 
-**Test:** `TestOriginalOfCoordinatorCopyWithLostPeerAllocatesNoShardIDTwice`, marked as expected to fail.
+**Test:** `TestOriginalOfCoordinatorCopyAllocatesNoShardIDTwice`, for three, four and six members.

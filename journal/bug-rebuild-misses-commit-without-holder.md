@@ -6,6 +6,6 @@
 
 **Cause:** only the [commit registry](bug-rebuild-empties-commit-registry.md) of the former coordinators knew of the commit.
 
-**Not fixed.** Every surviving disk is the same as in a history in which the cluster stopped at the time of the copy. A rule that refuses this rebuild also refuses that valid one. No code was tried.
+**Fix:** [no rule can keep the commit](fault-model-limits.md), so the bug was the silence, and the manual's "no row is lost". `--rebuild-from` is now refused without `--accept-data-loss`, with a message that says what may be dropped. The leader logs each shard's last commit. `up` rebuilt its coordinators by itself on an old copy, and now needs the flag too.
 
-**Test:** `TestRebuildOnCopyOfOnlyHolderServesNoOldValue`, marked as expected to fail.
+**Tests:** `TestCoordinatorRefusesLossThatIsNotAccepted`, `TestRebuildOnCopyOfOnlyHolderStartsNewHistory`, `TestClusterStartsNewHistoryOnCopyOfEarlierRun`.

@@ -12,9 +12,9 @@
 
 **Cost:** one file write when a store stops. Coordinators that were restored from copies must be rebuilt even if the stores were stopped.
 
-## What stays open
+## What that left open
 
-`restored-coordinator-forgets-last-commits` (`TestRestoredCoordinatorAllocatesNoShardIDTwice`) remains for commits since the last heartbeat, since a killed store's last write, or while no store ran. The leader also answers until a store that knows reaches it.
+The loss remained for commits since the last heartbeat, since a killed store's last write, or while no store ran. The leader also answers until a store that knows reaches it.
 
 Let A and B commit, B return to its snapshot, and A stop. B and C hold what they hold if A has merely stopped, when they must go on. Only a third record on the stores could tell. The stores that take it must meet those that the next leader asks, so one of the two sets is at least half of the stores.
 
@@ -22,3 +22,9 @@ That was tried in its weakest form: while a coordinator is down, or with fewer t
 
 - Timestamps and elections need commits. So with half of the stores down, the shards on the other half stop too, until an operator declares the first half lost. Today they go on.
 - That `declare-lost` is a commit which no such set can record. The running nodes hold the same whether the silent stores have recorded a forgotten commit or not, so the gap would remain in exactly those outages.
+
+## Fix
+
+That argument holds for 2f + 1 members only. [Groups of four and six](even-coordinator-groups.md) survive one restored member with no store's help. The stores' check stays for the odd groups, and a sole coordinator without a restart record starts a new timeline; [the limits](fault-model-limits.md) has the proof that they can do no more.
+
+**Tests:** `TestEvenCoordinatorGroupSurvivesResumedFollower`, `TestResumedLeadingCoordinatorRespondsOnlyInLaterTerm`.

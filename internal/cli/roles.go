@@ -43,10 +43,10 @@ func newCoordinatorCommand() *cobra.Command {
 	command := newNodeCommand(&cobra.Command{
 		Use:   "coordinator --data-dir D",
 		Short: "Run a coordinator: timestamps, shard map and membership",
-		Long: `Run one coordinator. A cluster has three or five, each started with the same
+		Long: `Run one coordinator. Run six, two in each zone, and start each with the same
 --coordinators list, which includes its own advertised address. Without the list,
 it is the only coordinator.`,
-		Example: "  cutwater coordinator --data-dir /var/lib/cutwater --listen 10.0.0.1:7401 \\\n    --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater coordinator --data-dir /var/lib/cutwater --listen 10.0.0.1:7401 --tls-dir tls/node \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401,10.0.0.4:7401,10.0.0.5:7401,10.0.0.6:7401",
 	}, true, func(ctx context.Context, options nodeOptions) error {
 		if err := completeNodeConfig(&config.Node, options); err != nil {
 			return err
@@ -66,10 +66,14 @@ it is the only coordinator.`,
 				return newUsageError("--declare-lost %s is not another coordinator of --coordinators", address)
 			}
 		}
+		if err := config.CheckDataLossIsAccepted(); err != nil {
+			return usageError{err}
+		}
 		return coordinator.Run(ctx, config)
 	})
 	command.Flags().StringSliceVar(&config.LostPeers, "declare-lost", nil, "`addresses` of coordinators that are down, and that this restart need not wait for")
 	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; found a group that takes over their stores")
+	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "allow --rebuild-from and --declare-lost, which can drop commits, and start a new timeline")
 	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
 	addStatefulNodeFlags(command, &config.Node)
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")
@@ -83,7 +87,7 @@ func newStoreCommand() *cobra.Command {
 		Use:     "store --data-dir D --coordinators ADDRESSES",
 		Short:   "Run a store: replicas of shards",
 		Long:    "Run one store. With an empty data directory, it joins the cluster as a new store.",
-		Example: "  cutwater store --data-dir /var/lib/cutwater --listen 10.0.1.1:7404 --name store-1 \\\n    --failure-domain rack-1 --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater store --data-dir /var/lib/cutwater --listen 10.0.1.1:7404 --name store-1 \\\n    --failure-domain rack-1 --tls-dir tls/node --coordinators $CUTWATER_COORDINATORS",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		if err := completeNodeConfig(&config.Node, options); err != nil {
 			return err
@@ -103,7 +107,7 @@ func newWorkerCommand() *cobra.Command {
 		Use:     "worker --coordinators ADDRESSES",
 		Short:   "Run a worker: updates the views from changed pages",
 		Long:    "Run one worker. It has no state; run as many as the load needs.",
-		Example: "  cutwater worker --tls-dir tls/node --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater worker --tls-dir tls/node --coordinators $CUTWATER_COORDINATORS",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		observerOptions.Name, observerOptions.Logger, observerOptions.Metrics = options.name, options.logger, options.monitor.Registry
 		observerOptions.MemoryBytes = options.budget.GetBytes()
@@ -131,7 +135,7 @@ func newGatewayCommand() *cobra.Command {
 		Use:     "gateway --coordinators ADDRESSES",
 		Short:   "Run a gateway: the HTTP API for ingest and queries",
 		Long:    "Run one gateway. It has no state. With --tls-dir it serves HTTPS and requires tokens.",
-		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401",
+		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators $CUTWATER_COORDINATORS",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		config.Coordinators, config.Logger, config.Monitor = options.coordinators, options.logger, options.monitor
 		config.DialOptions, config.MemoryBudget = options.newClientDialOptions(), options.budget

@@ -100,6 +100,9 @@ func addNodeRows(rows table, cluster *client.Status) {
 		}
 		rows.addRow(coordinator.Address, state)
 	}
+	if tolerance := cluster.CoordinatorTolerance; tolerance.VoterCount > 0 {
+		rows.addRow(fmt.Sprintf("The group of %d tolerates %d down, and %d resumed from a memory snapshot.", tolerance.VoterCount, tolerance.DownCount, tolerance.RollbackCount))
+	}
 	rows.addRow()
 	rows.addRow("STORE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "FAILURE DOMAIN")
 	for _, store := range cluster.Stores {

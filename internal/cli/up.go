@@ -51,6 +51,7 @@ are in D/logs.`,
 	addLogLevelFlag(command, &config.LogLevel, "level of the logs of the nodes")
 	command.Flags().BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	command.Flags().BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)
+	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "if D is an old copy, continue from it in a new timeline")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the content of cluster.json once the cluster serves")
 	return command
 }

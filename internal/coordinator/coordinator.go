@@ -1,6 +1,6 @@
 // Package coordinator is the node that allocates timestamps and keeps the
 // cluster's metadata: the stores, the shard map and the garbage collection safe
-// point. Three or five coordinators form one Raft group. Rows never pass through it.
+// point. The coordinators form one Raft group. Rows never pass through it.
 package coordinator
 
 import (
@@ -42,6 +42,9 @@ type Config struct {
 	// RebuildStoreCount is how many stores with data a rebuild waits for. No rebuild ends while it
 	// is zero on every coordinator.
 	RebuildStoreCount int
+	// AcceptsDataLoss allows RebuildFrom and LostPeers, and lets a restarted coordinator recover
+	// without the voters for which Peers has no address left. Each starts a new timeline.
+	AcceptsDataLoss bool
 	// ReplicaCount is the number of replicas of each shard. The default is 3.
 	ReplicaCount int
 	// Retention is how long a snapshot stays readable. The default is 10 minutes.
@@ -85,6 +88,9 @@ type coordinator struct {
 
 // Run runs a coordinator until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
+	if err := config.CheckDataLossIsAccepted(); err != nil {
+		return err
+	}
 	config.ReplicaCount = cmp.Or(config.ReplicaCount, 3)
 	config.SplitLoad, config.MergeDelay = cmp.Or(config.SplitLoad, 300_000), cmp.Or(config.MergeDelay, 30*time.Second)
 	config.Retention = cmp.Or(config.Retention, 10*time.Minute)
@@ -136,9 +142,6 @@ func (c *coordinator) run() (err error) {
 		return err
 	}
 	if err := c.registerIncarnation(); err != nil {
-		return err
-	}
-	if err := c.RestartRecord.MarkPossibleRollback(); err != nil {
 		return err
 	}
 	c.host = c.NewHost(recoveryOwner{c}, nil, c.fetchMembership)

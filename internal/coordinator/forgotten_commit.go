@@ -94,7 +94,7 @@ func (l *leader) checkReportedPosition(position *pb.CoordinatorPosition) error {
 	}
 	// A deposed leader may lack the entry without any loss.
 	if l.confirm() == nil {
-		l.FailWithLostWrites(fmt.Errorf("a store has seen the commit of entry %d in term %d, which the coordinators have forgotten; rebuild them with --rebuild-from",
+		l.FailWithLostWrites(fmt.Errorf("a store has seen the commit of entry %d in term %d, which the coordinators have forgotten; rebuild them with --rebuild-from and --accept-data-loss",
 			position.Index, position.Term))
 	}
 	return errNotLeader

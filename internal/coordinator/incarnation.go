@@ -69,6 +69,10 @@ func (c *coordinator) RegisterPeerIncarnation(_ context.Context, request *pb.Inc
 		return nil, status.Errorf(codes.NotFound, "the request is for node %x, and this is node %x", request.WitnessNodeId, c.GetID())
 	}
 	incarnation, err := c.storePeerIncarnation(request)
+	if err == nil && request.MayDropCommits {
+		// Whichever coordinator is elected with that peer's vote starts a new timeline.
+		err = c.RestartRecord.MarkPossibleRollback()
+	}
 	if err != nil {
 		c.Fail(err)
 		return nil, err
@@ -106,7 +110,9 @@ func (c *coordinator) getWitness(p peer) restart.Witness {
 	return func(incarnation uint64) (uint64, error) {
 		ctx, cancel := context.WithTimeout(c.ctx, peerPollTimeout)
 		defer cancel()
-		response, err := p.client.RegisterPeerIncarnation(ctx, &pb.IncarnationRequest{NodeId: c.GetID(), Incarnation: incarnation, WitnessNodeId: p.identity.NodeId})
+		response, err := p.client.RegisterPeerIncarnation(ctx, &pb.IncarnationRequest{
+			NodeId: c.GetID(), Incarnation: incarnation, WitnessNodeId: p.identity.NodeId, MayDropCommits: c.config.AcceptsDataLoss && c.RestartRecord.HasPossibleRollback(),
+		})
 		return response.GetIncarnation(), err
 	}
 }
@@ -129,6 +135,11 @@ func (c *coordinator) registerIncarnation() error {
 	}
 	if err := c.ResolveRestartClaim(slices.Collect(maps.Values(witnessed))...); err != nil {
 		return err
+	}
+	if !c.RestartRecord.HasInheritedBounds() {
+		if err := c.RestartRecord.MarkPossibleRollback(); err != nil {
+			return err
+		}
 	}
 	for index := range c.config.Peers {
 		if c.config.Peers[index] != c.AdvertiseAddress {

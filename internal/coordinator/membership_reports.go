@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -20,7 +19,7 @@ import (
 // and while it finds no leader it sends its heartbeats to every coordinator of its list.
 
 var errFormerMembership = errors.New("the stores know a later membership of the coordinators, so this data directory is an old copy or that of a retired member; " +
-	"start the current members with their --coordinators or, if their disks are lost, rebuild the group with --rebuild-from")
+	"start the current members with their --coordinators or, if their disks are lost, rebuild the group with --rebuild-from and --accept-data-loss")
 
 // membershipReports is what the stores have told this process about its group.
 type membershipReports struct {
@@ -126,7 +125,7 @@ func (c *coordinator) findStoreWait(r *replica, membership *pb.Membership) *pb.R
 	}
 	return &pb.RecoveryWait{
 		MissingNode: strings.Join(missingNames, ","),
-		Remedy:      fmt.Sprintf("restart the coordinator at %s with: --declare-lost %s", c.AdvertiseAddress, c.chooseAddressToDeclareLost(peers, membership)),
+		Remedy:      c.describeDeclareLost(c.chooseAddressToDeclareLost(peers, membership)),
 	}
 }
 

@@ -101,7 +101,9 @@ func (c *coordinator) listUnlistedAddresses() (addresses []string) {
 type recoveryOwner struct{ *coordinator }
 
 // IsLost excuses no member while it may run at an address that this node's list lacks. That
-// list may have been restored together with the disk.
+// list may have been restored together with the disk, or shortened while the member has a commit.
 func (o recoveryOwner) IsLost(nodeID uint64) bool {
-	return o.coordinator.IsLost(nodeID) && len(o.listUnlistedAddresses()) == 0
+	r := o.replica.Load()
+	hasEnoughAddresses := r != nil && len(o.config.Peers) >= r.getMembership().GetVoterSetSize()
+	return o.coordinator.IsLost(nodeID) && len(o.listUnlistedAddresses()) == 0 && (hasEnoughAddresses || o.config.AcceptsDataLoss)
 }

@@ -250,6 +250,21 @@ func (l *leader) finishRebuild() error {
 		return err
 	}
 	l.oracle.advance(floor)
+	l.logLastCommits()
 	l.Logger.Warn("coordinator state was rebuilt from the stores; declare-lost marks are gone", "generation", rebuild.Generation, "timestamp_floor", floor)
 	return nil
+}
+
+// logLastCommits names, for each shard, the time after which the rebuild may have dropped commits.
+func (l *leader) logLastCommits() {
+	lastTimestamps := map[uint64]uint64{}
+	for _, description := range *l.surveyedStores.Load() {
+		for _, described := range description.Replicas {
+			lastTimestamps[described.State.Shard.Id] = max(lastTimestamps[described.State.Shard.Id], described.State.MaxTimestamp)
+		}
+	}
+	for _, shard := range l.replica.listShards(nil, math.MaxInt) {
+		lastCommitTime := time.UnixMilli(int64(lastTimestamps[shard.Id] >> pb.TimestampCounterBits)).UTC()
+		l.Logger.Info("rebuild continues from a shard's last applied commit", "shard", shard.Id, "start", pb.FormatRowKey(shard.Start), "last_commit", lastCommitTime)
+	}
 }

@@ -25,8 +25,15 @@ func (c *coordinator) describeMissingPeer(nodeID uint64) (addressList, remedy st
 		return fmt.Sprintf("%s (in a peer's --coordinators, but not in that of %s)", strings.Join(unlisted, ","), c.AdvertiseAddress),
 			"restart the peers with the --coordinators of " + c.AdvertiseAddress
 	}
+	if len(addresses) == 0 {
+		return fmt.Sprintf("coordinator %s (not in --coordinators)", formatNodeID(nodeID)), fmt.Sprintf("restart the coordinator at %s with: --accept-data-loss", c.AdvertiseAddress)
+	}
 	addressList = strings.Join(addresses, ",")
-	return addressList, fmt.Sprintf("restart the coordinator at %s with: --declare-lost %s", c.AdvertiseAddress, addressList)
+	return addressList, c.describeDeclareLost(addressList)
+}
+
+func (c *coordinator) describeDeclareLost(addressList string) string {
+	return fmt.Sprintf("restart the coordinator at %s with: --declare-lost %s --accept-data-loss", c.AdvertiseAddress, addressList)
 }
 
 // listStoreWaits returns those in the stores' recent heartbeats, which only the leader has.

@@ -50,6 +50,7 @@ func (l *leader) buildStatus() *pb.ClusterStatus {
 	c := l.coordinator
 	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Pins: l.collector.pins.listHolding(), Workers: l.workers.ListWorkers(time.Now())}
 	cluster.ImportedRestoreTimestamp = l.replica.getImportedRestoreTimestamp()
+	cluster.CoordinatorMembership = l.replica.getMembership()
 	cluster.IsLeaderNew = time.Since(l.startTime) < timing.StoreSuspectTimeout
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	stores, hasReplicas := l.replica.getDirectory().GetStores(), collectMemberNodeIDs(cluster.Shards)

@@ -1795,8 +1795,16 @@ components:
       properties:
         cluster:
           type: object
-          required: [coordinators, stores, shards, workers, link_faults, leader_is_new, safe_point, events]
+          required: [coordinators, coordinator_tolerance, stores, shards, workers, link_faults, leader_is_new, safe_point, events]
           properties:
+            coordinator_tolerance:
+              type: object
+              description: The simultaneous faults that the coordinators survive.
+              required: [voters, down, rollbacks]
+              properties:
+                voters: {type: integer}
+                down: {type: integer, description: Members that are down.}
+                rollbacks: {type: integer, description: Further members that resume from a snapshot of their memory.}
             coordinators: {type: array, items: {$ref: "#/components/schemas/CoordinatorStatus"}}
             stores: {type: array, items: {$ref: "#/components/schemas/StoreStatus"}}
             shards: {type: array, items: {$ref: "#/components/schemas/ShardStatus"}}

@@ -57,14 +57,14 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 	cluster := &Cluster{config: config, directory: directory, ports: ports, credentials: credentials}
 	cluster.stopOnce = sync.OnceValue(cluster.stopNodes)
-	isRolledBack, err := directory.countRun()
+	isRolledBack, err := directory.countRun(config.AcceptsDataLoss)
 	if err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	} else if isRolledBack {
 		config.Logger.Warn(rollbackWarning)
 	}
 	isRebuilding := isPresent(directory.getRebuildPath())
-	if err = cluster.startNodes(ctx, isRebuilding); errors.Is(err, errRolledBack) && !isRebuilding {
+	if err = cluster.startNodes(ctx, isRebuilding); errors.Is(err, errRolledBack) && !isRebuilding && config.AcceptsDataLoss {
 		config.Logger.Warn(rollbackWarning)
 		cluster.stopProcesses()
 		err = cluster.startNodes(ctx, true)

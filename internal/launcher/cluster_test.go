@@ -276,8 +276,8 @@ func TestClusterStartsAfterAllCoordinatorsLostWrites(t *testing.T) {
 			if config.StoreCount > 3 {
 				config.StoreCount = 3
 			}
-			for run := range 2 {
-				cluster = startCluster(t, config)
+			for run, start := range []func(*testing.T, launcher.Config) *launcher.Cluster{startRolledBackCluster, startCluster} {
+				cluster = start(t, config)
 				addInlink(t, cluster.GetEndpoint(), testCase.nextPageNumber+run)
 				require.NoError(t, cluster.Stop())
 				require.DirExists(t, filepath.Join(config.DataDirectory, "former-coordinators", "coordinator-1"))

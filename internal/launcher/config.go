@@ -37,6 +37,8 @@ type Config struct {
 	// DataDirectory holds the directories and logs of the nodes, and cluster.json.
 	// Start creates it if it is missing.
 	DataDirectory string
+	// AcceptsDataLoss lets the cluster continue from a DataDirectory that was rolled back.
+	AcceptsDataLoss bool
 
 	// BasePort is the port of the gateway; the other nodes listen on the loopback
 	// ports that follow it. FindFreeBasePort selects one.

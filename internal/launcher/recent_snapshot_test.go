@@ -49,6 +49,6 @@ func TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
 	}
 
-	require.NoError(t, startCluster(t, config).Stop())
+	require.NoError(t, startRolledBackCluster(t, config).Stop())
 	require.DirExists(t, filepath.Join(config.DataDirectory, "former-coordinators"))
 }

@@ -12,9 +12,9 @@ import (
 )
 
 // Coordinators that have all lost writes show that the data directory was rolled back as a whole.
-// So do stores that have all lost writes of which the coordinators know nothing. The cluster then
-// continues from that state in a new history: its coordinators are rebuilt, and its stores accept
-// the loss.
+// So do stores that have all lost writes of which the coordinators know nothing. With
+// Config.AcceptsDataLoss the cluster continues from that state in a new history: its coordinators
+// are rebuilt, and its stores accept the loss.
 
 const (
 	// rebuildDirectoryName has the directories of the former coordinators until the cluster serves.
@@ -23,7 +23,8 @@ const (
 	formerDirectoryName = "former-coordinators"
 )
 
-var errRolledBack = errors.New("the data directory was rolled back")
+var errRolledBack = errors.New("the data directory is an old copy, which lacks the later commits; put the current directory back, " +
+	"or pass --accept-data-loss to continue without them in a new timeline, which rejects all earlier snapshots, cursors and checkpoints")
 
 // isRollback reports whether the exit of a node with cause shows a rollback. A damaged log, or a
 // store that is older than the coordinators, is left to the operator.
@@ -82,7 +83,7 @@ func (d *dataDirectory) prepareRebuild(nodes []*node, coordinators []string) err
 		}
 	}
 	for _, supervised := range nodes[:coordinatorCount] {
-		supervised.arguments = appendFlag(supervised.arguments, "rebuild-from", strings.Join(coordinators, ","))
+		supervised.arguments = appendFlag(append(supervised.arguments, "--accept-data-loss"), "rebuild-from", strings.Join(coordinators, ","))
 		supervised.arguments = appendFlag(supervised.arguments, "rebuild-store-count", storeCount)
 		path, formerPath := supervised.process.DataDirectory, filepath.Join(d.getRebuildPath(), supervised.process.Name)
 		if isPresent(formerPath) {

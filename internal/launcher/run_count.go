@@ -53,8 +53,9 @@ func readRunCount(path string, defaultID uint64) (runCount, error) {
 }
 
 // countRun reports whether the directory has missed a run at its path since this machine booted.
-// It then marks the directory for a rebuild. Like a restart record, the count in memory is optional.
-func (d *dataDirectory) countRun() (isRolledBack bool, err error) {
+// It then marks the directory for a rebuild or, without acceptsDataLoss, fails and changes nothing.
+// Like a restart record, the count in memory is optional.
+func (d *dataDirectory) countRun(acceptsDataLoss bool) (isRolledBack bool, err error) {
 	stored, err := readRunCount(filepath.Join(d.path, runCountFileName), d.chooseID())
 	absolutePath, pathErr := filepath.Abs(d.path)
 	if err := errors.Join(err, pathErr); err != nil {
@@ -65,6 +66,9 @@ func (d *dataDirectory) countRun() (isRolledBack bool, err error) {
 	if recordErr == nil {
 		recorded, err := readRunCount(recordPath, stored.DirectoryID)
 		if isRolledBack = err == nil && recorded.Count > stored.Count; isRolledBack {
+			if !acceptsDataLoss {
+				return true, errRolledBack
+			}
 			if err := os.MkdirAll(d.getRebuildPath(), 0o700); err != nil {
 				return false, err
 			}

@@ -37,6 +37,20 @@ func requireRebuildOnCopy(t *testing.T, prepareDirectory func(dataDirectory stri
 
 	require.NoError(t, os.RemoveAll(config.DataDirectory))
 	require.NoError(t, os.Rename(copyDirectory, config.DataDirectory))
-	require.NoError(t, startCluster(t, config).Stop())
+	require.NoError(t, startRolledBackCluster(t, config).Stop())
 	require.DirExists(t, formerPath)
+}
+
+// startRolledBackCluster requires that each start is refused until it accepts the loss.
+func startRolledBackCluster(t *testing.T, config launcher.Config) *launcher.Cluster {
+	t.Helper()
+	for range 2 {
+		cluster, err := launcher.Start(t.Context(), config)
+		if err == nil {
+			require.NoError(t, cluster.Stop())
+		}
+		require.ErrorContains(t, err, "pass --accept-data-loss")
+	}
+	config.AcceptsDataLoss = true
+	return startCluster(t, config)
 }

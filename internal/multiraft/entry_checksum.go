@@ -199,7 +199,8 @@ func (g *Group) rejectConflict(message *pb.RaftMessage) (isRejected bool) {
 	switch {
 	case !exists:
 	case isVoteRequest(message):
-		g.logger.Warn("no vote for a candidate that has another entry at the same term and index; a leader has resumed from a snapshot of its memory; start all replicas",
+		g.logger.Warn("no vote for a candidate that has another entry at the same term and index; a leader has resumed from a snapshot of its memory; "+
+			"start all replicas and, if the coordinators still elect no leader, rebuild them with --rebuild-from and --accept-data-loss",
 			"candidate", message.From, "term", position.Term, "index", position.Index)
 	case message.Term == position.Term:
 		g.endResumedLeadership(position)

@@ -165,7 +165,7 @@ func (n *Node) CheckLostWrites() error {
 	if loss == nil {
 		return nil
 	}
-	message, remedy := LostWritesMessage, "rebuild the coordinators with --rebuild-from"
+	message, remedy := LostWritesMessage, "rebuild the coordinators with --rebuild-from and --accept-data-loss"
 	if n.identity.Role == "store" {
 		if loss.IsOnlyInRecord {
 			message += ConsistentCopyMessage

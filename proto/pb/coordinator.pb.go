@@ -2239,8 +2239,10 @@ type IncarnationRequest struct {
 	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The coordinator that must answer RegisterPeerIncarnation.
 	WitnessNodeId uint64 `protobuf:"fixed64,3,opt,name=witness_node_id,json=witnessNodeId,proto3" json:"witness_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The coordinator has --accept-data-loss, and its directory may be an old copy.
+	MayDropCommits bool `protobuf:"varint,300,opt,name=may_drop_commits,json=mayDropCommits,proto3" json:"may_drop_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IncarnationRequest) Reset() {
@@ -2292,6 +2294,13 @@ func (x *IncarnationRequest) GetWitnessNodeId() uint64 {
 		return x.WitnessNodeId
 	}
 	return 0
+}
+
+func (x *IncarnationRequest) GetMayDropCommits() bool {
+	if x != nil {
+		return x.MayDropCommits
+	}
+	return false
 }
 
 type IncarnationResponse struct {
@@ -2469,7 +2478,8 @@ type ClusterStatus struct {
 	LinkFaults []*LinkFault  `protobuf:"bytes,70,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
 	History    *History      `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
 	// Stores and workers may not have reported to this leader yet.
-	IsLeaderNew bool `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
+	IsLeaderNew           bool        `protobuf:"varint,43,opt,name=is_leader_new,json=isLeaderNew,proto3" json:"is_leader_new,omitempty"`
+	CoordinatorMembership *Membership `protobuf:"bytes,300,opt,name=coordinator_membership,json=coordinatorMembership,proto3" json:"coordinator_membership,omitempty"`
 	// As in CoordinatorState.
 	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	unknownFields            protoimpl.UnknownFields
@@ -2567,6 +2577,13 @@ func (x *ClusterStatus) GetIsLeaderNew() bool {
 		return x.IsLeaderNew
 	}
 	return false
+}
+
+func (x *ClusterStatus) GetCoordinatorMembership() *Membership {
+	if x != nil {
+		return x.CoordinatorMembership
+	}
+	return nil
 }
 
 func (x *ClusterStatus) GetImportedRestoreTimestamp() uint64 {
@@ -3722,11 +3739,12 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"membership\x12!\n" +
 	"\fis_confirmed\x18\x02 \x01(\bR\visConfirmed\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"w\n" +
+	"cluster_id\x18\x03 \x01(\x06R\tclusterId\"\xa2\x01\n" +
 	"\x12IncarnationRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12&\n" +
-	"\x0fwitness_node_id\x18\x03 \x01(\x06R\rwitnessNodeId\"7\n" +
+	"\x0fwitness_node_id\x18\x03 \x01(\x06R\rwitnessNodeId\x12)\n" +
+	"\x10may_drop_commits\x18\xac\x02 \x01(\bR\x0emayDropCommits\"7\n" +
 	"\x13IncarnationResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\"\xa5\x01\n" +
 	"\x10PeerIncarnations\x12P\n" +
@@ -3738,7 +3756,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xef\x03\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xbd\x04\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -3751,7 +3769,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vlink_faults\x18F \x03(\v2\x13.cutwater.LinkFaultR\n" +
 	"linkFaults\x12+\n" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
-	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\x12=\n" +
+	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\x12L\n" +
+	"\x16coordinator_membership\x18\xac\x02 \x01(\v2\x14.cutwater.MembershipR\x15coordinatorMembership\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
@@ -4023,89 +4042,90 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	19,  // 42: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
 	58,  // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
 	55,  // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	3,   // 45: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 46: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 47: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	46,  // 48: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 49: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 50: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 51: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	57,  // 52: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 53: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	56,  // 54: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 55: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	47,  // 56: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	48,  // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	40,  // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	49,  // 59: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	59,  // 60: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	60,  // 61: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	61,  // 62: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	56,  // 63: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	39,  // 64: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	50,  // 65: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,   // 66: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	56,  // 67: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 68: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	51,  // 69: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	62,  // 70: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	40,  // 71: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	29,  // 72: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	59,  // 73: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	59,  // 74: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	60,  // 75: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	56,  // 76: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	39,  // 77: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	63,  // 78: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,   // 79: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	64,  // 80: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 81: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 82: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	14,  // 83: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 84: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 85: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	20,  // 86: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	59,  // 87: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	65,  // 88: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 89: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 90: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 91: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 92: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	26,  // 93: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	62,  // 94: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	27,  // 95: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 96: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	66,  // 97: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	29,  // 98: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	29,  // 99: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 100: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,   // 101: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	67,  // 102: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 103: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 104: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	15,  // 105: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 106: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 107: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,   // 108: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 109: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	68,  // 110: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 111: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 112: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 113: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 114: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	26,  // 115: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	69,  // 116: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	27,  // 117: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	28,  // 118: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 119: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	30,  // 120: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	30,  // 121: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	33,  // 122: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	101, // [101:123] is the sub-list for method output_type
-	79,  // [79:101] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	57,  // 45: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	3,   // 46: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 47: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 48: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	46,  // 49: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 50: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 51: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 52: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	57,  // 53: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 54: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	56,  // 55: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 56: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	47,  // 57: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
+	48,  // 58: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	40,  // 59: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	49,  // 60: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
+	59,  // 61: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	60,  // 62: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	61,  // 63: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	56,  // 64: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	39,  // 65: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	50,  // 66: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,   // 67: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	56,  // 68: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 69: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	51,  // 70: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
+	62,  // 71: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	40,  // 72: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	29,  // 73: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
+	59,  // 74: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	59,  // 75: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	60,  // 76: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	56,  // 77: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	39,  // 78: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	63,  // 79: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,   // 80: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	64,  // 81: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 82: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 83: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	14,  // 84: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 85: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 86: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	20,  // 87: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	59,  // 88: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	65,  // 89: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 90: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 91: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 92: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 93: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	26,  // 94: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
+	62,  // 95: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	27,  // 96: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 97: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	66,  // 98: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	29,  // 99: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
+	29,  // 100: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 101: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,   // 102: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	67,  // 103: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 104: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 105: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	15,  // 106: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 107: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 108: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,   // 109: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 110: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	68,  // 111: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 112: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 113: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 114: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 115: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	26,  // 116: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
+	69,  // 117: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	27,  // 118: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	28,  // 119: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 120: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	30,  // 121: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
+	30,  // 122: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	33,  // 123: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	102, // [102:124] is the sub-list for method output_type
+	80,  // [80:102] is the sub-list for method input_type
+	80,  // [80:80] is the sub-list for extension type_name
+	80,  // [80:80] is the sub-list for extension extendee
+	0,   // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

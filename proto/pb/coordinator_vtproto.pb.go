@@ -735,6 +735,7 @@ func (m *IncarnationRequest) CloneVT() *IncarnationRequest {
 	r.NodeId = m.NodeId
 	r.Incarnation = m.Incarnation
 	r.WitnessNodeId = m.WitnessNodeId
+	r.MayDropCommits = m.MayDropCommits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -814,6 +815,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.SafePoint = m.SafePoint
 	r.History = m.History.CloneVT()
 	r.IsLeaderNew = m.IsLeaderNew
+	r.CoordinatorMembership = m.CoordinatorMembership.CloneVT()
 	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	if rhs := m.Coordinators; rhs != nil {
 		tmpContainer := make([]*CoordinatorStatus, len(rhs))
@@ -2253,6 +2255,9 @@ func (this *IncarnationRequest) EqualVT(that *IncarnationRequest) bool {
 	if this.WitnessNodeId != that.WitnessNodeId {
 		return false
 	}
+	if this.MayDropCommits != that.MayDropCommits {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2456,6 +2461,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 		}
 	}
 	if this.ImportedRestoreTimestamp != that.ImportedRestoreTimestamp {
+		return false
+	}
+	if !this.CoordinatorMembership.EqualVT(that.CoordinatorMembership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5074,6 +5082,18 @@ func (m *IncarnationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayDropCommits {
+		i--
+		if m.MayDropCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.WitnessNodeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WitnessNodeId))
@@ -5269,6 +5289,18 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CoordinatorMembership != nil {
+		size, err := m.CoordinatorMembership.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedRestoreTimestamp))
@@ -7132,6 +7164,9 @@ func (m *IncarnationRequest) SizeVT() (n int) {
 	if m.WitnessNodeId != 0 {
 		n += 9
 	}
+	if m.MayDropCommits {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7246,6 +7281,10 @@ func (m *ClusterStatus) SizeVT() (n int) {
 	}
 	if m.ImportedRestoreTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedRestoreTimestamp))
+	}
+	if m.CoordinatorMembership != nil {
+		l = m.CoordinatorMembership.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12789,6 +12828,26 @@ func (m *IncarnationRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDropCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDropCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13515,6 +13574,42 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorMembership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CoordinatorMembership == nil {
+				m.CoordinatorMembership = &Membership{}
+			}
+			if err := m.CoordinatorMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21513,6 +21608,26 @@ func (m *IncarnationRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.WitnessNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDropCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDropCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22251,6 +22366,42 @@ func (m *ClusterStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoordinatorMembership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CoordinatorMembership == nil {
+				m.CoordinatorMembership = &Membership{}
+			}
+			if err := m.CoordinatorMembership.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

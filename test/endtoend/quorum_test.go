@@ -144,16 +144,16 @@ func TestRebuildOfCoordinatorsAfterLossOfMajority(t *testing.T) {
 	rebuildFlag := "--rebuild-from=" + d.joinCoordinatorAddresses()
 	first, survivor := d.coordinators[0], d.coordinators[2]
 	first.deleteData()
-	first.start(rebuildFlag)
+	first.start("--accept-data-loss", rebuildFlag)
 	first.requireFailure("is running; a rebuild is only for")
 
 	d.coordinators[1].deleteData()
 	survivor.stop(syscall.SIGKILL)
-	survivor.start(rebuildFlag)
+	survivor.start("--accept-data-loss", rebuildFlag)
 	survivor.requireFailure("a rebuild needs an empty data directory")
 	require.NoError(t, os.Rename(survivor.getDataDirectory(), survivor.getDataDirectory()+".former"))
 	for _, coordinator := range d.coordinators {
-		coordinator.start(rebuildFlag, "--rebuild-store-count=3")
+		coordinator.start("--accept-data-loss", rebuildFlag, "--rebuild-store-count=3")
 	}
 	// No other process restarts.
 	waitUntilReady(d.coordinators...)
@@ -176,14 +176,14 @@ func TestRebuildOfCoordinatorsAtNewAddressesStopsFormerGroup(t *testing.T) {
 	for _, coordinator := range d.coordinators {
 		coordinator.name += "-new"
 	}
-	d.coordinators[0].start("--rebuild-from", formerAddresses)
+	d.coordinators[0].start("--accept-data-loss", "--rebuild-from", formerAddresses)
 	d.coordinators[0].requireFailure("is running; a rebuild is only for")
 
 	for _, p := range slices.Concat(former, d.listProcesses()) {
 		p.stop(syscall.SIGKILL)
 	}
 	// One member with the flag is enough.
-	d.coordinators[0].start("--rebuild-from", formerAddresses, "--rebuild-store-count=3")
+	d.coordinators[0].start("--accept-data-loss", "--rebuild-from", formerAddresses, "--rebuild-store-count=3")
 	startProcesses(d.listProcesses()[1:]...)
 	waitUntilReady(d.listProcesses()...)
 	d.requireGeneratedCrawl(t, *seedFlag, quorumChangeCount)
@@ -209,7 +209,7 @@ func TestDeclarationsEndTheWaitOfRestartedReplicas(t *testing.T) {
 		p.cutPower()
 	}
 	for _, coordinator := range d.coordinators[:2] {
-		coordinator.start("--declare-lost", d.coordinators[2].address)
+		coordinator.start("--accept-data-loss", "--declare-lost", d.coordinators[2].address)
 	}
 	running := slices.Concat(d.stores[:2], d.workers, d.gateways)
 	startProcesses(running...)

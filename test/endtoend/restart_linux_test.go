@@ -66,7 +66,7 @@ func TestWaitAfterPowerFailureNamesMissingNodeAndCommand(t *testing.T) {
 	}
 	running := slices.Concat(d.coordinators[:2], d.stores[:2], d.gateways[:1])
 	startProcesses(running...)
-	remedy := "--declare-lost " + d.coordinators[2].address
+	remedy := "--declare-lost " + d.coordinators[2].address + " --accept-data-loss"
 	d.coordinators[0].requireReportedWait(remedy)
 
 	for _, coordinator := range d.coordinators[:2] {

@@ -10,15 +10,16 @@ import (
 // possibleRollbackID names no replica. Its slot holds the result of HasPossibleRollback.
 var possibleRollbackID = raftlog.ID{Group: math.MaxUint64 - 1}
 
-// MarkPossibleRollback sets the result of HasPossibleRollback, unless this run has inherited bounds.
-// It must follow ResolveClaim and precede the start of any replica.
-func (r *Record) MarkPossibleRollback() error {
+// HasInheritedBounds reports whether an earlier run has left any. It must follow ResolveClaim and
+// precede the start of any replica.
+func (r *Record) HasInheritedBounds() bool {
 	r.mutex.Lock()
-	hasInheritedBounds := len(r.replicas) > 0
-	r.mutex.Unlock()
-	if hasInheritedBounds {
-		return nil
-	}
+	defer r.mutex.Unlock()
+	return len(r.replicas) > 0
+}
+
+// MarkPossibleRollback sets the result of HasPossibleRollback.
+func (r *Record) MarkPossibleRollback() error {
 	return r.PutBounds(possibleRollbackID, recovery.Bounds{})
 }
 

@@ -3,22 +3,18 @@ package rollback
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
 	storednode "github.com/cutwater/cutwater/internal/node"
-	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -113,80 +109,26 @@ func TestCoordinatorsExitIfStoreKnowsForgottenCommit(t *testing.T) {
 // The store reports the position that the forgotten part of a resumed leader's run would have sent:
 // the leader's term ID, an index that the log has reached again, and another checksum.
 func TestResumedCoordinatorExitsIfItsLogHasGrownBack(t *testing.T) {
-	t.Parallel()
-	for _, isTruncated := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isTruncated=%t", isTruncated), func(t *testing.T) {
-			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				var lastSent, forgotten atomic.Pointer[pb.CoordinatorPosition]
-				f := fixture.Start(t, clustertest.Options{StoreCount: 1}, grpc.WithChainUnaryInterceptor(func(
-					ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-				) error {
-					if heartbeat, isHeartbeat := request.(*pb.HeartbeatRequest); isHeartbeat {
-						heartbeat.CoordinatorPosition = cmp.Or(forgotten.Load(), heartbeat.CoordinatorPosition)
-						lastSent.Store(heartbeat.CoordinatorPosition)
-					}
-					return invoke(ctx, method, request, response, connection, options...)
-				}))
-				f.SetCell(fixture.LeftRow, "value")
-				f.AdvanceTime(2 * time.Second)
-				position := lastSent.Load().CloneVT()
-				require.NotZero(t, position.GetChecksum())
-				position.Checksum++
-				f.AllocateShardID()
-				if isTruncated {
-					truncateCoordinatorLog(f)
-				}
-				forgotten.Store(position)
-				f.AdvanceTime(fixture.ElectionDuration)
-				hasExited := f.CoordinatorNodes[0].HasExited()
-				if isTruncated {
-					knownbug.ExpectFailure(t, "restored-coordinator-forgets-last-commits", func(t require.TestingT) { require.True(t, hasExited) })
-				}
-				require.True(t, hasExited)
-				require.ErrorContains(t, f.CoordinatorNodes[0].WaitForExit(), "--rebuild-from")
-			})
-		})
-	}
-}
-
-// truncateCoordinatorLog appends several times the coordinators' log retention, with no effect on a shard.
-func truncateCoordinatorLog(f *fixture.Fixture) {
-	const unusedShardID, holderCount, commandCount = 1 << 40, 100_000, 16
-	holders := slices.Repeat([]*pb.Member{{NodeId: 1, ReplicaId: 1}}, holderCount)
-	for range commandCount {
-		registerCommit(f, &pb.CommitRegistration{ShardId: unusedShardID, Nonce: 1, Term: 1, Holders: holders})
-		f.AdvanceTime(time.Second)
-	}
-}
-
-// No store hears of the commit, so the nodes that run hold what they would hold without it.
-func TestRestoredCoordinatorAllocatesNoShardIDTwice(t *testing.T) {
-	t.Parallel()
-	for name, test := range map[string]struct {
-		coordinatorCount int
-		rollBack         func(*fixture.Fixture) (shardID uint64)
-	}{
-		"snapshot with memory": {3, func(f *fixture.Fixture) uint64 { return rollBackCoordinatorWithMemory(f, func() {}) }},
-		"sole coordinator after a reboot": {1, func(f *fixture.Fixture) uint64 {
-			node := f.CoordinatorNodes[0]
-			disk, shardID := node.CopyDisk(), f.AllocateShardID()
-			node.Kill()
-			node.Disk, node.Memory = disk, vfs.NewMem()
-			node.Start()
-			return shardID
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := fixture.Start(t, clustertest.Options{CoordinatorCount: test.coordinatorCount, StoreCount: 1})
-				f.StoreNodes[0].Stop()
-				shardID := test.rollBack(f)
-				f.AdvanceTime(fixture.ElectionDuration)
-				response, err := routing.CallCoordinator(f.NewDeadline(fixture.ElectionDuration), f.Router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
-				knownbug.ExpectFailure(t, "restored-coordinator-forgets-last-commits", func(t require.TestingT) {
-					require.True(t, err != nil || response.ShardId > shardID, "shard ID %d was allocated twice", shardID)
-				})
-			})
-		})
-	}
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var lastSent, forgotten atomic.Pointer[pb.CoordinatorPosition]
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1}, grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			if heartbeat, isHeartbeat := request.(*pb.HeartbeatRequest); isHeartbeat {
+				heartbeat.CoordinatorPosition = cmp.Or(forgotten.Load(), heartbeat.CoordinatorPosition)
+				lastSent.Store(heartbeat.CoordinatorPosition)
+			}
+			return invoke(ctx, method, request, response, connection, options...)
+		}))
+		f.SetCell(fixture.LeftRow, "value")
+		f.AdvanceTime(2 * time.Second)
+		position := lastSent.Load().CloneVT()
+		require.NotZero(t, position.GetChecksum())
+		position.Checksum++
+		f.AllocateShardID()
+		forgotten.Store(position)
+		f.AdvanceTime(fixture.ElectionDuration)
+		require.True(t, f.CoordinatorNodes[0].HasExited())
+		require.ErrorContains(t, f.CoordinatorNodes[0].WaitForExit(), "--rebuild-from")
+	})
 }

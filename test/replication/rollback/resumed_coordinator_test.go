@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -217,5 +218,14 @@ func TestThreeCoordinatorsGrowToSix(t *testing.T) {
 		g.ResizeCoordinators(nodes)
 		killNodes(nodes[:2]...)
 		require.Greater(g.T, g.AllocateShardID(), shardID)
+	})
+}
+
+func TestStatusReportsCoordinatorTolerance(t *testing.T) {
+	expected := map[int]client.FaultTolerance{3: {VoterCount: 3, DownCount: 1}, 6: {VoterCount: 6, DownCount: 2, RollbackCount: 1}}
+	runForGroupSizes(t, []int{3, 6}, func(g coordinatorGroup) {
+		status, err := g.Client.GetStatus(g.Ctx)
+		require.NoError(g.T, err)
+		require.Equal(g.T, expected[len(g.CoordinatorNodes)], status.CoordinatorTolerance)
 	})
 }

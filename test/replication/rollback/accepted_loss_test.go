@@ -1,0 +1,68 @@
+package rollback
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// Only the former coordinators knew of the commit, so the rebuild drops it.
+func TestRebuildOnCopyOfOnlyHolderStartsNewHistory(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		store := f.StoreNodes[0]
+		f.SetCell(fixture.LeftRow, "copied")
+		restoreRunningStore(f, store, vfs.NewMem())
+		lostTimestamp := f.AllocateTimestamp()
+		f.RebuildStoreCount = 1
+		f.RebuildCoordinators()
+		store.Start()
+		require.Equal(t, "copied", f.GetCell(fixture.LeftRow))
+		require.Greater(t, f.GetHistoryStart(), lostTimestamp)
+	})
+}
+
+// Failure: the list without the leader's address excuses the only holder of a commit.
+func TestShortenedAddressListExcusesNoVoterWithoutAcceptedLoss(t *testing.T) {
+	runForGroupSizes(t, []int{3}, func(g coordinatorGroup) {
+		g.leader.Kill()
+		remaining := fixture.ExcludeNode(g.CoordinatorNodes, g.leader)
+		fixture.StopNodes(remaining)
+		g.CoordinatorNodes = remaining
+		require.Zero(g.T, g.CountVotesAfterRestart(remaining, []*vfs.MemFS{remaining[0].Disk, remaining[1].Disk}, func() {}))
+		require.Contains(g.T, fmt.Sprint(g.Client.ListRecoveryWaits(g.Ctx)), "with: --accept-data-loss")
+	})
+}
+
+// A copy of the directory runs on another machine while the lagging members are down. Failure: only
+// those run when the original returns, and confirm its restart record.
+func TestOriginalOfCoordinatorCopyAllocatesNoShardIDTwice(t *testing.T) {
+	runForGroupSizes(t, []int{3, 4, 6}, func(g coordinatorGroup) {
+		// A store that has heard of the commit would stop the coordinators.
+		g.StoreNodes[0].Stop()
+		moved := g.holders[0]
+		killNodes(g.lagging...)
+		moved.Stop()
+		originalDisk, originalMemory := moved.Disk, moved.Memory
+		fixture.RestartWithDisk(moved, moved.CopyDisk())
+		first, err := routing.CallCoordinator(g.NewDeadline(fixture.ElectionDuration), g.Router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
+		require.Equal(g.T, len(g.CoordinatorNodes) == 3, err != nil, "only in a group of three does the copy lack a blocking set")
+		g.leader.Kill()
+		killNodes(g.holders...)
+
+		moved.Disk, moved.Memory = originalDisk, originalMemory
+		moved.Start()
+		fixture.StartNodes(g.lagging)
+		second, err := routing.CallCoordinator(g.NewDeadline(2*fixture.ElectionDuration), g.Router, pb.CoordinatorClient.AllocateShardID, &pb.Empty{})
+		require.True(g.T, err != nil || second.ShardId > first.GetShardId(), "shard ID %d was allocated twice", first.GetShardId())
+		g.leader.Start()
+		require.Greater(g.T, g.AllocateShardID(), first.GetShardId())
+	})
+}
