@@ -24,4 +24,17 @@ Ten minutes is a judgement. A slower POST is still detected by the count of resp
 - The first response of a rotated wget file needs the previous file, or `--assume-get`.
 - The 20 real files of the test corpus lose nothing, from a file, a pipe, or decompressed.
 
+CPU seconds of `ingest` with `GOMAXPROCS=4`, in alternating runs on a 32-core machine with a load average of 43 to 76. `verify` passed after them.
+
+| File | Before | After |
+|---|---|---|
+| 2,000 copies of a Common Crawl fetch, gzip | 4.58, 4.34, 4.08 | 4.65, 4.24, 4.14 |
+| The same, plain, whose digests are now checked | 3.91, 3.76, 3.67 | 3.95, 3.74, 3.69 |
+| 30 copies of a Heritrix crawl, gzip | 6.79, 6.03, 6.62 | 6.51, 6.22, 6.30 |
+| 50,000 tiny pages, linked to requests | 3.53, 3.44, 3.77 | 2.42, 2.42, 2.37 |
+| The same without requests | 3.32, 3.28, 3.15 | 2.35, 2.60, 2.46 |
+| The same with unlinked requests | 2.97, 3.22, 3.11 | 4.17, 4.09, 4.22 |
+
+The last pays about 21 µs a page for the second pass and the index.
+
 **Tests.** `TestPairing` and `TestRandomCrawlCommitsOnlyResponsesToGET`. The record sequences of the earlier tests of unlinked responses remain.

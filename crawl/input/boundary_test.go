@@ -211,3 +211,16 @@ func FuzzPayloadForgesNoPage(f *testing.F) {
 		require.NotContains(t, listPaths(readAll(t, file)), fmt.Sprint("/", forgedIndex))
 	})
 }
+
+// A truncated record is followed by a download, so that a length which the site has chosen ends in that payload.
+func TestHTTPFramingConfirmsNoEndInLaterPayload(t *testing.T) {
+	forged := string(formatForgedRecord())
+	later := string(formatDownload("", []byte("\r\n\r\n"+forged)))
+	laterStart := later[:strings.Index(later, forged)-len("\r\n\r\n")]
+	for name, record := range map[string]string{
+		"Content-Length": formatResponse(0, "", fmt.Sprintf("%sContent-Length: %d\r\n\r\n%s", pageHeader, len(laterStart), laterStart), 0),
+		"chunk trailer":  formatResponse(0, formatPayloadDigest("a"), pageHeader+"Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n"+laterStart, 0),
+	} {
+		require.Empty(t, listPaths(readFromFileAndPipe(t, []byte(record[:strings.LastIndex(record, laterStart)]+later))), name)
+	}
+}

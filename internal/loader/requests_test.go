@@ -60,3 +60,18 @@ func TestReportedOverrideAppliesDespiteCheckpoint(t *testing.T) {
 		require.Zero(t, load.runLoad(t, nil).Committed, flag)
 	}
 }
+
+// The pages fill the window while the file is parsed, but not while its requests are indexed.
+func TestRequestIsFoundAfterLargePages(t *testing.T) {
+	const largePageCount = 5
+	var links strings.Builder
+	fmt.Fprintf(&links, "<base href=/%04000d/>", 0)
+	for index := range 1000 {
+		fmt.Fprintf(&links, "<a href=%d>", index)
+	}
+	content := formatWARCRecord("WARC-Type: response\r\nWARC-Record-ID: <urn:a>\r\n", pageBlock) +
+		strings.Repeat(formatWARCRecord("WARC-Type: resource\r\nContent-Type: text/html\r\n", links.String()), largePageCount) +
+		formatWARCRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:a>\r\n", "POST / HTTP/1.1\r\n\r\n")
+	summary := newTestLoad(writeFiles(t, content)...).runLoad(t, nil)
+	require.Equal(t, []int64{largePageCount, 1}, []int64{summary.Committed, summary.SkippedByReason["non_get"]})
+}
