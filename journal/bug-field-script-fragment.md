@@ -6,6 +6,6 @@
 
 **Fix.** A request that asks for a part of a page voids any change. Another request of a script voids HTML that has no document tags. Skipping all of those would lose prefetched pages.
 
-**Test.** `TestRequestsThatVoidAResponse`, `TestRequestOfScriptVoidsResolvedRevisit`.
+**Test.** `TestRequestsThatInvalidateResponse`, `TestRequestOfScriptInvalidatesResolvedRevisit`.
 
 **Cost.** A whole page that only an `XMLHttpRequest` fetched is skipped. No page of the test corpus is.

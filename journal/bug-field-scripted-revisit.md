@@ -6,6 +6,6 @@
 
 **Fix.** The kind of the request is stored with the revisit, and applies to the resolved record.
 
-**Test.** `TestRequestOfScriptVoidsResolvedRevisit`.
+**Test.** `TestRequestOfScriptInvalidatesResolvedRevisit`.
 
 **Cost.** One more table lookup for each revisit.

@@ -184,7 +184,7 @@ func TestPayloadDigestOrHTTPLengthShowsTooShortLength(t *testing.T) {
 		"digest of the chunks": {formatMiscountedDownload(formatPayloadDigest(head+tail), "Transfer-Encoding: chunked\r\n",
 			fmt.Sprintf("%x\r\n%s", len(head+tail), head), tail+"\r\n0\r\n\r\n"), nil},
 		"HTTP length":          {formatMiscountedDownload("", formatLength(head+tail), head, tail), []string{"/1"}},
-		"HTTP length and junk": {formatMiscountedDownload("", formatLength(head+tail+"junk"), head, tail+"junk"), nil},
+		"HTTP length and text": {formatMiscountedDownload("", formatLength(head+tail+"junk"), head, tail+"junk"), nil},
 	} {
 		for _, compress := range []func(testing.TB, []byte) []byte{compressors["plain"], storeGzip} {
 			records := readAll(t, slices.Concat(compress(t, []byte(testCase.download)), compress(t, []byte(formatWARCRecord(1)))))

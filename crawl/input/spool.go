@@ -64,7 +64,7 @@ func (s *spool) readAt(buffer []byte, offset int64) (int, error) {
 	return s.ReadAt(buffer[:min(int64(len(buffer)), s.endOffset-offset)], offset)
 }
 
-// release gives up the file once the rest fits in memory, so that an endless stream of
+// release closes the file once the rest fits in memory, so that an endless stream of
 // members does not fill the disk.
 func (s *spool) release(offset int64) error {
 	switch {

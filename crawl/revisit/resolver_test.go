@@ -302,7 +302,7 @@ func TestStreamKeepsTextOfAnyTypeForRevisits(t *testing.T) {
 	}
 }
 
-func TestRequestOfScriptVoidsResolvedRevisit(t *testing.T) {
+func TestRequestOfScriptInvalidatesResolvedRevisit(t *testing.T) {
 	revisit := formatRevisit("WARC-Record-ID: <urn:revisit>\r\n"+digestField, "")
 	for _, field := range []string{"X-Requested-With: XMLHttpRequest", "Sec-Fetch-Mode: cors"} {
 		request := formatRecord("WARC-Type: request\r\nWARC-Concurrent-To: <urn:revisit>\r\n", "GET /new/ HTTP/1.1\r\n"+field+"\r\n\r\n")

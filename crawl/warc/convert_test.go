@@ -161,7 +161,7 @@ func TestEveryMemberOfGzipBodyIsRead(t *testing.T) {
 	for name, testCase := range map[string]struct{ httpFields, body, expected string }{
 		"two members":          {field, first + second, bothLinks},
 		"empty first member":   {field, compressBody(t, "gzip", "") + first, pageResult},
-		"junk after the last":  {field, first + second + "junk", bothLinks},
+		"text after the last":  {field, first + second + "junk", bothLinks},
 		"last has no trailer":  {field, first + second[:len(second)-8], bothLinks},
 		"cut in second header": {field, first + second[:1], crawl.ReasonInvalidBody},
 		"wrong magic byte 0":   {field, first + "\x1E" + second[1:], crawl.ReasonInvalidBody},

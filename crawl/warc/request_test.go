@@ -16,7 +16,7 @@ func convertToExchange(t *testing.T, text string) *Exchange {
 	return result.Exchange
 }
 
-func TestRequestsThatVoidAResponse(t *testing.T) {
+func TestRequestsThatInvalidateResponse(t *testing.T) {
 	formatRequest := func(field string) string {
 		return formatRecord("WARC-Type: request\r\n"+pageFields, "GET /a/b HTTP/1.1\r\n"+field+"\r\n\r\n")
 	}
