@@ -12,6 +12,8 @@ The replica learns the greatest term T, has the peers enter T, then T + 1, and o
 
 **Cost.** One election, and only if a voter is still silent after 1 s. A rolling reboot of a healthy group keeps its term.
 
+**Timeline.** The rebooted member may win that election, and at first then started a new timeline, which rejected every cursor. It now keeps the timeline if a blocking set of its peers has not rebooted.
+
 **Membership.** The quorums of one membership say nothing about those of the previous or the next. So a peer with a pending change does not count, and some peer must have applied a command after the last change. Within that window a rebooted member waits as before. This part is argued and has unit tests, but is not in the model.
 
 **What still waits.** Three members with one down have no blocking set. Nor does any group whose members have all rebooted. I considered deleting `--declare-lost`, which would leave a rebuild as the only way past a machine that stays down after a power failure. That ends every feed's checkpoint, so the flag stays, with `--accept-data-loss`. A shortened `--coordinators` excused a voter in the same way with no flag at all, and now needs it too. The member that has the flag tells each peer when it registers its incarnation, so whichever is elected starts a new timeline.

@@ -45,7 +45,7 @@ type oracle struct {
 
 func newOracle(l *leader, committedCeiling uint64) *oracle {
 	o := &oracle{leader: l, initialCeiling: committedCeiling, last: committedCeiling, ceiling: committedCeiling}
-	o.mayFollowRollback.Store(l.RestartRecord.HasPossibleRollback())
+	o.mayFollowRollback.Store(l.mayFollowRollback(l.replica.getMembership()))
 	return o
 }
 
@@ -54,14 +54,20 @@ func (o *oracle) allocate(count uint64) (uint64, error) {
 	if err := o.leader.awaitOracle(); err != nil {
 		return 0, err
 	}
-	// Without this, a deposed leader would hand out timestamps below ones that its
-	// successor has handed out already.
-	if err := o.leader.confirm(); err != nil {
-		return 0, err
-	}
 	if err := o.ensureTimeline(); err != nil {
 		return 0, err
 	}
+	first, err := o.reserveRange(count)
+	if err != nil {
+		return 0, err
+	}
+	// Without the confirmation, a deposed leader would return timestamps below its successor's. It
+	// follows the reservation, so that a leader that resumes from a snapshot repeats none.
+	return first, o.leader.confirm()
+}
+
+// reserveRange returns the first of count timestamps below a committed ceiling.
+func (o *oracle) reserveRange(count uint64) (uint64, error) {
 	for {
 		limit := o.leader.replica.getTimestampLimit()
 		now := min(o.leader.getClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)

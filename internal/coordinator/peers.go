@@ -109,6 +109,7 @@ func (c *coordinator) IsLost(nodeID uint64) bool {
 func (c *coordinator) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := c.identity.Load().CloneVT()
 	identity.Usage = rpc.ReadUsage()
+	identity.IsTimelineProven = c.replica.Load() != nil && !c.RestartRecord.HasPossibleRollback()
 	identity.StoreClusterId = c.getKnownStoreClusterID()
 	identity.PeerAddresses, identity.RebuildStoreCount = c.config.Peers, uint32(c.config.RebuildStoreCount)
 	c.addHealth(identity)
@@ -123,4 +124,13 @@ func (c *coordinator) publishIdentity(state *pb.CoordinatorState) {
 		identity.ClusterId, identity.IsRebuilt = deriveClusterID(state.FounderNodeIds), state.Rebuild != nil
 	}
 	c.identity.Store(identity)
+}
+
+// mayFollowRollback reports whether a leader must start a new timeline: neither it nor peers that
+// intersect every quorum of membership can prove that the current one has lost no commit.
+func (c *coordinator) mayFollowRollback(membership *pb.Membership) bool {
+	peers := c.peers.listPeers()
+	return c.RestartRecord.HasPossibleRollback() && membership.HasMajorityOfAnySet(func(member *pb.Member) bool {
+		return !slices.ContainsFunc(peers, func(p peer) bool { return p.isUp && p.identity.NodeId == member.NodeId && p.identity.IsTimelineProven })
+	})
 }

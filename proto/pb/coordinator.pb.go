@@ -131,6 +131,8 @@ type IdentifyResponse struct {
 	RebuildStoreCount uint32 `protobuf:"varint,171,opt,name=rebuild_store_count,json=rebuildStoreCount,proto3" json:"rebuild_store_count,omitempty"`
 	// The time in which the node reaches a quorum of coordinators, by its slowest recent polls.
 	QuorumRoundTripMs uint32 `protobuf:"varint,190,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
+	// The node's directory has not been rolled back since it last followed a running oracle.
+	IsTimelineProven bool `protobuf:"varint,300,opt,name=is_timeline_proven,json=isTimelineProven,proto3" json:"is_timeline_proven,omitempty"`
 	// The last entry that the node has applied.
 	AppliedIndex  uint64 `protobuf:"varint,230,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -249,6 +251,13 @@ func (x *IdentifyResponse) GetQuorumRoundTripMs() uint32 {
 		return x.QuorumRoundTripMs
 	}
 	return 0
+}
+
+func (x *IdentifyResponse) GetIsTimelineProven() bool {
+	if x != nil {
+		return x.IsTimelineProven
+	}
+	return false
 }
 
 func (x *IdentifyResponse) GetAppliedIndex() uint64 {
@@ -3532,7 +3541,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x98\x04\n" +
+	"\x05Empty\"\xc7\x04\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -3549,7 +3558,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
 	"stallCause\x12/\n" +
 	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\x120\n" +
-	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12$\n" +
+	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12-\n" +
+	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12$\n" +
 	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\"\xd3\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +

@@ -52,6 +52,7 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.StallCause = m.StallCause
 	r.RebuildStoreCount = m.RebuildStoreCount
 	r.QuorumRoundTripMs = m.QuorumRoundTripMs
+	r.IsTimelineProven = m.IsTimelineProven
 	r.AppliedIndex = m.AppliedIndex
 	if rhs := m.FounderNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1259,6 +1260,9 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 		return false
 	}
 	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
+	if this.IsTimelineProven != that.IsTimelineProven {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3083,6 +3087,18 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsTimelineProven {
+		i--
+		if m.IsTimelineProven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.AppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
@@ -6447,6 +6463,9 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
+	if m.IsTimelineProven {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8072,6 +8091,26 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimelineProven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimelineProven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16812,6 +16851,26 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimelineProven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimelineProven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,9 +3,11 @@ package rollback
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -64,5 +66,63 @@ func TestOriginalOfCoordinatorCopyAllocatesNoShardIDTwice(t *testing.T) {
 		require.True(g.T, err != nil || second.ShardId > first.GetShardId(), "shard ID %d was allocated twice", first.GetShardId())
 		g.leader.Start()
 		require.Greater(g.T, g.AllocateShardID(), first.GetShardId())
+	})
+}
+
+// fetchTimelineID returns the ID of the current timeline, from whichever of nodes leads.
+func fetchTimelineID(f *fixture.Fixture, nodes ...*clustertest.Node) (timelineID []byte) {
+	var clients []pb.CoordinatorClient
+	for _, node := range nodes {
+		clients = append(clients, pb.NewCoordinatorClient(f.DialNode(node)))
+	}
+	f.WaitUntil("a coordinator allocates a timestamp", func() bool {
+		for _, client := range clients {
+			stream, err := client.AllocateTimestamps(f.Ctx)
+			if err != nil || stream.Send(&pb.TimestampRequest{Count: 1}) != nil {
+				continue
+			}
+			if response, err := stream.Recv(); err == nil {
+				timelineID = response.Timelines[len(response.Timelines)-1].Id
+			}
+		}
+		return timelineID != nil
+	})
+	return timelineID
+}
+
+func TestRebootOfSoleCoordinatorStartsNewTimeline(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		node := f.CoordinatorNodes[0]
+		disk, timelineID := node.CopyDisk(), fetchTimelineID(f, node)
+		f.StoreNodes[0].Stop()
+		f.AllocateShardID()
+		fixture.RestartWithDisk(node, disk)
+		f.StoreNodes[0].Start()
+		require.NotEqual(t, timelineID, fetchTimelineID(f, node))
+	})
+}
+
+// Failure: the peer that has kept running is elected, and continues the timeline.
+func TestDeclareLostStartsNewTimelineUnderAnyLeader(t *testing.T) {
+	runForGroupSizes(t, []int{3}, func(g coordinatorGroup) {
+		rebooted, running, timelineID := g.holders[0], g.lagging[0], fetchTimelineID(g.Fixture, g.leader)
+		synctest.Wait()
+		killNodes(g.leader, rebooted)
+		g.AddFilter(func(m fixture.Message) bool { return m.From == rebooted.Name && m.HasType(raftpb.MsgPreVote) })
+		g.LostCoordinators = []string{g.leader.Address}
+		fixture.RestartWithDisk(rebooted, rebooted.Disk)
+		require.NotEqual(g.T, timelineID, fetchTimelineID(g.Fixture, running))
+	})
+}
+
+// Failure: the rebooted member is elected, and ends the timeline although its peers have proven continuity.
+func TestRecoveryFromCurrentPeersKeepsTimeline(t *testing.T) {
+	runForGroupSizes(t, []int{6}, func(g coordinatorGroup) {
+		timelineID := fetchTimelineID(g.Fixture, g.leader)
+		killNodes(g.lagging...)
+		g.AddFilter(func(m fixture.Message) bool { return containsNode(g.holders, m.From) && m.HasType(raftpb.MsgPreVote) })
+		fixture.RestartWithDisk(g.leader, g.leader.Disk)
+		require.Equal(g.T, timelineID, fetchTimelineID(g.Fixture, g.leader))
 	})
 }

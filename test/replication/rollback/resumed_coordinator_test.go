@@ -229,3 +229,17 @@ func TestStatusReportsCoordinatorTolerance(t *testing.T) {
 		require.Equal(g.T, expected[len(g.CoordinatorNodes)], status.CoordinatorTolerance)
 	})
 }
+
+// Failure: the oracle allocates after the round, so a snapshot between the two repeats the allocation.
+func TestTimestampIsAllocatedBeforeItsConfirmation(t *testing.T) {
+	runForGroupSizes(t, []int{4}, func(g coordinatorGroup) {
+		g.AllocateTimestamp()
+		synctest.Wait()
+		deliverResponses := g.AddFilter(func(m fixture.Message) bool { return m.Raft.GetAcceptedRound() != nil })
+		time.AfterFunc(100*time.Millisecond, deliverResponses)
+		startTime := time.Now()
+		timestamp := client.Timestamp(g.AllocateTimestamp())
+		require.GreaterOrEqual(g.T, time.Since(startTime), 100*time.Millisecond)
+		require.WithinDuration(g.T, startTime, timestamp.Time(), 10*time.Millisecond)
+	})
+}
