@@ -39,10 +39,12 @@ OXLINT := bin/tools/oxlint@1.101.0
 LINT_VENV := bin/tools/lint-venv
 # The packages whose goroutines share the most state.
 RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
+# The packages whose tests start processes, or run long workloads.
+SLOW_PACKAGE_PATTERN := /(test/(endtoend|faults|simulation)|internal/(bench|cli|launcher)|crawl/synthetic)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-race check-race lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-race check-race lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -56,6 +58,9 @@ profile: ## Renew the profile with which the compiler optimizes the binary.
 test: ## Run the Go tests.
 	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)
 	$(if $(EXAMPLE),$(GO) test -C $(EXAMPLE) $(TEST_FLAGS) .)
+
+test-quick: ## Run the Go tests except those of the slow packages.
+	$(GO) test $(TEST_FLAGS) $$($(GO) list $(PACKAGES) | grep -Ev '$(SLOW_PACKAGE_PATTERN)')
 
 test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
