@@ -36,7 +36,7 @@ func runSmallBacklogTest(t *testing.T, test func(*testing.T, *fixture)) {
 
 func TestFullBacklogAdmitsRewritesOfBlockedLinks(t *testing.T) {
 	runSmallBacklogTest(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		var changes []*crawl.Change
 		for index := range fullBlockedRowCount {
 			changes = append(changes, parseChange(t, fmt.Sprint("https://a.com/", index), 1, linksToSpam))

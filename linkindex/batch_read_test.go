@@ -37,7 +37,7 @@ func TestOversizedBatchIsRejectedBeforeAllVersionsAreRead(t *testing.T) {
 		})
 		transaction, err := index.cluster.Begin(t.Context())
 		require.NoError(t, err)
-		require.ErrorIs(t, index.indexPages(t.Context(), transaction, rows), client.ErrTooLarge)
+		require.ErrorIs(t, index.indexer.indexPages(t.Context(), transaction, rows), client.ErrTooLarge)
 		require.Less(t, receivedBytes.Load(), int64(maxBatchReadBytes+crawl.MaxLinkBytesPerPage))
 	})
 }
@@ -54,7 +54,7 @@ func (c *writeByteCounter) Copy(source client.Cell, _ string) { c.byteCount += l
 func TestRewrittenVersionsCountTowardWritesOfBatch(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		links := buildLinks(15_000, "a", 800, 200)
-		require.NoError(t, f.index.beginBlockChange(t.Context(), Block{BlockURL, links[0].URL}, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), Block{BlockURL, links[0].URL}, BlockApplying))
 		var rows []string
 		var cells []client.Cell
 		for _, url := range []string{"http://a.com/", "http://b.com/"} {
@@ -65,8 +65,8 @@ func TestRewrittenVersionsCountTowardWritesOfBatch(t *testing.T) {
 		transaction, err := f.cluster.Begin(t.Context())
 		require.NoError(t, err)
 		counter := &writeByteCounter{discardingWriter: discardingWriter{transaction}}
-		require.ErrorIs(t, f.index.indexVersions(t.Context(), counter, rows, cells), client.ErrTooLarge)
+		require.ErrorIs(t, f.index.indexer.indexVersions(t.Context(), counter, rows, cells), client.ErrTooLarge)
 		require.LessOrEqual(t, counter.byteCount, maxBatchWriteBytes/2)
-		require.NoError(t, f.index.indexVersions(t.Context(), counter, rows[1:], cells[2:]))
+		require.NoError(t, f.index.indexer.indexVersions(t.Context(), counter, rows[1:], cells[2:]))
 	})
 }

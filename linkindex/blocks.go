@@ -122,25 +122,36 @@ func (b Block) validatePattern() error {
 	return fmt.Errorf("%w: %.120q is not a normalized pattern of kind %.20q", ErrInvalidBlock, b.Pattern, b.Kind)
 }
 
-// AddBlock returns once every matching page is a tombstone, and every link to a matching
-// URL is hidden. From then on, the same happens to each new version as it is indexed. The
-// call is safe to repeat, and MaintainBlocks completes one that is interrupted. It fails with
-// an *observer.BlockedError if an affected page is quarantined, and the block then stays
-// BlockApplying until that page is repaired.
-func (x *Index) AddBlock(ctx context.Context, block Block) error {
-	if err := retryWhileTooOld(ctx, func() error { return x.beginBlockChange(ctx, block, BlockApplying) }); err != nil {
-		return err
-	}
-	return retryWhileTooOld(ctx, func() error { return x.sweepBlock(ctx, BlockStatus{block, BlockApplying}) })
+// indexFunc writes the effects of the versions in cells, a result of schema.ReadVersions for rows, to the views.
+type indexFunc func(ctx context.Context, transaction client.ReadWriter, rows []string, cells []client.Cell) error
+
+// blockSweeper changes the block list, and applies each change to the pages that are already indexed.
+// It is safe for concurrent use.
+type blockSweeper struct {
+	cluster       *client.Client
+	cache         *blockListCache
+	indexVersions indexFunc
 }
 
-// RemoveBlock is the inverse of AddBlock, except that pages return only when they are
-// ingested again. It has no effect on a block that does not exist.
-func (x *Index) RemoveBlock(ctx context.Context, block Block) error {
-	if err := retryWhileTooOld(ctx, func() error { return x.beginBlockChange(ctx, block, BlockRemoving) }); err != nil {
+// newBlockSweeper returns the sweeper of the list of cache. It calls indexVersions only on a full disk.
+func newBlockSweeper(cache *blockListCache, indexVersions indexFunc) *blockSweeper {
+	return &blockSweeper{cluster: cache.cluster, cache: cache, indexVersions: indexVersions}
+}
+
+// AddBlock returns once block is BlockActive.
+func (s *blockSweeper) AddBlock(ctx context.Context, block Block) error {
+	if err := retryWhileTooOld(ctx, func() error { return s.beginBlockChange(ctx, block, BlockApplying) }); err != nil {
 		return err
 	}
-	return retryWhileTooOld(ctx, func() error { return x.sweepBlock(ctx, BlockStatus{block, BlockRemoving}) })
+	return retryWhileTooOld(ctx, func() error { return s.sweepBlock(ctx, BlockStatus{block, BlockApplying}) })
+}
+
+// RemoveBlock returns once block is absent.
+func (s *blockSweeper) RemoveBlock(ctx context.Context, block Block) error {
+	if err := retryWhileTooOld(ctx, func() error { return s.beginBlockChange(ctx, block, BlockRemoving) }); err != nil {
+		return err
+	}
+	return retryWhileTooOld(ctx, func() error { return s.sweepBlock(ctx, BlockStatus{block, BlockRemoving}) })
 }
 
 // CheckBlockState fails with ErrBlockSuperseded unless block has expectedState at the snapshot
@@ -165,15 +176,15 @@ func (s BlockState) getFinalState() BlockState {
 	return ""
 }
 
-func (x *Index) beginBlockChange(ctx context.Context, block Block, state BlockState) error {
+func (s *blockSweeper) beginBlockChange(ctx context.Context, block Block, state BlockState) error {
 	if err := block.validatePattern(); err != nil {
 		return err
 	}
-	if block.Kind == BlockDomain && x.GetDomain(block.Pattern) != block.Pattern {
-		return fmt.Errorf("%w: %q is a host in the domain %q; name that domain, or a URL prefix of the host", ErrInvalidBlock, block.Pattern, x.GetDomain(block.Pattern))
+	if domains := s.cache.metadata.getDomains(); block.Kind == BlockDomain && domains.GetDomain(block.Pattern) != block.Pattern {
+		return fmt.Errorf("%w: %q is a host in the domain %q; name that domain, or a URL prefix of the host", ErrInvalidBlock, block.Pattern, domains.GetDomain(block.Pattern))
 	}
 	// A block frees disk space.
-	_, err := x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+	_, err := s.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
 		blocks, err := readBlocks(ctx, transaction)
 		var previousState BlockState
 		for _, stored := range blocks {

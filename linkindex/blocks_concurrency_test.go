@@ -27,7 +27,7 @@ func (f *fixture) beginPausedRun(url string) *client.Transaction {
 	require.NoError(f.t, err)
 	transaction, err := f.cluster.Begin(f.t.Context())
 	require.NoError(f.t, err)
-	require.NoError(f.t, workerIndex.indexPages(f.t.Context(), transaction, []string{encodeURLKey(url)}))
+	require.NoError(f.t, workerIndex.indexer.indexPages(f.t.Context(), transaction, []string{encodeURLKey(url)}))
 	return transaction
 }
 
@@ -60,17 +60,17 @@ func (f *fixture) addBlockAndBeginRemoval(block Block) {
 	require.NoError(f.t, f.index.AddBlock(f.t.Context(), block))
 	// A run that rewrites a page notifies it again.
 	f.waitUntilIndexed(f.takeSnapshot().Timestamp())
-	require.NoError(f.t, f.index.beginBlockChange(f.t.Context(), block, BlockRemoving))
+	require.NoError(f.t, f.index.sweeper.beginBlockChange(f.t.Context(), block, BlockRemoving))
 }
 
 func TestPausedRunCannotDeletePageAfterUnblock(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, spamURL, 1, `"links":[]`), parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		deletingRun, hidingRun := f.beginPausedRun(spamURL), f.beginPausedRun(referrerURL)
 		// Another change lies between the runs' list and the unblock.
-		require.NoError(t, f.index.beginBlockChange(t.Context(), Block{BlockDomain, "other.com"}, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), Block{BlockDomain, "other.com"}, BlockApplying))
 		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
 		requireConflict(t, deletingRun)
 		requireConflict(t, hidingRun)
@@ -88,7 +88,7 @@ func TestPausedRunCannotRevivePageAfterBlock(t *testing.T) {
 		stopWorker()
 		f.writeChanges(page)
 		revivingRun := f.beginPausedRun(spamURL)
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.startWorker()
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		requireConflict(t, revivingRun)
@@ -121,13 +121,13 @@ func TestBlockChangeCompletesBesideOverlappingRuns(t *testing.T) {
 				for ctx.Err() == nil {
 					_, _ = f.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 						transaction.Set(client.Key{Table: "other", Row: fmt.Sprint(index), Column: valueColumn}, nil)
-						return f.index.indexPages(ctx, transaction, nil)
+						return f.index.indexer.indexPages(ctx, transaction, nil)
 					})
 				}
 			})
 		}
-		require.NoError(t, f.index.beginBlockChange(ctx, spamBlock, BlockApplying))
-		require.NoError(t, f.index.fenceSupersededLists(ctx))
+		require.NoError(t, f.index.sweeper.beginBlockChange(ctx, spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.fenceSupersededLists(ctx))
 	})
 }
 
@@ -145,7 +145,7 @@ func TestBlockChangesCompleteWhileOracleTimeStandsStill(t *testing.T) {
 		defer cancel()
 		require.NoError(t, f.index.AddBlock(ctx, spamBlock))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind(spamURL))
-		require.NoError(t, f.index.beginBlockChange(ctx, spamBlock, BlockRemoving))
+		require.NoError(t, f.index.sweeper.beginBlockChange(ctx, spamBlock, BlockRemoving))
 		f.startMaintenance()
 		f.waitForBlockState(spamBlock, "")
 	})

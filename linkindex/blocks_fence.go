@@ -29,17 +29,17 @@ func buildListVersionKey(version client.Timestamp, column string) client.Key {
 
 // lockBlockList returns a list with which transaction cannot commit after fenceSupersededLists
 // has run for a later version. pageRow is one of the rows that transaction indexes.
-func (x *Index) lockBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) (*blockList, error) {
-	if x.isBlockListUnavailable.Load() {
-		if list := x.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
+func (c *blockListCache) lockBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) (*blockList, error) {
+	if c.isUnavailable.Load() {
+		if list := c.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
 			return list, nil
 		}
 	}
-	list, err := x.getBlockList(ctx, transaction, transaction.StartTimestamp())
+	list, err := c.getBlockList(ctx, transaction, transaction.StartTimestamp())
 	if err == nil {
 		transaction.LockForRead(buildListVersionKey(list.version, fenceColumn))
 	} else if errors.Is(err, client.ErrUnavailable) {
-		if list := x.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
+		if list := c.lockCachedBlockList(ctx, transaction, pageRow); list != nil {
 			return list, nil
 		}
 	}
@@ -58,12 +58,12 @@ func supersedeBlockList(ctx context.Context, transaction client.ReadWriter) erro
 
 // fenceSupersededLists returns once no transaction can commit with a block list that was
 // superseded before the call.
-func (x *Index) fenceSupersededLists(ctx context.Context) error {
+func (s *blockSweeper) fenceSupersededLists(ctx context.Context) error {
 	rows := client.NewPrefixRange(blockTable, listVersionRowPrefix)
 	rows.Column = supersededColumn
 	// The fence notifies no observer, and counts as freeing space only if it drains none.
 	ctx = client.WithDrainedObservers(ctx)
-	_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+	_, err := s.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		cells, err := collectRows(transaction.Scan(ctx, rows))
 		if err != nil || len(cells) == 0 {
 			return err
@@ -73,7 +73,7 @@ func (x *Index) fenceSupersededLists(ctx context.Context) error {
 			transaction.Delete(client.Key{Table: blockTable, Row: cell.Row, Column: fenceColumn})
 		}
 		// The replicas commit first, so a version without supersededColumn is fenced in all of them.
-		return x.fenceReplicas(ctx, cells)
+		return s.fenceReplicas(ctx, cells)
 	})
 	return err
 }

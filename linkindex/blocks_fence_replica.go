@@ -19,11 +19,11 @@ import (
 
 // fenceReplicas fences the versions of supersededCells, which are cells of supersededColumn.
 // Each replica has a transaction of one row, whose lock no outage of another shard can prolong.
-func (x *Index) fenceReplicas(ctx context.Context, supersededCells []client.Cell) error {
+func (s *blockSweeper) fenceReplicas(ctx context.Context, supersededCells []client.Cell) error {
 	var group errgroup.Group
 	for _, row := range urlKeyBoundaries {
 		group.Go(func() error {
-			_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+			_, err := s.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 				bound, err := readFenceBound(ctx, transaction, row)
 				for _, cell := range supersededCells {
 					transaction.Delete(client.Key{Table: pageTable, Row: row, Column: cell.Row})
@@ -51,8 +51,8 @@ func readFenceBound(ctx context.Context, reader client.Reader, row string) (clie
 
 // lockCachedBlockList is lockBlockList without a request to the shard of the list. It returns
 // nil unless a replica shows that the cached list has not been fenced.
-func (x *Index) lockCachedBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) *blockList {
-	list := x.blockList.Load()
+func (c *blockListCache) lockCachedBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) *blockList {
+	list := c.list.Load()
 	if list == nil {
 		return nil
 	}
@@ -64,7 +64,7 @@ func (x *Index) lockCachedBlockList(ctx context.Context, transaction client.Read
 			continue
 		}
 		// A new history may have another list, and may have lost a fence.
-		if list.snapshot < bound || list.historyStart != x.cluster.GetHistoryStart() {
+		if list.snapshot < bound || list.historyStart != c.cluster.GetHistoryStart() {
 			return nil
 		}
 		transaction.LockForRead(client.Key{Table: pageTable, Row: row, Column: buildListVersionKey(list.version, fenceColumn).Row})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/observer"
 )
 
 // An exhausted disk admits only the transactions that set no value, and the pages that it refuses
@@ -35,9 +34,9 @@ func isStalledByFullDisk(progress client.Progress, through client.Timestamp) boo
 // waitUntilAttempted returns once the changes at or below through are processed, or isStalledByFullDisk
 // holds. It does not wait for quarantined pages, which stay notified. If it has passed over any page,
 // progress.Processed is below through.
-func (x *Index) waitUntilAttempted(ctx context.Context, through client.Timestamp) (progress client.Progress, err error) {
+func (s *blockSweeper) waitUntilAttempted(ctx context.Context, through client.Timestamp) (progress client.Progress, err error) {
 	err = pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
-		progress, err = observer.GetProgress(ctx, x.cluster, x.Observer())
+		progress, err = getProgress(ctx, s.cluster)
 		return progress.ProcessedExceptQuarantined >= through || isStalledByFullDisk(progress, through), err
 	})
 	return progress, err
@@ -46,16 +45,16 @@ func (x *Index) waitUntilAttempted(ctx context.Context, through client.Timestamp
 // blockIndexedVersions applies the blocks to the indexed version of each of rows that has a newer
 // source version. The observer would do that by indexing the source, which a full disk may refuse.
 // The pages stay notified, and a concurrent run of the observer conflicts on the indexed cell.
-func (x *Index) blockIndexedVersions(ctx context.Context, rows []string) error {
+func (s *blockSweeper) blockIndexedVersions(ctx context.Context, rows []string) error {
 	for _, row := range rows {
-		_, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		_, err := s.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 			rows := []string{row}
 			cells, err := readVersions(ctx, transaction, rows)
 			if err != nil || bytes.Equal(cells[0].Value, cells[1].Value) {
 				return err
 			}
 			// The indexed version stands in for the source.
-			return x.indexVersions(ctx, transaction, rows, []client.Cell{cells[1], cells[1]})
+			return s.indexVersions(ctx, transaction, rows, []client.Cell{cells[1], cells[1]})
 		})
 		if err != nil && !errors.Is(err, client.ErrDiskFull) {
 			return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
@@ -46,8 +47,8 @@ type blockMatcher struct {
 	originBlocks    []Block
 }
 
-func (x *Index) newBlockMatcher(blocks blockSet) blockMatcher {
-	return blockMatcher{blockSet: blocks, resolver: x.metadata.Load().domains}
+func (c *blockListCache) newBlockMatcher(blocks blockSet) blockMatcher {
+	return blockMatcher{blockSet: blocks, resolver: c.metadata.getDomains()}
 }
 
 func (m *blockMatcher) matchesURL(url string) bool {
@@ -64,6 +65,20 @@ func (m *blockMatcher) matchesURL(url string) bool {
 	})
 }
 
+// blockListCache holds the newest block list that a process has read. It is safe for concurrent use.
+type blockListCache struct {
+	cluster  *client.Client
+	metadata *metadataCache
+	list     atomic.Pointer[blockList]
+	// isUnavailable reports that the last read of the list found its shard unavailable.
+	isUnavailable atomic.Bool
+}
+
+// newBlockListCache returns a cache that has read no list.
+func newBlockListCache(cluster *client.Client, indexMetadata *metadataCache) *blockListCache {
+	return &blockListCache{cluster: cluster, metadata: indexMetadata}
+}
+
 // blockList is an immutable copy of blockTable.
 type blockList struct {
 	blocks   []BlockStatus
@@ -76,15 +91,15 @@ type blockList struct {
 
 // getBlockList returns the list at snapshot, which is that of reader. If the cached list has
 // the same version, it reads only that.
-func (x *Index) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp) (*blockList, error) {
-	historyStart := x.cluster.GetHistoryStart()
+func (c *blockListCache) getBlockList(ctx context.Context, reader client.Reader, snapshot client.Timestamp) (*blockList, error) {
+	historyStart := c.cluster.GetHistoryStart()
 	version, err := reader.Get(ctx, blockListVersionKey)
-	x.isBlockListUnavailable.Store(errors.Is(err, client.ErrUnavailable))
+	c.isUnavailable.Store(errors.Is(err, client.ErrUnavailable))
 	if err != nil {
 		return nil, err
 	}
-	list, cached := &blockList{version: version.Timestamp, snapshot: snapshot, historyStart: historyStart}, x.blockList.Load()
-	if cached != nil && cached.version == version.Timestamp && cached.historyStart == x.cluster.GetHistoryStart() {
+	list, cached := &blockList{version: version.Timestamp, snapshot: snapshot, historyStart: historyStart}, c.list.Load()
+	if cached != nil && cached.version == version.Timestamp && cached.historyStart == c.cluster.GetHistoryStart() {
 		list.blocks, list.enforced = cached.blocks, cached.enforced
 	} else if list.blocks, err = ListBlocks(ctx, reader); err != nil {
 		return nil, err
@@ -92,69 +107,58 @@ func (x *Index) getBlockList(ctx context.Context, reader client.Reader, snapshot
 		list.enforced = newBlockSet(list.blocks, BlockApplying, BlockActive)
 	}
 	if cached == nil || cached.snapshot <= snapshot {
-		x.blockList.CompareAndSwap(cached, list)
+		c.list.CompareAndSwap(cached, list)
 	}
 	return list, nil
 }
 
-func (x *Index) readCurrentBlockList(ctx context.Context) (*blockList, error) {
-	snapshot, err := x.cluster.NewSnapshot(ctx)
+func (c *blockListCache) readCurrentBlockList(ctx context.Context) (*blockList, error) {
+	snapshot, err := c.cluster.NewSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return x.getBlockList(ctx, snapshot, snapshot.Timestamp())
+	return c.getBlockList(ctx, snapshot, snapshot.Timestamp())
 }
 
-// FollowBlockList keeps the cached block list current until ctx ends. A process that runs
-// Observer needs that list to go on indexing while the list's shard is unavailable.
-func (x *Index) FollowBlockList(ctx context.Context) {
+// FollowBlockList refreshes the cache until ctx ends.
+func (c *blockListCache) FollowBlockList(ctx context.Context) {
 	_ = pollUntil(ctx, blockRefreshInterval, func() (bool, error) {
 		// A run that needs the list reports the same error.
-		_ = x.refreshBlockList(ctx)
+		_ = c.refreshBlockList(ctx)
 		return false, nil
 	})
 }
 
-// IsBlocked reports whether a block that this Index has last read matches url, a normalized
-// URL. It sends no request, and the block may have been removed since: confirm a match with
-// ReadBlockFilter before dropping a version. The observer removes any version that passes.
-func (x *Index) IsBlocked(url string) bool {
-	list := x.blockList.Load()
+// IsBlocked reports whether the cached list matches url, a normalized URL.
+func (c *blockListCache) IsBlocked(url string) bool {
+	list := c.list.Load()
 	if list == nil {
 		return false
 	}
-	matcher := x.newBlockMatcher(list.enforced)
+	matcher := c.newBlockMatcher(list.enforced)
 	return matcher.matchesURL(url)
 }
 
-// GetUnblockedRedirectTree is GetRedirectTree, except that a target which is blocked at the
-// snapshot of reader has no sources, so that it gets no links through them either.
-func (x *Index) GetUnblockedRedirectTree(ctx context.Context, reader client.Reader, target string) (*RedirectTree, error) {
-	tree, err := GetRedirectTree(ctx, reader, target)
-	if err != nil || len(tree.Sources) == 0 {
-		return tree, err
-	}
+// isBlockedAt reports whether a block matches url, a normalized URL, at the snapshot of reader.
+func (c *blockListCache) isBlockedAt(ctx context.Context, reader client.Reader, url string) (bool, error) {
 	// The snapshot may be old, and zero keeps its list from replacing the cached one.
-	list, err := x.getBlockList(ctx, reader, 0)
+	list, err := c.getBlockList(ctx, reader, 0)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	if matcher := x.newBlockMatcher(list.enforced); matcher.matchesURL(target) {
-		tree.Sources, tree.IsTruncated = nil, false
-	}
-	return tree, nil
+	matcher := c.newBlockMatcher(list.enforced)
+	return matcher.matchesURL(url), nil
 }
 
-// ReadBlockFilter returns a function that reports whether a normalized URL was blocked at one
-// instant during the call. That function is not safe for concurrent use.
-func (x *Index) ReadBlockFilter(ctx context.Context) (isBlocked func(url string) bool, err error) {
-	list, err := x.readCurrentBlockList(ctx)
+// ReadBlockFilter returns a matcher of the current list, for use by one goroutine.
+func (c *blockListCache) ReadBlockFilter(ctx context.Context) (isBlocked func(url string) bool, err error) {
+	list, err := c.readCurrentBlockList(ctx)
 	if err == nil {
-		err = x.Refresh(ctx)
+		err = c.metadata.Refresh(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	matcher := x.newBlockMatcher(list.enforced)
+	matcher := c.newBlockMatcher(list.enforced)
 	return matcher.matchesURL, nil
 }

@@ -74,7 +74,7 @@ func TestProgressWaitsForLockInPageTable(t *testing.T) {
 		writer.Set(client.Key{Table: pageTable, Row: encodeURLKey("http://a.org/"), Column: sourceColumn}, nil)
 		commitTimestamp, err := f.cluster.AllocateTimestamp(ctx)
 		require.NoError(t, err)
-		_, err = f.index.waitUntilAttempted(ctx, commitTimestamp)
+		_, err = f.index.sweeper.waitUntilAttempted(ctx, commitTimestamp)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
@@ -114,9 +114,9 @@ func runInterruptedFenceTest(t *testing.T, lostPrefix string, test func(t *testi
 		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f, outdatedIndex := openFixture(t, nodes), openFixture(t, nodes).index
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, outdatedIndex.refreshBlockList(t.Context()))
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
-		require.NoError(t, f.index.refreshBlockList(t.Context()))
+		require.NoError(t, outdatedIndex.blocks.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
 
 		lostContext, reportLoss := context.WithCancel(t.Context())
 		defer reportLoss()
@@ -131,7 +131,7 @@ func runInterruptedFenceTest(t *testing.T, lostPrefix string, test func(t *testi
 				}
 			}
 		})
-		go func() { _ = fencingIndex.fenceSupersededLists(t.Context()) }()
+		go func() { _ = fencingIndex.sweeper.fenceSupersededLists(t.Context()) }()
 		<-lostContext.Done()
 		// The other requests of the fence arrive in this virtual time.
 		time.Sleep(time.Second)
@@ -154,7 +154,7 @@ func TestInterruptedFenceIsRepeatedInTheReplicaThatMissedIt(t *testing.T) {
 	runInterruptedFenceTest(t, pageTable+":com.m", func(t *testing.T, f *fixture, outdatedIndex *Index) {
 		pausedRun, err := f.beginRunDuringOutage(outdatedIndex, "")
 		require.NoError(t, err)
-		require.NoError(t, f.index.fenceSupersededLists(t.Context()))
+		require.NoError(t, f.index.sweeper.fenceSupersededLists(t.Context()))
 		requireConflict(t, pausedRun)
 	})
 }
@@ -162,20 +162,20 @@ func TestInterruptedFenceIsRepeatedInTheReplicaThatMissedIt(t *testing.T) {
 func TestFenceBoundRefusesOutdatedList(t *testing.T) {
 	for name, writeLastFence := range map[string]func(*fixture){
 		"late fence of an older version": func(f *fixture) {
-			require.NoError(f.t, f.index.fenceReplicas(f.t.Context(), []client.Cell{{Key: buildListVersionKey(0, supersededColumn), Timestamp: 1}}))
+			require.NoError(f.t, f.index.sweeper.fenceReplicas(f.t.Context(), []client.Cell{{Key: buildListVersionKey(0, supersededColumn), Timestamp: 1}}))
 		},
 		"fence of an earlier release": func(f *fixture) { f.setFenceValues("") },
 		"fence of another cluster":    func(f *fixture) { f.setFenceValues(client.Timestamp(math.MaxUint64).String()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runBlockTest(t, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.index.refreshBlockList(t.Context()))
-				require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
-				require.NoError(t, f.index.fenceSupersededLists(t.Context()))
+				require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
+				require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+				require.NoError(t, f.index.sweeper.fenceSupersededLists(t.Context()))
 				writeLastFence(f)
 				_, err := f.beginRunDuringOutage(f.index, "d")
 				require.ErrorIs(t, err, client.ErrUnavailable)
-				require.NoError(t, f.index.refreshBlockList(t.Context()))
+				require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
 				f.commitRunDuringOutage(f.index, "d")
 			})
 		})

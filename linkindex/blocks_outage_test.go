@@ -38,7 +38,7 @@ func (f *fixture) beginRunDuringOutage(workerIndex *Index, unavailableRow string
 	f.t.Helper()
 	transaction, err := f.cluster.Begin(f.t.Context())
 	require.NoError(f.t, err)
-	return transaction, workerIndex.indexPages(f.t.Context(), blockTableOutage{transaction, f.t, unavailableRow}, []string{encodeURLKey(referrerURL)})
+	return transaction, workerIndex.indexer.indexPages(f.t.Context(), blockTableOutage{transaction, f.t, unavailableRow}, []string{encodeURLKey(referrerURL)})
 }
 
 func (f *fixture) commitRunDuringOutage(workerIndex *Index, unavailableRow string) {
@@ -51,7 +51,7 @@ func (f *fixture) commitRunDuringOutage(workerIndex *Index, unavailableRow strin
 
 func TestIndexWithoutBlocksDoesNotNeedTheirShard(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.index.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
 		f.commitRunDuringOutage(f.index, "com.m")
 		require.Len(t, f.listVerifiedLinks(), 3)
@@ -77,15 +77,15 @@ func TestIdleWorkerAppliesBlocksWithoutTheirShard(t *testing.T) {
 func TestOutdatedCachedListCannotCommitDuringOutage(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, f.index.refreshBlockList(t.Context()))
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		var pausedRuns []*client.Transaction
 		for _, unavailableRow := range urlKeyBoundaries {
 			run, err := f.beginRunDuringOutage(f.index, unavailableRow)
 			require.NoError(t, err)
 			pausedRuns = append(pausedRuns, run)
 		}
-		require.NoError(t, f.index.fenceSupersededLists(t.Context()))
+		require.NoError(t, f.index.sweeper.fenceSupersededLists(t.Context()))
 		for index, unavailableRow := range urlKeyBoundaries {
 			requireConflict(t, pausedRuns[index])
 			_, err := f.beginRunDuringOutage(f.index, unavailableRow)

@@ -3,7 +3,6 @@ package linkindex
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -28,9 +27,9 @@ func newQuarantineError(rows []string, progress client.Progress) error {
 
 // waitUntilSwept returns once the change of stored has reached all pages. Its sweep has notified
 // them at or below through. It fails with an *observer.BlockedError if one is quarantined.
-func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through client.Timestamp) error {
+func (s *blockSweeper) waitUntilSwept(ctx context.Context, stored BlockStatus, through client.Timestamp) error {
 	return pollUntil(ctx, sweepCheckInterval, func() (bool, error) {
-		progress, err := x.waitUntilAttempted(ctx, through)
+		progress, err := s.waitUntilAttempted(ctx, through)
 		if err != nil || progress.Processed >= through {
 			return true, err
 		}
@@ -40,7 +39,7 @@ func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through 
 		if !isProcessed {
 			sourceThrough = through
 		}
-		rows, err := x.listUnsweptPages(ctx, stored, sourceThrough)
+		rows, err := s.listUnsweptPages(ctx, stored, sourceThrough)
 		if err != nil || len(rows) == 0 {
 			return true, err
 		}
@@ -52,7 +51,7 @@ func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through 
 			return true, newQuarantineError(quarantinedRows, progress)
 		}
 		if stored.State == BlockApplying {
-			err = x.blockIndexedVersions(ctx, rows)
+			err = s.blockIndexedVersions(ctx, rows)
 		}
 		return false, err
 	})
@@ -60,25 +59,22 @@ func (x *Index) waitUntilSwept(ctx context.Context, stored BlockStatus, through 
 
 // listUnsweptPages returns the rows of some pages that the change of status has not reached. It
 // examines the indexed versions, and the source versions that were committed at or below sourceThrough.
-func (x *Index) listUnsweptPages(ctx context.Context, status BlockStatus, sourceThrough client.Timestamp) (pageRows []string, err error) {
-	snapshot, err := x.cluster.NewSnapshot(ctx)
+func (s *blockSweeper) listUnsweptPages(ctx context.Context, status BlockStatus, sourceThrough client.Timestamp) (pageRows []string, err error) {
+	snapshot, err := s.cluster.NewSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	list, err := x.getBlockList(ctx, snapshot, snapshot.Timestamp())
+	list, err := s.cache.getBlockList(ctx, snapshot, snapshot.Timestamp())
 	if err != nil {
 		return nil, err
 	}
-	check := sweepCheck{reader: snapshot, changed: x.newBlockMatcher(newBlockSet([]BlockStatus{status}, status.State)), enforced: x.newBlockMatcher(list.enforced)}
+	check := sweepCheck{reader: snapshot, changed: s.cache.newBlockMatcher(newBlockSet([]BlockStatus{status}, status.State)), enforced: s.cache.newBlockMatcher(list.enforced)}
 	tables := []string{pageTable, inlinkTable}
 	if status.State == BlockRemoving {
 		tables = []string{hiddenLinkTable}
 	}
 	for _, table := range tables {
-		rows, err := (&storedBlock{BlockStatus: status, sweepTable: table}).getSweepRange()
-		if err != nil {
-			return nil, err
-		}
+		rows := (&storedBlock{BlockStatus: status, sweepTable: table}).getSweepRange()
 		if table == pageTable && sourceThrough != 0 {
 			rows.Column = ""
 		}
@@ -110,13 +106,13 @@ type sweepCheck struct {
 
 // isUnswept reports whether cell shows that the sweep has had no effect on its page.
 func (c *sweepCheck) isUnswept(ctx context.Context, cell client.Cell) (bool, error) {
-	urlKey, _, _ := strings.Cut(cell.Row, inlinkSeparator)
+	urlKey, isLink := cutURLKey(cell.Row)
 	url, isValid := decodeURLKey(urlKey)
 	switch {
 	case !isValid:
 		return false, nil
 	case cell.Table == inlinkTable:
-		return urlKey != cell.Row && c.changed.matchesURL(url), nil
+		return isLink && c.changed.matchesURL(url), nil
 	case cell.Table == pageTable:
 		return c.changed.matchesURL(url) && (c.page.readHeader(url, cell.Value) != nil || c.page.kind != crawl.KindDeleted), nil
 	}

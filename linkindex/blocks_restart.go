@@ -20,9 +20,9 @@ func (b *storedBlock) resetCursor() {
 }
 
 // readSweptBlock is readBlock for a transaction that may write the cursor. It resets one from an earlier history.
-func (x *Index) readSweptBlock(ctx context.Context, transaction client.ReadWriter, block Block) (storedBlock, error) {
+func (s *blockSweeper) readSweptBlock(ctx context.Context, transaction client.ReadWriter, block Block) (storedBlock, error) {
 	stored, err := readBlock(ctx, transaction, block)
-	if stored.needsSweep() && stored.timestamp <= x.cluster.GetHistoryStart() {
+	if stored.needsSweep() && stored.timestamp <= s.cluster.GetHistoryStart() {
 		stored.resetCursor()
 	}
 	return stored, err
@@ -30,8 +30,8 @@ func (x *Index) readSweptBlock(ctx context.Context, transaction client.ReadWrite
 
 // restartSweepsAfterCorrections restarts the incomplete sweeps, unless that was done after the last
 // correction of any repair.
-func (x *Index) restartSweepsAfterCorrections(ctx context.Context) error {
-	_, err := x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+func restartSweepsAfterCorrections(ctx context.Context, cluster *client.Client) error {
+	_, err := cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
 		cells, err := transaction.BatchGet(ctx, []client.Key{repairTokenKey, restartedTokenKey})
 		if err != nil || !cells[0].Exists || cells[0].Timestamp.String() == string(cells[1].Value) {
 			return err

@@ -35,10 +35,10 @@ func TestSweepRestartsInNewHistory(t *testing.T) {
 				if test.state == BlockRemoving {
 					f.addBlockAndBeginRemoval(spamBlock)
 				} else {
-					require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+					require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 				}
 				f.endCursor(test.state)
-				sweep := &blockSweep{index: f.index, change: BlockStatus{spamBlock, test.state}}
+				sweep := f.index.sweeper.newSweep(BlockStatus{spamBlock, test.state})
 				if test.isRunningBeforeLoss {
 					require.NoError(t, sweep.runStep(t.Context()))
 				}
@@ -67,7 +67,7 @@ func TestRepairRestartsSweepThatHasPassedAMissingLink(t *testing.T) {
 				transaction.Delete(cell.Key)
 			}
 		})
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.endCursor(BlockApplying)
 		require.EqualValues(t, 1, f.repairIndex().RepairedCount)
 

@@ -31,16 +31,16 @@ func buildHiddenLinkKey(url string) client.Key {
 // applyBlocks rewrites the source versions among cells, a result of readVersions, both
 // there and in transaction. writtenBytes counts each rewritten version twice, since the indexed
 // cell cannot refer to an uncommitted one.
-func (x *Index) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) (writtenBytes int, _ error) {
+func (c *blockListCache) applyBlocks(ctx context.Context, transaction client.ReadWriter, cells []client.Cell) (writtenBytes int, _ error) {
 	firstRow := ""
 	if len(cells) > 0 {
 		firstRow = cells[0].Row
 	}
-	list, err := x.lockBlockList(ctx, transaction, firstRow)
+	list, err := c.lockBlockList(ctx, transaction, firstRow)
 	if err != nil {
 		return 0, err
 	}
-	rewriter := pageRewriter{blockMatcher: x.newBlockMatcher(list.enforced)}
+	rewriter := pageRewriter{blockMatcher: c.newBlockMatcher(list.enforced)}
 	for pair := range slices.Chunk(cells, 2) {
 		source := pair[0]
 		if !source.Exists || (rewriter.isEmpty() && !isRewritten(source)) {
@@ -125,7 +125,7 @@ func decodeOriginalPage(url string, value []byte) (*crawl.Change, error) {
 // that it hides, as an export without OmitsLinks shows it. Such a replay must not replace the
 // only copy of those links.
 func omitsOnlyHiddenLinks(url string, incoming, stored []byte) bool {
-	if !isRewritten(client.Cell{Value: stored}) || !bytes.Equal(incoming[fetchTimeOffset:fixedHeaderBytes], stored[fetchTimeOffset:fixedHeaderBytes]) {
+	if !isRewritten(client.Cell{Value: stored}) || !hasEqualFetchTime(incoming, stored) {
 		return false
 	}
 	var decoder pageDecoder

@@ -18,8 +18,6 @@ const (
 	// maxPendingSweepBatches keeps a sweep at about half of a shard's default backlog limit,
 	// past which the shard would refuse ingest.
 	maxPendingSweepBatches = 5
-	// sweepPollInterval is below the length of an observer's round.
-	sweepPollInterval = 20 * time.Millisecond
 	// blockRefreshInterval is how often MaintainBlocks reads the block list.
 	blockRefreshInterval = time.Second
 	// sweepStartDelay lets every gateway refresh its list before a change is complete, and lets
@@ -29,11 +27,10 @@ const (
 	abandonedSweepTimeout = 3 * sweepStartDelay
 )
 
-// MaintainBlocks keeps IsBlocked current, and completes the calls of AddBlock and
-// RemoveBlock that were interrupted in any process, until ctx ends. Every gateway runs it.
-func (x *Index) MaintainBlocks(ctx context.Context, logger *slog.Logger) {
+// MaintainBlocks refreshes the cache and resumes abandoned sweeps until ctx ends.
+func (s *blockSweeper) MaintainBlocks(ctx context.Context, logger *slog.Logger) {
 	var group sync.WaitGroup
-	for _, task := range []func(context.Context) error{x.refreshBlockList, (&sweepMonitor{index: x}).resumeAbandonedSweeps} {
+	for _, task := range []func(context.Context) error{s.cache.refreshBlockList, (&sweepMonitor{sweeper: s}).resumeAbandonedSweeps} {
 		group.Go(func() {
 			_ = pollUntil(ctx, blockRefreshInterval, func() (bool, error) {
 				if err := task(ctx); err != nil && ctx.Err() == nil && !client.IsTransient(err) {
@@ -59,15 +56,15 @@ func pollUntil(ctx context.Context, interval time.Duration, isComplete func() (b
 	}
 }
 
-func (x *Index) refreshBlockList(ctx context.Context) error {
-	_, err := x.readCurrentBlockList(ctx)
+func (c *blockListCache) refreshBlockList(ctx context.Context) error {
+	_, err := c.readCurrentBlockList(ctx)
 	return err
 }
 
 // sweepMonitor finds the sweeps that commit nothing. It measures that on the local monotonic
 // clock, since the time in the oracle's timestamps can stand still.
 type sweepMonitor struct {
-	index *Index
+	sweeper *blockSweeper
 	// progressByBlock has the blocks that needed a sweep at the last call.
 	progressByBlock map[Block]sweepProgress
 }
@@ -79,7 +76,7 @@ type sweepProgress struct {
 }
 
 func (m *sweepMonitor) resumeAbandonedSweeps(ctx context.Context) (err error) {
-	list := m.index.blockList.Load()
+	list := m.sweeper.cache.list.Load()
 	if list == nil {
 		return nil
 	}
@@ -98,8 +95,8 @@ func (m *sweepMonitor) resumeAbandonedSweeps(ctx context.Context) (err error) {
 func (m *sweepMonitor) resumeIfAbandoned(ctx context.Context, block Block) error {
 	var stored storedBlock
 	isAbandoned := false
-	_, err := m.index.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
-		if stored, err = m.index.readSweptBlock(ctx, transaction, block); err != nil {
+	_, err := m.sweeper.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
+		if stored, err = m.sweeper.readSweptBlock(ctx, transaction, block); err != nil {
 			return err
 		}
 		if stored.timestamp != m.progressByBlock[block].cellTimestamp {
@@ -112,7 +109,7 @@ func (m *sweepMonitor) resumeIfAbandoned(ctx context.Context, block Block) error
 		return nil
 	})
 	if err == nil && isAbandoned {
-		err = m.index.sweepBlock(ctx, stored.BlockStatus)
+		err = m.sweeper.sweepBlock(ctx, stored.BlockStatus)
 	}
 	if errors.Is(err, ErrBlockSuperseded) {
 		return nil
@@ -123,8 +120,8 @@ func (m *sweepMonitor) resumeIfAbandoned(ctx context.Context, block Block) error
 func (b *storedBlock) needsSweep() bool { return b.State == BlockApplying || b.State == BlockRemoving }
 
 // sweepBlock returns once the block of change, which is being applied or removed, has its final state.
-func (x *Index) sweepBlock(ctx context.Context, change BlockStatus) error {
-	sweep := &blockSweep{index: x, change: change}
+func (s *blockSweeper) sweepBlock(ctx context.Context, change BlockStatus) error {
+	sweep := s.newSweep(change)
 	// The sweep bounds its own notifications, and a crawler that fills the backlog must not delay it.
 	ctx = client.WithDrainedObservers(client.WithDiskReserve(ctx), ObserverName)
 	for !sweep.isComplete {
@@ -141,8 +138,8 @@ func (x *Index) sweepBlock(ctx context.Context, change BlockStatus) error {
 // or waited for. Otherwise the block may have changed, so the sweep waits again. Hence any
 // number of sweeps may run at once, and all but one of them mostly wait.
 type blockSweep struct {
-	index  *Index
-	change BlockStatus
+	sweeper *blockSweeper
+	change  BlockStatus
 	// cellTimestamp is the commit timestamp of that cell.
 	cellTimestamp client.Timestamp
 	// pendingBatches has the commit timestamps of the notifications that may be unprocessed.
@@ -150,10 +147,16 @@ type blockSweep struct {
 	isComplete     bool
 }
 
+// newSweep returns the sweep of change, whose state is BlockApplying or BlockRemoving.
+func (s *blockSweeper) newSweep(change BlockStatus) *blockSweep {
+	return &blockSweep{sweeper: s, change: change}
+}
+
+// runStep commits at most one batch of notifications, or the final state of the block.
 func (s *blockSweep) runStep(ctx context.Context) error {
 	var stored storedBlock
-	commitTimestamp, err := s.index.cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
-		if stored, err = s.index.readSweptBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.timestamp != s.cellTimestamp {
+	commitTimestamp, err := s.sweeper.cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
+		if stored, err = s.sweeper.readSweptBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.timestamp != s.cellTimestamp {
 			return err
 		}
 		return stored.advanceSweep(ctx, replacementWriter{transaction})
@@ -176,12 +179,12 @@ func (s *blockSweep) runStep(ctx context.Context) error {
 	}
 	switch {
 	case stored.sweepTable == "":
-		err = s.index.waitUntilSwept(ctx, s.change, s.cellTimestamp)
+		err = s.sweeper.waitUntilSwept(ctx, s.change, s.cellTimestamp)
 	case len(s.pendingBatches) == 0:
 		// Another sweep may have left its batches.
-		_, err = s.index.waitUntilAttempted(ctx, s.cellTimestamp)
+		_, err = s.sweeper.waitUntilAttempted(ctx, s.cellTimestamp)
 	case len(s.pendingBatches) == maxPendingSweepBatches:
-		_, err = s.index.waitUntilAttempted(ctx, s.pendingBatches[0])
+		_, err = s.sweeper.waitUntilAttempted(ctx, s.pendingBatches[0])
 		s.pendingBatches = s.pendingBatches[1:]
 	}
 	return err
@@ -190,7 +193,7 @@ func (s *blockSweep) runStep(ctx context.Context) error {
 // waitForOlderLists returns once no transaction that uses a block list from before
 // s.cellTimestamp can commit.
 func (s *blockSweep) waitForOlderLists(ctx context.Context) error {
-	if err := s.index.fenceSupersededLists(ctx); err != nil {
+	if err := s.sweeper.fenceSupersededLists(ctx); err != nil {
 		return err
 	}
 	select {
@@ -223,10 +226,7 @@ func getSweptPageRow(row string) string {
 }
 
 func (b *storedBlock) notifyBatch(ctx context.Context, transaction client.ReadWriter) error {
-	rows, err := b.getSweepRange()
-	if err != nil {
-		return err
-	}
+	rows := b.getSweepRange()
 	rows.Start, rows.Limit = max(rows.Start, b.sweepRow), sweepBatchRows+1
 	scannedRows, err := collectRows(decodeRows(transaction.Scan(ctx, rows), func(cell client.Cell) (string, error) { return strings.Clone(cell.Row), nil }))
 	if err != nil {
@@ -249,20 +249,19 @@ func (b *storedBlock) notifyBatch(ctx context.Context, transaction client.ReadWr
 }
 
 // getSweepRange may include rows that the block does not match. The observer leaves those unchanged.
-func (b *storedBlock) getSweepRange() (rows client.Range, err error) {
+func (b *storedBlock) getSweepRange() (rows client.Range) {
 	switch {
 	case b.sweepTable == hiddenLinkTable:
 		rows.Table = hiddenLinkTable
 	case b.Kind == BlockDomain:
-		rows, err = Filter{Domain: b.Pattern}.getRange(b.sweepTable)
+		rows = getHostRange(b.sweepTable, b.Pattern)
 	case b.Kind == BlockPrefix:
-		rows, err = Filter{URLPrefix: b.Pattern}.getRange(b.sweepTable)
+		rows = getURLPrefixRange(b.sweepTable, b.Pattern)
 	default:
-		// The end is the byte after inlinkSeparator.
-		rows = client.Range{Table: b.sweepTable, Start: encodeURLKey(b.Pattern), End: encodeURLKey(b.Pattern) + "\x01"}
+		rows = getURLRange(b.sweepTable, b.Pattern)
 	}
 	if rows.Column = valueColumn; b.sweepTable == pageTable {
 		rows.Column = indexedColumn
 	}
-	return rows, err
+	return rows
 }

@@ -93,7 +93,7 @@ func TestInterruptedBlockIsCompletedAcrossBatches(t *testing.T) {
 			changes = append(changes, parseChange(t, fmt.Sprint("https://spam.com/", index), 1, `"links":["https://ok.com/"]`))
 		}
 		f.indexChanges(changes...)
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		require.Len(t, f.listVerifiedLinks(), len(changes))
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -116,7 +116,7 @@ func TestBlockCoversPageIndexedWithCachedList(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, "https://ok.com/", 1, `"links":[]`))
-		require.NoError(t, f.index.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.indexChanges(parseChange(t, "https://spam.com/early", 1, `"links":[]`))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://spam.com/early"))
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
@@ -139,7 +139,7 @@ func TestBlocksAreVerifiedAndRepaired(t *testing.T) {
 			transaction.Set(blockListVersionKey, nil)
 			transaction.Set(buildHiddenLinkKey("https://extra.com/"), nil)
 		})
-		require.NoError(t, f.index.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
 		require.Equal(t, []Difference{
 			{ViewHiddenLinks, "https://extra.com/", "", "present"},
 			{ViewPages, "https://a.com/", "no blocked URL", "https://www.spam.com/a"},

@@ -211,7 +211,7 @@ func (s *changeScan) isTargetInDomain(decoder *inlinkDecoder) bool {
 // classifyLinkChange infers from the first write whether the link existed before it:
 // only an existing link is updated or deleted.
 func classifyLinkChange(change *client.Change) (kind LinkChangeKind, hasChanged bool) {
-	hasExisted := len(change.First.Value) == 0 || crawl.Rel(change.First.Value[0])&updateFlag != 0
+	hasExisted := replacesLink(change.First)
 	switch {
 	case change.Last.IsDelete:
 		return LinkRemoved, hasExisted

@@ -51,7 +51,7 @@ func TestEveryCommitOfRepairLeavesEachSizeWithMember(t *testing.T) {
 				moveClusterMember(transaction, page.URL, page.ContentHash, []string{"", "extra " + page.ContentHash}[index%2])
 			}
 		})
-		report, err := f.index.repairWithLimit(t.Context(), partitionBlockRows)
+		report, err := f.index.verifier.repairWithLimit(t.Context(), partitionBlockRows)
 		require.NoError(t, err)
 		require.Empty(t, report.Differences)
 

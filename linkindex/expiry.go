@@ -12,7 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/observer"
 )
 
 // deletionPollInterval is the delay between reads of a step's unindexed rows on a full disk.
@@ -137,7 +136,7 @@ func (x *Index) waitUntilDeleted(ctx context.Context, deletedURLs, expiredURLs [
 	pendingURLs := deletedURLs
 	var quarantinedRows []string
 	err = pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
-		if progress, err = observer.GetProgress(ctx, x.cluster, x.Observer()); err != nil {
+		if progress, err = getProgress(ctx, x.cluster); err != nil {
 			return false, err
 		}
 		// An exhausted disk indexes deletions, but not the earlier pages that hold the watermark back.

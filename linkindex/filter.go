@@ -2,7 +2,6 @@ package linkindex
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -39,11 +38,9 @@ func (f Filter) getRange(table string) (client.Range, error) {
 	case table == domainTable:
 		return client.Range{Table: table, Start: f.Domain, End: f.Domain + "\x00"}, nil
 	case f.URLPrefix != "":
-		return client.NewPrefixRange(table, encodeURLKey(f.URLPrefix)), nil
+		return getURLPrefixRange(table, f.URLPrefix), nil
 	default:
-		var host strings.Builder
-		writeReversedHost(&host, f.Domain)
-		return client.Range{Table: table, Start: host.String() + ".", End: client.NewPrefixRange(table, host.String()+"/").End}, nil
+		return getHostRange(table, f.Domain), nil
 	}
 }
 

@@ -9,16 +9,12 @@
 package linkindex
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -38,20 +34,12 @@ var (
 // Index is a handle on the link index of a cluster. It holds no per-page state
 // and is safe for concurrent use.
 type Index struct {
-	cluster   *client.Client
-	metadata  atomic.Pointer[metadata]
-	blockList atomic.Pointer[blockList]
-	// isBlockListUnavailable reports that the last read of the list found its shard unavailable.
-	isBlockListUnavailable atomic.Bool
-}
-
-// metadata is what an Index caches of the metadata table. It changes only with the
-// history of the cluster.
-type metadata struct {
-	domains           *domain.Resolver
-	creationTimestamp client.Timestamp
-	// historyStart is what the client knew of the history before the read.
-	historyStart client.Timestamp
+	cluster  *client.Client
+	metadata *metadataCache
+	blocks   *blockListCache
+	sweeper  *blockSweeper
+	indexer  *pageIndexer
+	verifier *indexVerifier
 }
 
 // Open returns the link index of cluster and creates it on first use. Any number
@@ -59,12 +47,15 @@ type metadata struct {
 // List in the cluster, and every process computes domains from that copy. Run the
 // observers of the index on the same client, whose reads are how it learns of a restore.
 func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
-	x := &Index{cluster: cluster}
-	if err := x.Reload(ctx); err != nil {
+	cache, err := openMetadata(ctx, cluster)
+	if err != nil {
 		return nil, err
 	}
-	// A new client learns the history from that first read.
-	return x, x.Refresh(ctx)
+	x := &Index{cluster: cluster, metadata: cache, blocks: newBlockListCache(cluster, cache)}
+	x.indexer = newPageIndexer(cache, x.blocks)
+	x.sweeper = newBlockSweeper(x.blocks, x.indexer.indexVersions)
+	x.verifier = newIndexVerifier(cluster, cache, x.indexer)
+	return x, nil
 }
 
 // OpenWhenAvailable is Open for a cluster that may be starting or failing over. It retries
@@ -89,120 +80,27 @@ func OpenWhenAvailable(ctx context.Context, cluster *client.Client, logger *slog
 }
 
 // Reload reads the suffix list and the creation timestamp again. A restore replaces both.
-func (x *Index) Reload(ctx context.Context) error {
-	loaded := &metadata{historyStart: x.cluster.GetHistoryStart()}
-	suffixList, creationTimestamp, err := initializeMetadata(ctx, x.cluster)
-	if err != nil {
-		return fmt.Errorf("open link index: %w", err)
-	}
-	if loaded.domains, err = domain.NewResolver(suffixList); err != nil {
-		return fmt.Errorf("open link index: %w: stored suffix list: %w", ErrIncompatibleSchema, err)
-	}
-	loaded.creationTimestamp = creationTimestamp
-	for {
-		// Of concurrent calls, one that read before a restore must not be the last to store.
-		current := x.metadata.Load()
-		if (current != nil && current.creationTimestamp > creationTimestamp) || x.metadata.CompareAndSwap(current, loaded) {
-			return nil
-		}
-	}
-}
+func (x *Index) Reload(ctx context.Context) error { return x.metadata.Reload(ctx) }
 
 // Refresh calls Reload if the index's client has learned of a new history, and
 // otherwise sends no request. Domains computed after it match those reads.
-func (x *Index) Refresh(ctx context.Context) error {
-	if x.cluster.GetHistoryStart() == x.metadata.Load().historyStart {
-		return nil
-	}
-	return x.Reload(ctx)
-}
+func (x *Index) Refresh(ctx context.Context) error { return x.metadata.Refresh(ctx) }
 
-// refreshInCurrentHistory is Refresh after a timestamp, with which the client learns of a new
-// history. That history may lack the metadata.
-func (x *Index) refreshInCurrentHistory(ctx context.Context) error {
-	if _, err := x.cluster.AllocateTimestamp(ctx); err != nil {
-		return err
-	}
-	return x.Refresh(ctx)
-}
+// UpgradeSchema returns once the index has SchemaVersion. Every gateway calls it at its
+// start and after a restore. It works under load, and any number of calls may run concurrently.
+func (x *Index) UpgradeSchema(ctx context.Context) error { return upgradeSchema(ctx, x.cluster) }
 
-// initializeMetadata returns the stored suffix list and its commit timestamp. If there
-// is no metadata, it splits the tables and registers the observer before it stores any,
-// so that a crash repeats those steps and a later Open depends on no shard but the
-// metadata's.
-func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList []byte, storedTimestamp client.Timestamp, err error) {
-	isMissing := false
-	commitTimestamp, err := cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		cells, err := transaction.BatchGet(ctx, []client.Key{schemaVersionKey, suffixListKey})
-		if err != nil {
-			return err
-		}
-		if version := string(cells[0].Value); !cells[0].Exists {
-			if err := splitTables(ctx, cluster); err != nil {
-				return err
-			}
-			if err := observer.Register(ctx, cluster, new(Index).Observer()); err != nil {
-				return err
-			}
-			transaction.Set(schemaVersionKey, []byte(SchemaVersion))
-		} else if !IsSupportedSchema(version) {
-			return newSchemaVersionError(version)
-		}
-		// The two cells can be in different shards, so a recovery can lose either.
-		isMissing = !cells[0].Exists || !cells[1].Exists
-		if suffixList, storedTimestamp = cells[1].Value, cells[1].Timestamp; !cells[1].Exists {
-			suffixList = domain.GetDefaultSuffixList()
-			transaction.Set(suffixListKey, suffixList)
-		}
-		return nil
-	})
-	if err == nil && isMissing && cluster.GetHistoryStart() != 0 {
-		slog.Warn("the metadata of the link index was lost and has its defaults again; run verify --repair, and check the list of blocks, which may be lost too")
-	}
-	return suffixList, cmp.Or(storedTimestamp, commitTimestamp), err
-}
-
-func newSchemaVersionError(version string) error {
-	return fmt.Errorf("%w: stored version is %q, expected %q", ErrIncompatibleSchema, version, SchemaVersion)
-}
-
-// urlKeyBoundaries starts the first shards of a table of URL keys. "com" is by far the largest
-// top-level domain, so one boundary is inside it. The rows also hold the replicas of the block
-// list's fences, so every process must have the same ones.
-var urlKeyBoundaries = []string{"", "com.m", "d"}
-
-// splitTables gives each busy table its own shards, so that a new cluster uses
-// several leaders from the start. Later splits balance the stores. The redirect
-// table has few writes, and starts in the last shard of the page table.
-func splitTables(ctx context.Context, cluster *client.Client) error {
-	for _, table := range []struct {
-		name       string
-		boundaries []string
-	}{
-		{pageTable, urlKeyBoundaries},
-		{inlinkTable, urlKeyBoundaries},
-		{clusterMemberTable, []string{""}},
-		{clusterSizeTable, []string{""}},
-		{domainTable, []string{""}},
-	} {
-		for _, row := range table.boundaries {
-			if err := cluster.Split(ctx, table.name, row); err != nil {
-				return fmt.Errorf("split table %s at row %q: %w", table.name, row, err)
-			}
-		}
-	}
-	return nil
-}
+// Observer returns the observer that maintains the views. Pass it to
+// observer.Run in each worker, and to observer.Wait.
+func (x *Index) Observer() observer.Observer { return newObserver(x.indexer.indexPages) }
 
 // GetCreationTimestamp returns the client's GetHistoryStart or, if that is zero, when the
 // index was created. It identifies the index: while it is the same, no commit is lost,
 // within the limits of docs/guarantees.md.
-func (x *Index) GetCreationTimestamp() client.Timestamp {
-	return cmp.Or(x.cluster.GetHistoryStart(), x.metadata.Load().creationTimestamp)
-}
+func (x *Index) GetCreationTimestamp() client.Timestamp { return x.metadata.GetCreationTimestamp() }
 
 // GetDomain returns the registrable domain of a normalized host.
-func (x *Index) GetDomain(host string) string { return x.metadata.Load().domains.GetDomain(host) }
+func (x *Index) GetDomain(host string) string { return x.metadata.getDomains().GetDomain(host) }
 
 // GetURLDomain returns the registrable domain of a normalized URL.
 func (x *Index) GetURLDomain(url string) string { return x.GetDomain(urlnorm.GetHost(url)) }

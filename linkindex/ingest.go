@@ -222,15 +222,14 @@ func withReserveForDeletions(ctx context.Context, versions []Version) context.Co
 }
 
 // readComparableCells returns enough of each stored version to order it against the
-// encoded page that getRival returns: the header, unless their fetch times are equal.
-func readComparableCells(ctx context.Context, reader client.Reader, keys []client.Key, getRival func(keyIndex int) []byte) ([]client.Cell, error) {
+// encoded page that getCandidateVersion returns: the header, unless their fetch times are equal.
+func readComparableCells(ctx context.Context, reader client.Reader, keys []client.Key, getCandidateVersion func(keyIndex int) []byte) ([]client.Cell, error) {
 	cells, err := reader.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
 	if err != nil {
 		return nil, err
 	}
 	return cells, completeCells(ctx, reader, cells, func(index int) bool {
-		header := cells[index].Value
-		return len(header) == fixedHeaderBytes && bytes.Equal(header[fetchTimeOffset:], getRival(index)[fetchTimeOffset:fixedHeaderBytes])
+		return hasEqualFetchTime(cells[index].Value, getCandidateVersion(index))
 	})
 }
 

@@ -75,6 +75,25 @@ func appendLinkValue(value, anchor []byte, rel crawl.Rel) []byte {
 	return append(append(value, byte(rel)), anchor...)
 }
 
+// encodeLinkValue returns the value of a link. isUpdate states that it replaces a stored one.
+func encodeLinkValue(anchor string, rel crawl.Rel, isUpdate bool) []byte {
+	if isUpdate {
+		rel |= updateFlag
+	}
+	return appendLinkValue(nil, []byte(anchor), rel)
+}
+
+// replacesLink reports whether write updates or deletes a link that existed before it.
+func replacesLink(write client.Write) bool {
+	return len(write.Value) == 0 || crawl.Rel(write.Value[0])&updateFlag != 0
+}
+
+// cutURLKey returns the URL key at the start of row: that of a page, or of the target of a link.
+func cutURLKey(row string) (urlKey string, isLink bool) {
+	urlKey, _, isLink = strings.Cut(row, inlinkSeparator)
+	return urlKey, isLink
+}
+
 // Inlink is one link, as seen from its target.
 type Inlink struct {
 	Target, Source, Anchor string
@@ -144,12 +163,12 @@ func (w *inlinkWriter) writeLink(sourceKey, target string, countDeltas []int64, 
 
 // CountInlinks returns the number of links to each of targets, normalized URLs.
 func CountInlinks(ctx context.Context, reader client.Reader, targets []string) ([]int64, error) {
-	keys, err := buildURLKeys(inlinkTable, targets, valueColumn)
-	if err != nil {
-		return nil, err
-	}
-	for index := range keys {
-		keys[index].Row += inlinkSeparator
+	keys := make([]client.Key, len(targets))
+	for index, target := range targets {
+		if err := validateURL(target); err != nil {
+			return nil, err
+		}
+		keys[index] = buildCountKey(target)
 	}
 	return sumFirstValues(ctx, reader, keys)
 }

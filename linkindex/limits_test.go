@@ -39,7 +39,7 @@ func TestWorstCaseDiffFitsOneTransaction(t *testing.T) {
 					Links:       buildLinks(linkCount, strings.Repeat(letter, 58), shape.targetLength, shape.anchorLength),
 				})
 				_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-					return f.index.indexPages(t.Context(), transaction, []string{encodeURLKey(url)})
+					return f.index.indexer.indexPages(t.Context(), transaction, []string{encodeURLKey(url)})
 				})
 				require.NoError(t, err)
 			}
@@ -69,7 +69,7 @@ func TestBatchOfPagesThatExpandIsBisected(t *testing.T) {
 	}
 	timestamp := f.writeChanges(changes...).Timestamp
 	_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-		return f.index.indexPages(t.Context(), transaction, rows)
+		return f.index.indexer.indexPages(t.Context(), transaction, rows)
 	})
 	require.ErrorIs(t, err, client.ErrTooLarge)
 
@@ -94,7 +94,7 @@ func TestBatchNeedsNoMoreMemoryThanOneLargestPage(t *testing.T) {
 			for pair := range slices.Chunk(cells, 2) {
 				rows = append(rows, pair[0].Row)
 			}
-			return f.index.indexVersions(t.Context(), discardingWriter{transaction}, rows, cells)
+			return f.index.indexer.indexVersions(t.Context(), discardingWriter{transaction}, rows, cells)
 		}
 		newVersion := func(hostPrefix string) client.Cell {
 			page := &crawl.Change{URL: sourceA, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: buildLinks(15_000, hostPrefix, 800, 200)}

@@ -13,7 +13,7 @@ import (
 	"github.com/cutwater/cutwater/observer"
 )
 
-// ObserverName is the name of Index.Observer.
+// ObserverName is the name of the observer that maintains the views.
 const ObserverName = "links"
 
 // A batch of several pages fails past these sizes of its versions and of its writes, so that
@@ -30,20 +30,31 @@ const (
 // maxBatchPages makes a full batch of average pages write about a quarter of that.
 const maxBatchPages = 1536
 
-// Observer returns the observer that maintains the views. Pass it to
-// observer.Run in each worker, and to observer.Wait.
+// newObserver returns the observer that maintains the views. observe is nil for a caller that only
+// registers it or reads its progress.
 //
 // It needs no ack cell, because the indexed version is one: every run that has an
 // effect on a page writes that cell, so of two concurrent runs one aborts, and a
 // later run finds nothing to do.
-func (x *Index) Observer() observer.Observer {
-	return observer.Observer{Name: ObserverName, Table: pageTable, Column: sourceColumn, ReadColumns: []string{sourceColumn, indexedColumn}, Weak: true, ThrottlesWrites: true, MaxBatchRows: maxBatchPages, Observe: x.indexPages}
+func newObserver(observe func(ctx context.Context, transaction client.ReadWriter, rows []string) error) observer.Observer {
+	return observer.Observer{Name: ObserverName, Table: pageTable, Column: sourceColumn, ReadColumns: []string{sourceColumn, indexedColumn}, Weak: true, ThrottlesWrites: true, MaxBatchRows: maxBatchPages, Observe: observe}
+}
+
+// pageIndexer applies page changes to the views. It is safe for concurrent use.
+type pageIndexer struct {
+	metadata *metadataCache
+	blocks   *blockListCache
+}
+
+// newPageIndexer returns an indexer that computes domains by cache, and enforces blocks.
+func newPageIndexer(cache *metadataCache, blocks *blockListCache) *pageIndexer {
+	return &pageIndexer{metadata: cache, blocks: blocks}
 }
 
 // indexPages brings the views from the indexed version of each page in rows to
 // its source version. It reads those rows and the blocks, and writes only rows that belong
 // to one of the pages and counter deltas, so runs on different pages never conflict.
-func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+func (x *pageIndexer) indexPages(ctx context.Context, transaction client.ReadWriter, rows []string) error {
 	if len(rows) > 1 {
 		ctx = client.WithBatchReadLimit(ctx, maxBatchReadBytes)
 	}
@@ -55,7 +66,7 @@ func (x *Index) indexPages(ctx context.Context, transaction client.ReadWriter, r
 }
 
 // indexVersions is indexPages for cells, a result of readVersions.
-func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter, rows []string, cells []client.Cell) error {
+func (x *pageIndexer) indexVersions(ctx context.Context, transaction client.ReadWriter, rows []string, cells []client.Cell) error {
 	versionBytes := 0
 	for _, cell := range cells {
 		versionBytes += len(cell.Value)
@@ -63,14 +74,14 @@ func (x *Index) indexVersions(ctx context.Context, transaction client.ReadWriter
 	if len(rows) > 1 && versionBytes > maxBatchVersionBytes {
 		return fmt.Errorf("%w: the versions of %d pages have more than %d bytes", client.ErrTooLarge, len(rows), maxBatchVersionBytes)
 	}
-	if err := x.Refresh(ctx); err != nil {
+	if err := x.metadata.Refresh(ctx); err != nil {
 		return err
 	}
-	rewrittenBytes, err := x.applyBlocks(ctx, replacementWriter{transaction}, cells)
+	rewrittenBytes, err := x.blocks.applyBlocks(ctx, replacementWriter{transaction}, cells)
 	if err != nil {
 		return err
 	}
-	differ := newPageDiffer(transaction, x.metadata.Load().domains)
+	differ := newPageDiffer(transaction, x.metadata.getDomains())
 	for index, row := range rows {
 		if err := differ.indexPage(row, cells[2*index], cells[2*index+1]); err != nil {
 			return fmt.Errorf("index page %s: %w", GetRowURL(row), err)

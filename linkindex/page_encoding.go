@@ -306,3 +306,13 @@ func (d *pageDecoder) readPage(url string, value []byte) (*crawl.Change, error) 
 	}
 	return change, nil
 }
+
+// hasEqualFetchTime reports whether two encoded pages, or their headers, have the same fetch time.
+func hasEqualFetchTime(a, b []byte) bool {
+	return min(len(a), len(b)) >= fixedHeaderBytes && bytes.Equal(a[fetchTimeOffset:fixedHeaderBytes], b[fetchTimeOffset:fixedHeaderBytes])
+}
+
+// getVersionedColumn describes column of pageTable, whose values are ordered by their fetch times.
+func getVersionedColumn(column string) client.VersionedColumn {
+	return client.VersionedColumn{Table: pageTable, Column: column, VersionOffset: fetchTimeOffset, FormatLength: 1}
+}

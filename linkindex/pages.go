@@ -25,6 +25,9 @@ const (
 	summaryBytes = 32 + crawl.MaxContentHashBytes
 	// maxSummaryBytes holds that of any page. None has both a redirect target and a canonical URL.
 	maxSummaryBytes = summaryBytes + crawl.MaxURLBytes + crawl.MaxMetadataBytes
+)
+
+const (
 	// The versions of pagesPerComparison pages are read together, up to comparedPrefixBytes
 	// each. That holds most pages, and makes a read of at most 8 MiB.
 	pagesPerComparison, comparedPrefixBytes = 16, 256 << 10

@@ -18,6 +18,11 @@ func buildRedirectKey(source, target string) client.Key {
 	return client.Key{Table: redirectTable, Row: encodeURLKey(target) + inlinkSeparator + encodeURLKey(source), Column: valueColumn}
 }
 
+// getRedirectRange returns the rows of the redirects to target.
+func getRedirectRange(target string) client.Range {
+	return client.NewPrefixRange(redirectTable, encodeURLKey(target)+inlinkSeparator)
+}
+
 func decodeRedirectCell(cell client.Cell) (redirect, error) {
 	targetKey, sourceKey, _ := strings.Cut(cell.Row, inlinkSeparator)
 	target, isTargetValid := decodeURLKey(targetKey)
@@ -43,7 +48,7 @@ func moveRedirect(transaction client.ReadWriter, url, oldTarget, newTarget strin
 
 // listDirectRedirects returns the first limit redirects to target, by source key.
 func listDirectRedirects(ctx context.Context, reader client.Reader, target string, limit int) ([]redirect, error) {
-	rows := client.NewPrefixRange(redirectTable, encodeURLKey(target)+inlinkSeparator)
+	rows := getRedirectRange(target)
 	rows.Column, rows.Limit = valueColumn, limit
 	return collectRows(decodeRows(reader.Scan(ctx, rows), decodeRedirectCell))
 }

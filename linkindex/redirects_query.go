@@ -87,6 +87,21 @@ func GetRedirectTree(ctx context.Context, reader client.Reader, target string) (
 	return tree, nil
 }
 
+// GetUnblockedRedirectTree is GetRedirectTree, except that a target which is blocked at the
+// snapshot of reader has no sources, so that it gets no links through them either.
+func (x *Index) GetUnblockedRedirectTree(ctx context.Context, reader client.Reader, target string) (*RedirectTree, error) {
+	tree, err := GetRedirectTree(ctx, reader, target)
+	if err != nil || len(tree.Sources) == 0 {
+		return tree, err
+	}
+	if isBlocked, err := x.blocks.isBlockedAt(ctx, reader, target); err != nil {
+		return nil, err
+	} else if isBlocked {
+		tree.Sources, tree.IsTruncated = nil, false
+	}
+	return tree, nil
+}
+
 // listRedirectSources returns up to limit direct sources of each of parents, without counts.
 func listRedirectSources(ctx context.Context, reader client.Reader, parents []RedirectSource, limit int) ([]RedirectSource, error) {
 	children := make([][]RedirectSource, len(parents))

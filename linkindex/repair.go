@@ -34,17 +34,12 @@ type RepairReport struct {
 	Repaired      []Difference
 }
 
-// Repair corrects every difference that Verify finds, and verifies again. It works
-// under load, and any number of calls may run at once or be interrupted. Its memory does
-// not grow with the data; the rows to compare go to temporary files.
-//
-// A page's source version is the authority, and is replaced by the indexed version only
-// if it cannot be decoded. A page with no version that can be decoded is deleted.
-func (x *Index) Repair(ctx context.Context) (*RepairReport, error) {
+// Repair corrects and verifies the index until no difference is left.
+func (x *indexVerifier) Repair(ctx context.Context) (*RepairReport, error) {
 	return x.repairWithLimit(ctx, defaultMaxCollectedRows)
 }
 
-func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*RepairReport, error) {
+func (x *indexVerifier) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*RepairReport, error) {
 	// Quarantined pages can fill the backlog, and only a repair releases them.
 	ctx = client.WithDrainedObservers(ctx, ObserverName)
 	result := &RepairReport{}
@@ -52,7 +47,7 @@ func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*R
 		verification, err := x.beginRepairRound(ctx)
 		if err == nil {
 			verification.maxCollectedRows = maxCollectedRows
-			err = (&repairRound{Verification: verification, result: result}).repairSnapshot(ctx)
+			err = x.repairVerification(ctx, verification, result)
 			verification.Close()
 		}
 		switch {
@@ -72,23 +67,31 @@ func (x *Index) repairWithLimit(ctx context.Context, maxCollectedRows int64) (*R
 
 // beginRepairRound first deals with the work that is in progress, since a verification cannot
 // tell whether the rows behind its cursor are right.
-func (x *Index) beginRepairRound(ctx context.Context) (*Verification, error) {
-	if err := x.refreshInCurrentHistory(ctx); err != nil {
+func (x *indexVerifier) beginRepairRound(ctx context.Context) (*Verification, error) {
+	if err := x.metadata.refreshInCurrentHistory(ctx); err != nil {
 		return nil, err
 	}
-	if err := x.UpgradeSchema(ctx); err != nil {
+	if err := upgradeSchema(ctx, x.cluster); err != nil {
 		return nil, err
 	}
-	if err := x.restartSweepsAfterCorrections(ctx); err != nil {
+	if err := restartSweepsAfterCorrections(ctx, x.cluster); err != nil {
 		return nil, err
 	}
 	return x.BeginVerification(ctx)
 }
 
+// repairVerification corrects the differences at the snapshot of verification, which has not run,
+// and adds them to result. It sets result.Report if there are none. It fails with
+// errRepairSuperseded if another repair has committed since that snapshot.
+func (x *indexVerifier) repairVerification(ctx context.Context, verification *Verification, result *RepairReport) error {
+	return (&repairRound{Verification: verification, indexer: x.indexer, result: result}).repairSnapshot(ctx)
+}
+
 // repairRound corrects the differences of one snapshot.
 type repairRound struct {
 	*Verification
-	result *RepairReport
+	indexer *pageIndexer
+	result  *RepairReport
 	// tokenTimestamp is that of the token at the snapshot, or of the round's last commit.
 	tokenTimestamp client.Timestamp
 }
@@ -129,10 +132,10 @@ func (r *repairRound) scanAndRepairDefects(ctx context.Context) error {
 // restore or recovery may have lost their notifications, which no verification can tell while
 // an older notification holds the watermark below them.
 func (r *repairRound) notifyInheritedPages(ctx context.Context, pages []pendingPage) error {
-	historyStart := r.index.cluster.GetHistoryStart()
+	historyStart := r.cluster.GetHistoryStart()
 	pages = slices.DeleteFunc(slices.Clone(pages), func(page pendingPage) bool { return page.timestamp > historyStart })
 	for batch := range slices.Chunk(pages, maxRepairBatchRows) {
-		_, err := r.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		_, err := r.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 			for _, page := range batch {
 				transaction.Notify(client.Key{Table: pageTable, Row: page.row, Column: sourceColumn})
 			}
@@ -155,7 +158,7 @@ func commitCorrections[Correction correction](ctx context.Context, r *repairRoun
 ) error {
 	for batch := range slices.Chunk(corrections, maxRepairBatchRows) {
 		isRetry := false
-		timestamp, err := r.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		timestamp, err := r.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 			if isRetry && len(batch) > 1 {
 				return client.ErrConflict
 			}

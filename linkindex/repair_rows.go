@@ -79,7 +79,7 @@ func (r *repairRound) correctPages(ctx context.Context, transaction client.ReadW
 			indexableRows = append(indexableRows, row)
 		}
 	}
-	return r.index.indexPages(ctx, transaction, indexableRows)
+	return r.indexer.indexPages(ctx, transaction, indexableRows)
 }
 
 // correctRows adds to each counter its error at the snapshot, which the observer's
@@ -171,10 +171,8 @@ func (r *repairRound) correctPageCells(ctx context.Context, transaction client.R
 			}
 		case row.id.view != ViewInlinks:
 			transaction.Set(key, nil)
-		case isStored:
-			transaction.Set(key, appendLinkValue(nil, []byte(expected.anchor), rel|updateFlag))
 		default:
-			transaction.Set(key, appendLinkValue(nil, []byte(expected.anchor), rel))
+			transaction.Set(key, encodeLinkValue(expected.anchor, rel, isStored))
 		}
 	}
 	return nil

@@ -100,8 +100,8 @@ func TestRepairCorrectsEachRowOnce(t *testing.T) {
 
 // startRound returns a function that runs a round of repair on the present snapshot.
 func (f *fixture) startRound() func() error {
-	round := &repairRound{Verification: f.beginVerification(), result: &RepairReport{}}
-	return func() error { return round.repairSnapshot(f.t.Context()) }
+	verification := f.beginVerification()
+	return func() error { return f.index.verifier.repairVerification(f.t.Context(), verification, &RepairReport{}) }
 }
 
 func TestTwoRepairsOfOneSnapshotCorrectACounterOnce(t *testing.T) {
@@ -182,7 +182,7 @@ func TestConcurrentAndCanceledRepairsUnderLoadCorrectManyRows(t *testing.T) {
 	var hasReturned atomic.Bool
 	repairs.Go(func() error {
 		defer hasReturned.Store(true)
-		_, _ = f.index.repairWithLimit(canceledContext, 2000)
+		_, _ = f.index.verifier.repairWithLimit(canceledContext, 2000)
 		return nil
 	})
 	for token := (client.Cell{}); !token.Exists; {
@@ -196,7 +196,7 @@ func TestConcurrentAndCanceledRepairsUnderLoadCorrectManyRows(t *testing.T) {
 	// The smaller limit makes more partitions than one scan keeps.
 	for _, maxCollectedRows := range []int64{2000, 20} {
 		repairs.Go(func() error {
-			report, err := f.index.repairWithLimit(t.Context(), maxCollectedRows)
+			report, err := f.index.verifier.repairWithLimit(t.Context(), maxCollectedRows)
 			if err == nil && len(report.Differences) > 0 {
 				err = fmt.Errorf("differences remain: %v", report.Differences)
 			}

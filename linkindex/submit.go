@@ -43,7 +43,7 @@ func (x *Index) submitColumn(ctx context.Context, versions []Version, report fun
 	if len(versions) == 0 {
 		return
 	}
-	column := client.VersionedColumn{Table: pageTable, Column: versions[0].getColumn(), VersionOffset: fetchTimeOffset, FormatLength: 1}
+	column := getVersionedColumn(versions[0].getColumn())
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		results := make([]PageResult, len(versions))

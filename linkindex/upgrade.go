@@ -43,17 +43,16 @@ func hasCurrentSchema(ctx context.Context, reader client.Reader) (bool, error) {
 	return string(version.Value) == SchemaVersion, err
 }
 
-// UpgradeSchema returns once the index has SchemaVersion. Every gateway calls it at its
-// start and after a restore. It works under load, and any number of calls may run at once.
+// upgradeSchema returns once the index has SchemaVersion. Any number of calls may run concurrently.
 // One that is interrupted loses only its current batches.
-func (x *Index) UpgradeSchema(ctx context.Context) error {
+func upgradeSchema(ctx context.Context, cluster *client.Client) error {
 	for {
-		cursors, isComplete, err := x.advanceUpgrade(ctx)
+		cursors, isComplete, err := advanceUpgrade(ctx, cluster)
 		if err == nil && isComplete {
 			return nil
 		}
 		if err == nil {
-			err = x.backfillRanges(ctx, cursors)
+			err = backfillRanges(ctx, cluster, cursors)
 		}
 		if err != nil {
 			return fmt.Errorf("upgrade link index to schema version %s: %w", SchemaVersion, err)
@@ -63,15 +62,15 @@ func (x *Index) UpgradeSchema(ctx context.Context) error {
 
 // advanceUpgrade stores the next schema version if no range remains, and otherwise returns
 // the cursors of the remaining ranges.
-func (x *Index) advanceUpgrade(ctx context.Context) (cursors []client.Cell, isComplete bool, err error) {
-	_, err = x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+func advanceUpgrade(ctx context.Context, cluster *client.Client) (cursors []client.Cell, isComplete bool, err error) {
+	_, err = cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		version, err := transaction.Get(ctx, schemaVersionKey)
 		if cursors, isComplete = nil, string(version.Value) == SchemaVersion; err != nil || isComplete {
 			return err
 		}
 		switch string(version.Value) {
 		case previousSchemaVersion:
-			ranges, err := x.cluster.ListRanges(ctx, pageTable)
+			ranges, err := cluster.ListRanges(ctx, pageTable)
 			for _, rows := range ranges {
 				transaction.Set(client.Key{Table: MetadataTable, Row: upgradeRowPrefix + rows.End, Column: valueColumn}, []byte(rows.Start))
 			}
@@ -89,14 +88,14 @@ func (x *Index) advanceUpgrade(ctx context.Context) (cursors []client.Cell, isCo
 	return cursors, isComplete, err
 }
 
-func (x *Index) backfillRanges(ctx context.Context, cursors []client.Cell) error {
+func backfillRanges(ctx context.Context, cluster *client.Client, cursors []client.Cell) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(upgradeParallelism)
 	// A random order gives concurrent calls different ranges.
 	for _, index := range rand.Perm(len(cursors)) {
 		group.Go(func() (err error) {
 			for hasMore := true; hasMore && err == nil; {
-				_, err = x.cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
+				_, err = cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
 					hasMore, err = backfillRedirects(ctx, transaction, cursors[index].Key, upgradeBatchPages)
 					return err
 				})

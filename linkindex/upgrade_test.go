@@ -29,7 +29,7 @@ func beginUpgrade(t *testing.T) (*fixture, client.Key) {
 		}
 	})
 	f.requireIncompleteUpgrade(f.takeSnapshot())
-	_, _, err := f.index.advanceUpgrade(t.Context())
+	_, _, err := advanceUpgrade(t.Context(), f.cluster)
 	require.NoError(t, err)
 	return f, client.Key{Table: MetadataTable, Row: upgradeRowPrefix + "d", Column: valueColumn}
 }

@@ -26,7 +26,7 @@ var ErrInvalidCheckpoint = errors.New("invalid checkpoint of a verification")
 // hold in memory, another pass digests only those, at a finer resolution. The last pass
 // then collects their rows.
 type Verification struct {
-	index            *Index
+	cluster          *client.Client
 	snapshot         *client.Snapshot
 	releasePin       func()
 	suffixList       []byte
@@ -64,12 +64,12 @@ type VerificationProgress struct {
 	RowCounts RowCounts
 }
 
-// BeginVerification pins a new snapshot until Close.
-func (x *Index) BeginVerification(ctx context.Context) (*Verification, error) {
-	if err := x.refreshInCurrentHistory(ctx); err != nil {
+// BeginVerification starts a verification at a new snapshot.
+func (x *indexVerifier) BeginVerification(ctx context.Context) (*Verification, error) {
+	if err := x.metadata.refreshInCurrentHistory(ctx); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	watermark, err := observer.GetWatermark(ctx, x.cluster, x.Observer())
+	watermark, err := observer.GetWatermark(ctx, x.cluster, newObserver(nil))
 	if err != nil {
 		return nil, fmt.Errorf("verify: read watermark: %w", err)
 	}
@@ -78,7 +78,7 @@ func (x *Index) BeginVerification(ctx context.Context) (*Verification, error) {
 	if err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	v, err := x.openVerification(ctx, verificationState{CreationTimestamp: x.GetCreationTimestamp(), Report: Report{Snapshot: timestamp, Processed: watermark.Processed}})
+	v, err := x.openVerification(ctx, verificationState{CreationTimestamp: x.metadata.GetCreationTimestamp(), Report: Report{Snapshot: timestamp, Processed: watermark.Processed}})
 	if err != nil {
 		return nil, err
 	}
@@ -89,9 +89,8 @@ func (x *Index) BeginVerification(ctx context.Context) (*Verification, error) {
 	return v, nil
 }
 
-// ResumeVerification continues from a result of EncodeCheckpoint. It fails with
-// client.ErrSnapshotTooOld if the snapshot is no longer readable, or of another index.
-func (x *Index) ResumeVerification(ctx context.Context, checkpoint []byte) (*Verification, error) {
+// ResumeVerification continues from a result of EncodeCheckpoint.
+func (x *indexVerifier) ResumeVerification(ctx context.Context, checkpoint []byte) (*Verification, error) {
 	var state verificationState
 	encoded := checkpoint[min(len(checkpoint), sha256.Size):]
 	if !bytes.Equal(checkpoint, prependChecksum(encoded)) {
@@ -107,14 +106,14 @@ func (x *Index) ResumeVerification(ctx context.Context, checkpoint []byte) (*Ver
 	if _, err := x.cluster.AllocateTimestamp(ctx); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	if creation := x.GetCreationTimestamp(); state.CreationTimestamp != creation {
+	if creation := x.metadata.GetCreationTimestamp(); state.CreationTimestamp != creation {
 		return nil, fmt.Errorf("%w: the checkpoint is of index %s, not of index %s", client.ErrSnapshotTooOld, state.CreationTimestamp, creation)
 	}
 	return x.openVerification(ctx, state)
 }
 
-func (x *Index) openVerification(ctx context.Context, state verificationState) (*Verification, error) {
-	v := &Verification{index: x, state: state, maxCollectedRows: defaultMaxCollectedRows}
+func (x *indexVerifier) openVerification(ctx context.Context, state verificationState) (*Verification, error) {
+	v := &Verification{cluster: x.cluster, state: state, maxCollectedRows: defaultMaxCollectedRows}
 	var suffixList client.Cell
 	var err error
 	if v.snapshot, err = x.cluster.NewSnapshotAt(ctx, state.Report.Snapshot); err == nil {

@@ -59,11 +59,20 @@ type Report struct {
 	IsTruncated bool
 }
 
-// Verify recomputes all views from the indexed page versions at one pinned
-// snapshot and compares them with the stored views. It also reports each page
-// that has an unindexed source version at or below the watermark. It works under
-// load. The stores do the work for each row, and its memory does not grow with the data.
-func (x *Index) Verify(ctx context.Context) (*Report, error) {
+// indexVerifier verifies and repairs one index. It is safe for concurrent use.
+type indexVerifier struct {
+	cluster  *client.Client
+	metadata *metadataCache
+	indexer  *pageIndexer
+}
+
+// newIndexVerifier returns the verifier of the index of cluster. Only a repair uses pages.
+func newIndexVerifier(cluster *client.Client, cache *metadataCache, pages *pageIndexer) *indexVerifier {
+	return &indexVerifier{cluster: cluster, metadata: cache, indexer: pages}
+}
+
+// Verify runs a whole verification at a new snapshot.
+func (x *indexVerifier) Verify(ctx context.Context) (*Report, error) {
 	verification, err := x.BeginVerification(ctx)
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func (v *Verification) runPass(ctx context.Context, pass scanPass, handleResult 
 func (v *Verification) beginPass(ctx context.Context, pass scanPass) error {
 	var ranges []client.SizedRange
 	for _, table := range verifiedTables {
-		tableRanges, err := v.index.cluster.CutRange(ctx, client.Range{Table: table}, verifyPiecesPerShard)
+		tableRanges, err := v.cluster.CutRange(ctx, client.Range{Table: table}, verifyPiecesPerShard)
 		if err != nil {
 			return fmt.Errorf("cut table %s into ranges: %w", table, err)
 		}
@@ -69,7 +69,7 @@ func (v *Verification) continuePass(ctx context.Context, deadline time.Time, han
 		stateLock: make(chan struct{}, 1), sourceCheckSlots: make(chan struct{}, maxConcurrentSourceChecks),
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(scansPerStore * max(v.index.cluster.CountStores(), 1))
+	group.SetLimit(scansPerStore * max(v.cluster.CountStores(), 1))
 	for index := range state.PendingRanges {
 		group.Go(func() error {
 			rows := &state.PendingRanges[index]

@@ -36,11 +36,7 @@ func (v *Verification) checkUnindexedSources(ctx context.Context, pageRows []str
 }
 
 func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) (defects []defect, pending []pendingPage, err error) {
-	var keys []client.Key
-	for _, row := range pageRows {
-		keys = append(keys, client.Key{Table: pageTable, Row: row, Column: sourceColumn}, client.Key{Table: pageTable, Row: row, Column: indexedColumn})
-	}
-	cells, err := v.snapshot.BatchGet(ctx, keys)
+	cells, err := readVersions(ctx, v.snapshot, pageRows)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -67,7 +63,7 @@ func (v *Verification) checkSourceBatch(ctx context.Context, pageRows []string) 
 // readAtWatermark returns nothing if those versions are garbage-collected, since no query
 // can then observe them.
 func (v *Verification) readAtWatermark(ctx context.Context, keys []client.Key) (cells []client.Cell, err error) {
-	snapshot, err := v.index.cluster.NewSnapshotAt(ctx, v.state.Report.Processed)
+	snapshot, err := v.cluster.NewSnapshotAt(ctx, v.state.Report.Processed)
 	if err == nil {
 		cells, err = snapshot.BatchGet(ctx, keys)
 	}
@@ -89,7 +85,7 @@ func winsOver(source, indexed client.Cell) bool {
 
 // isRewriteOf reports whether blocks may have turned source, a valid version, into indexed.
 func isRewriteOf(indexed, source client.Cell) bool {
-	return isRewritten(indexed) && slices.Equal(indexed.Value[fetchTimeOffset:fixedHeaderBytes], source.Value[fetchTimeOffset:fixedHeaderBytes])
+	return isRewritten(indexed) && hasEqualFetchTime(indexed.Value, source.Value)
 }
 
 func newUnindexedSourceDefect(source, indexed client.Cell) defect {
