@@ -12,7 +12,7 @@ The problem: four views that are never torn, within 660 µs of CPU per change fo
 | `f121eea` | The indexed version is the observer's ack, which saves a read and a write per page. |
 | `eec79c9` | A count lies in the row before its target's links, and a source on the same host is stored relative to its target. |
 
-[reverse-link-layout.md](reverse-link-layout.md) compares it with packed cells and with target IDs, and [page-storage.md](page-storage.md) with blind revisions. `linkindex/inlinks.go` alone knows how links and counts are encoded; pre-splitting and verification also name their table. The measurements in this entry are of the baseline.
+[reverse-link-layout.md](reverse-link-layout.md) compares it with packed cells and with target IDs, and [page-storage.md](page-storage.md) with blind revisions. `linkindex/internal/schema/inlinks.go` alone knows how links and counts are encoded; pre-splitting and verification also name their table. The measurements in this entry are of the baseline.
 
 | Choice | Alternative (not built unless linked) | Why |
 |---|---|---|

@@ -12,6 +12,9 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -22,7 +25,7 @@ func (f *fixture) waitForProgress(isExpected func(client.Progress) bool) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(f.t, pollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+	require.NoError(f.t, indexwait.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
 		progress, err := observer.GetProgress(ctx, f.cluster, f.index.Observer())
 		return isExpected(progress), err
 	}))
@@ -36,7 +39,7 @@ func runSmallBacklogTest(t *testing.T, test func(*testing.T, *fixture)) {
 
 func TestFullBacklogAdmitsRewritesOfBlockedLinks(t *testing.T) {
 	runSmallBacklogTest(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		var changes []*crawl.Change
 		for index := range fullBlockedRowCount {
 			changes = append(changes, parseChange(t, fmt.Sprint("https://a.com/", index), 1, linksToSpam))
@@ -53,7 +56,7 @@ func TestRepairReleasesQuarantinedPagesThatFillTheBacklog(t *testing.T) {
 		f.startWorker()
 		for index := range fullBlockedRowCount {
 			f.writeCells(func(transaction client.ReadWriter) {
-				transaction.Set(buildPageKey(fmt.Sprint("https://a.com/", index), sourceColumn), []byte("malformed"))
+				transaction.Set(buildPageKey(fmt.Sprint("https://a.com/", index), schema.SourceColumn), []byte("malformed"))
 			})
 			f.waitForProgress(func(progress client.Progress) bool { return progress.QuarantinedCount > index })
 		}
@@ -69,7 +72,7 @@ func TestFullBacklogAdmitsTheSweepOfABlock(t *testing.T) {
 	runSmallBacklogTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		var changes []*crawl.Change
-		for index := range 2*sweepBatchRows + 1 {
+		for index := range 2*blocklist.SweepBatchRows + 1 {
 			changes = append(changes, parseChange(t, fmt.Sprint(spamURL, index), 1, `"links":["https://ok.com/"]`))
 		}
 		f.indexChanges(changes...)

@@ -1,5 +1,3 @@
-//go:build !race
-
 package linkindex
 
 import (
@@ -14,10 +12,11 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// Failure: maxBatchVersionBytes is checked only after the worker holds all versions.
+// Failure: schema.MaxBatchVersionBytes is checked only after the worker holds all versions.
 func TestOversizedBatchIsRejectedBeforeAllVersionsAreRead(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
@@ -27,7 +26,7 @@ func TestOversizedBatchIsRejectedBeforeAllVersionsAreRead(t *testing.T) {
 		for _, host := range []string{"a.com", "b.com", "s.com", "t.com", "a.org"} {
 			url := fmt.Sprintf("http://%s/", host)
 			f.writeChanges(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
-			rows = append(rows, encodeURLKey(url))
+			rows = append(rows, schema.EncodeURLKey(url))
 		}
 		var receivedBytes atomic.Int64
 		index := openHookedIndex(t, nodes, func(message any) {
@@ -37,8 +36,8 @@ func TestOversizedBatchIsRejectedBeforeAllVersionsAreRead(t *testing.T) {
 		})
 		transaction, err := index.cluster.Begin(t.Context())
 		require.NoError(t, err)
-		require.ErrorIs(t, index.indexer.indexPages(t.Context(), transaction, rows), client.ErrTooLarge)
-		require.Less(t, receivedBytes.Load(), int64(maxBatchReadBytes+crawl.MaxLinkBytesPerPage))
+		require.ErrorIs(t, index.indexer.IndexPages(t.Context(), transaction, rows), client.ErrTooLarge)
+		require.Less(t, receivedBytes.Load(), int64(schema.MaxBatchReadBytes+crawl.MaxLinkBytesPerPage))
 	})
 }
 
@@ -50,23 +49,23 @@ type writeByteCounter struct {
 
 func (c *writeByteCounter) Copy(source client.Cell, _ string) { c.byteCount += len(source.Value) }
 
-// Failure: the versions that a block rewrites do not count toward maxBatchWriteBytes.
+// Failure: the versions that a block rewrites do not count toward schema.MaxBatchWriteBytes.
 func TestRewrittenVersionsCountTowardWritesOfBatch(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		links := buildLinks(15_000, "a", 800, 200)
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), Block{BlockURL, links[0].URL}, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), Block{Kind: BlockURL, Pattern: links[0].URL}, BlockApplying))
 		var rows []string
 		var cells []client.Cell
 		for _, url := range []string{"http://a.com/", "http://b.com/"} {
-			version := client.Cell{Key: client.Key{Table: pageTable, Row: encodeURLKey(url), Column: sourceColumn}, Exists: true}
-			version.Value = encodePage(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
+			version := client.Cell{Key: client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(url), Column: schema.SourceColumn}, Exists: true}
+			version.Value = schema.EncodePage(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
 			rows, cells = append(rows, version.Row), append(cells, version, version)
 		}
 		transaction, err := f.cluster.Begin(t.Context())
 		require.NoError(t, err)
 		counter := &writeByteCounter{discardingWriter: discardingWriter{transaction}}
-		require.ErrorIs(t, f.index.indexer.indexVersions(t.Context(), counter, rows, cells), client.ErrTooLarge)
-		require.LessOrEqual(t, counter.byteCount, maxBatchWriteBytes/2)
-		require.NoError(t, f.index.indexer.indexVersions(t.Context(), counter, rows[1:], cells[2:]))
+		require.ErrorIs(t, f.index.indexer.IndexVersions(t.Context(), counter, rows, cells), client.ErrTooLarge)
+		require.LessOrEqual(t, counter.byteCount, schema.MaxBatchWriteBytes/2)
+		require.NoError(t, f.index.indexer.IndexVersions(t.Context(), counter, rows[1:], cells[2:]))
 	})
 }

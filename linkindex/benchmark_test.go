@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/synthetic"
+	"github.com/cutwater/cutwater/linkindex/internal/indexer"
 )
 
 const benchmarkChangeCount = 50_000
@@ -85,13 +86,13 @@ func BenchmarkDiff(b *testing.B) {
 	var counter writeCounter
 	for b.Loop() {
 		for batch := range slices.Chunk(rows, 512) {
-			differ := newPageDiffer(&counter, domains)
+			differ := indexer.NewDiffer(&counter, domains)
 			for _, page := range batch {
-				if err := differ.indexPage(page.row, page.source, page.indexed); err != nil {
+				if err := differ.IndexPage(page.row, page.source, page.indexed); err != nil {
 					b.Fatal(err)
 				}
 			}
-			differ.flushDomainDeltas()
+			differ.FlushDomainDeltas()
 		}
 	}
 	reportPerChange(b, float64(b.Elapsed().Nanoseconds())/float64(b.N), "ns")

@@ -1,207 +1,94 @@
 package linkindex
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"strings"
+	"log/slog"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 )
 
-// A block acts on pages, not on queries. The observer replaces both versions of a blocked
-// page by a tombstone, and sets aside the links of other pages to it (blocks_rewrite.go).
-// So the views remain a function of the indexed versions, and only a query that follows
-// redirects needs the blocks.
-// A sweep notifies the observer of the pages that were indexed earlier (blocks_sweep.go), once no
-// transaction with an older block list can commit (blocks_fence.go).
+type (
+	// Block names URLs that the index excludes, by a Kind and a Pattern. The pattern is a
+	// normalized URL, or for BlockDomain a result of Index.GetDomain.
+	Block = blocklist.Block
+	// BlockKind says how a block matches URLs.
+	BlockKind = blocklist.BlockKind
+	// BlockState says whether a block has reached all pages.
+	BlockState = blocklist.BlockState
+	// BlockStatus is a Block with its State at one snapshot.
+	BlockStatus = blocklist.BlockStatus
+)
 
-// BlockKind says how a block matches URLs.
-type BlockKind string
-
-// The kinds of block.
+// The kinds and the states of a block. BlockRemoving matches no URL, but some links may still be hidden.
 const (
-	BlockURL    BlockKind = "url"
-	BlockPrefix BlockKind = "url_prefix"
-	BlockDomain BlockKind = "domain"
+	BlockURL    = blocklist.BlockURL
+	BlockPrefix = blocklist.BlockPrefix
+	BlockDomain = blocklist.BlockDomain
+
+	BlockApplying = blocklist.BlockApplying
+	BlockActive   = blocklist.BlockActive
+	BlockRemoving = blocklist.BlockRemoving
 )
-
-// Block names URLs that the index excludes.
-type Block struct {
-	Kind BlockKind
-	// Pattern is a normalized URL, or for BlockDomain a result of Index.GetDomain.
-	Pattern string
-}
-
-// BlockState says whether a block has reached all pages.
-type BlockState string
-
-// The states of a block.
-const (
-	BlockApplying BlockState = "applying"
-	BlockActive   BlockState = "active"
-	// BlockRemoving matches no URL, but some links may still be hidden.
-	BlockRemoving BlockState = "removing"
-)
-
-// BlockStatus is a block at one snapshot.
-type BlockStatus struct {
-	Block
-	State BlockState
-}
 
 // MaxBlocks bounds the list that every worker and gateway reads after each change to it.
-const MaxBlocks = 10_000
+const MaxBlocks = blocklist.MaxBlocks
 
-// ErrInvalidBlock reports a malformed block, or one past MaxBlocks.
-var ErrInvalidBlock = errors.New("invalid block")
-
-// ErrBlockSuperseded reports a call of AddBlock or RemoveBlock that a call of the other has
-// overtaken. It may have had its effect on some pages.
-var ErrBlockSuperseded = errors.New("a concurrent request has reversed the change")
-
-// blockListVersionKey is written by every transaction that changes the state of a block.
-var blockListVersionKey = client.Key{Table: blockTable, Row: "version", Column: "version"}
-
-// storedBlock is a cell of blockTable. Its row is the kind, a space and the pattern. Its
-// value is the state, sweepTable and sweepRow, separated by spaces.
-type storedBlock struct {
-	BlockStatus
-	// The sweep continues at sweepRow of sweepTable. Both are empty once it has notified all pages.
-	sweepTable, sweepRow string
-	timestamp            client.Timestamp
-}
-
-func (b Block) buildKey() client.Key {
-	return client.Key{Table: blockTable, Row: string(b.Kind) + " " + b.Pattern, Column: valueColumn}
-}
-
-func (b *storedBlock) writeCell(transaction client.ReadWriter) {
-	transaction.Set(b.buildKey(), []byte(string(b.State)+" "+b.sweepTable+" "+b.sweepRow))
-}
-
-// decodeBlockCell returns an empty State for an absent cell.
-func decodeBlockCell(cell client.Cell) (storedBlock, error) {
-	kind, pattern, _ := strings.Cut(cell.Row, " ")
-	state, cursor, _ := strings.Cut(string(cell.Value), " ")
-	stored := storedBlock{BlockStatus: BlockStatus{Block{BlockKind(kind), pattern}, BlockState(state)}, timestamp: cell.Timestamp}
-	stored.sweepTable, stored.sweepRow, _ = strings.Cut(cursor, " ")
-	if err := stored.validatePattern(); err != nil {
-		return stored, &MalformedRowError{Key: cell.Key, Cause: err}
-	}
-	return stored, nil
-}
-
-func readBlock(ctx context.Context, reader client.Reader, block Block) (storedBlock, error) {
-	cell, err := reader.Get(ctx, block.buildKey())
-	if err != nil {
-		return storedBlock{}, err
-	}
-	return decodeBlockCell(cell)
-}
-
-func readBlocks(ctx context.Context, reader client.Reader) ([]storedBlock, error) {
-	return collectRows(decodeRows(reader.Scan(ctx, client.Range{Table: blockTable, Column: valueColumn}), decodeBlockCell))
-}
+var (
+	// ErrInvalidBlock reports a malformed block, or one past MaxBlocks.
+	ErrInvalidBlock = blocklist.ErrInvalidBlock
+	// ErrBlockSuperseded reports a call of AddBlock or RemoveBlock that a call of the other has
+	// overtaken. It may have had its effect on some pages.
+	ErrBlockSuperseded = blocklist.ErrBlockSuperseded
+)
 
 // ListBlocks returns all blocks, by kind and pattern.
 func ListBlocks(ctx context.Context, reader client.Reader) ([]BlockStatus, error) {
-	blocks, err := readBlocks(ctx, reader)
-	statuses := make([]BlockStatus, len(blocks))
-	for index, stored := range blocks {
-		statuses[index] = stored.BlockStatus
-	}
-	return statuses, err
-}
-
-func (b Block) validatePattern() error {
-	if (b.Kind == BlockDomain && b.Pattern != "") || ((b.Kind == BlockURL || b.Kind == BlockPrefix) && isValidURL(b.Pattern) && hasOrigin(b.Pattern, getOrigin(b.Pattern))) {
-		return nil
-	}
-	return fmt.Errorf("%w: %.120q is not a normalized pattern of kind %.20q", ErrInvalidBlock, b.Pattern, b.Kind)
-}
-
-// indexFunc writes the effects of the versions in cells, a result of schema.ReadVersions for rows, to the views.
-type indexFunc func(ctx context.Context, transaction client.ReadWriter, rows []string, cells []client.Cell) error
-
-// blockSweeper changes the block list, and applies each change to the pages that are already indexed.
-// It is safe for concurrent use.
-type blockSweeper struct {
-	cluster       *client.Client
-	cache         *blockListCache
-	indexVersions indexFunc
-}
-
-// newBlockSweeper returns the sweeper of the list of cache. It calls indexVersions only on a full disk.
-func newBlockSweeper(cache *blockListCache, indexVersions indexFunc) *blockSweeper {
-	return &blockSweeper{cluster: cache.cluster, cache: cache, indexVersions: indexVersions}
-}
-
-// AddBlock returns once block is BlockActive.
-func (s *blockSweeper) AddBlock(ctx context.Context, block Block) error {
-	if err := retryWhileTooOld(ctx, func() error { return s.beginBlockChange(ctx, block, BlockApplying) }); err != nil {
-		return err
-	}
-	return retryWhileTooOld(ctx, func() error { return s.sweepBlock(ctx, BlockStatus{block, BlockApplying}) })
-}
-
-// RemoveBlock returns once block is absent.
-func (s *blockSweeper) RemoveBlock(ctx context.Context, block Block) error {
-	if err := retryWhileTooOld(ctx, func() error { return s.beginBlockChange(ctx, block, BlockRemoving) }); err != nil {
-		return err
-	}
-	return retryWhileTooOld(ctx, func() error { return s.sweepBlock(ctx, BlockStatus{block, BlockRemoving}) })
+	return blocklist.ListBlocks(ctx, reader)
 }
 
 // CheckBlockState fails with ErrBlockSuperseded unless block has expectedState at the snapshot
 // of reader. The state of a block that does not exist is empty.
 func CheckBlockState(ctx context.Context, reader client.Reader, block Block, expectedState BlockState) error {
-	stored, err := readBlock(ctx, reader, block)
-	if err == nil && stored.State != expectedState {
-		err = stored.newSupersededError()
-	}
-	return err
+	return blocklist.CheckBlockState(ctx, reader, block, expectedState)
 }
 
-func (b *storedBlock) newSupersededError() error {
-	return fmt.Errorf("%w: the block is now %s", ErrBlockSuperseded, cmp.Or(b.State, "absent"))
+// AddBlock returns once every matching page is a tombstone, and every link to a matching
+// URL is hidden. From then on, the same happens to each new version as it is indexed. The
+// call is safe to repeat, and MaintainBlocks completes one that is interrupted. It fails with
+// an *observer.BlockedError if an affected page is quarantined, and the block then stays
+// BlockApplying until that page is repaired.
+func (x *Index) AddBlock(ctx context.Context, block Block) error {
+	return x.sweeper.AddBlock(ctx, block)
 }
 
-// getFinalState returns the state in which the sweep of s, BlockApplying or BlockRemoving, ends.
-func (s BlockState) getFinalState() BlockState {
-	if s == BlockApplying {
-		return BlockActive
-	}
-	return ""
+// RemoveBlock is the inverse of AddBlock, except that pages return only when they are
+// ingested again. It has no effect on a block that does not exist.
+func (x *Index) RemoveBlock(ctx context.Context, block Block) error {
+	return x.sweeper.RemoveBlock(ctx, block)
 }
 
-func (s *blockSweeper) beginBlockChange(ctx context.Context, block Block, state BlockState) error {
-	if err := block.validatePattern(); err != nil {
-		return err
-	}
-	if domains := s.cache.metadata.getDomains(); block.Kind == BlockDomain && domains.GetDomain(block.Pattern) != block.Pattern {
-		return fmt.Errorf("%w: %q is a host in the domain %q; name that domain, or a URL prefix of the host", ErrInvalidBlock, block.Pattern, domains.GetDomain(block.Pattern))
-	}
-	// A block frees disk space.
-	_, err := s.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
-		blocks, err := readBlocks(ctx, transaction)
-		var previousState BlockState
-		for _, stored := range blocks {
-			if stored.Block == block {
-				previousState = stored.State
-			}
-		}
-		next := storedBlock{BlockStatus: BlockStatus{block, state}}
-		next.resetCursor()
-		if err != nil || previousState == state || previousState == state.getFinalState() {
-			return err
-		}
-		if previousState == "" && len(blocks) >= MaxBlocks {
-			return fmt.Errorf("%w: the index is at its limit of %d blocks", ErrInvalidBlock, MaxBlocks)
-		}
-		next.writeCell(transaction)
-		return supersedeBlockList(ctx, transaction)
-	})
-	return err
+// MaintainBlocks keeps IsBlocked current, and completes the calls of AddBlock and
+// RemoveBlock that were interrupted in any process, until ctx ends. Every gateway runs it.
+func (x *Index) MaintainBlocks(ctx context.Context, logger *slog.Logger) {
+	x.sweeper.MaintainBlocks(ctx, logger)
+}
+
+// FollowBlockList keeps the cached block list current until ctx ends. A process that runs
+// Observer needs that list to go on indexing while the list's shard is unavailable.
+func (x *Index) FollowBlockList(ctx context.Context) {
+	x.blocks.FollowBlockList(ctx)
+}
+
+// IsBlocked reports whether a block that this Index has last read matches url, a normalized
+// URL. It sends no request, and the block may have been removed since: confirm a match with
+// ReadBlockFilter before dropping a version. The observer removes any version that passes.
+func (x *Index) IsBlocked(url string) bool {
+	return x.blocks.IsBlocked(url)
+}
+
+// ReadBlockFilter returns a function that reports whether a normalized URL was blocked at one
+// instant during the call. That function is not safe for concurrent use.
+func (x *Index) ReadBlockFilter(ctx context.Context) (isBlocked func(url string) bool, err error) {
+	return x.blocks.ReadBlockFilter(ctx)
 }

@@ -15,6 +15,9 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -27,7 +30,7 @@ func (f *fixture) beginPausedRun(url string) *client.Transaction {
 	require.NoError(f.t, err)
 	transaction, err := f.cluster.Begin(f.t.Context())
 	require.NoError(f.t, err)
-	require.NoError(f.t, workerIndex.indexer.indexPages(f.t.Context(), transaction, []string{encodeURLKey(url)}))
+	require.NoError(f.t, workerIndex.indexer.IndexPages(f.t.Context(), transaction, []string{schema.EncodeURLKey(url)}))
 	return transaction
 }
 
@@ -48,8 +51,8 @@ func (f *fixture) waitForBlockState(block Block, expected BlockState) {
 	f.t.Helper()
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	require.NoError(f.t, pollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
-		stored, err := readBlock(ctx, f.takeSnapshot(), block)
+	require.NoError(f.t, indexwait.PollUntil(ctx, 100*time.Millisecond, func() (bool, error) {
+		stored, err := blocklist.ReadBlock(ctx, f.takeSnapshot(), block)
 		return stored.State == expected, err
 	}))
 }
@@ -60,17 +63,17 @@ func (f *fixture) addBlockAndBeginRemoval(block Block) {
 	require.NoError(f.t, f.index.AddBlock(f.t.Context(), block))
 	// A run that rewrites a page notifies it again.
 	f.waitUntilIndexed(f.takeSnapshot().Timestamp())
-	require.NoError(f.t, f.index.sweeper.beginBlockChange(f.t.Context(), block, BlockRemoving))
+	require.NoError(f.t, f.index.sweeper.BeginBlockChange(f.t.Context(), block, BlockRemoving))
 }
 
 func TestPausedRunCannotDeletePageAfterUnblock(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, spamURL, 1, `"links":[]`), parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		deletingRun, hidingRun := f.beginPausedRun(spamURL), f.beginPausedRun(referrerURL)
 		// Another change lies between the runs' list and the unblock.
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), Block{BlockDomain, "other.com"}, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), Block{Kind: BlockDomain, Pattern: "other.com"}, BlockApplying))
 		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
 		requireConflict(t, deletingRun)
 		requireConflict(t, hidingRun)
@@ -88,7 +91,7 @@ func TestPausedRunCannotRevivePageAfterBlock(t *testing.T) {
 		stopWorker()
 		f.writeChanges(page)
 		revivingRun := f.beginPausedRun(spamURL)
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.startWorker()
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		requireConflict(t, revivingRun)
@@ -120,14 +123,14 @@ func TestBlockChangeCompletesBesideOverlappingRuns(t *testing.T) {
 			group.Go(func() {
 				for ctx.Err() == nil {
 					_, _ = f.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-						transaction.Set(client.Key{Table: "other", Row: fmt.Sprint(index), Column: valueColumn}, nil)
-						return f.index.indexer.indexPages(ctx, transaction, nil)
+						transaction.Set(client.Key{Table: "other", Row: fmt.Sprint(index), Column: schema.ValueColumn}, nil)
+						return f.index.indexer.IndexPages(ctx, transaction, nil)
 					})
 				}
 			})
 		}
-		require.NoError(t, f.index.sweeper.beginBlockChange(ctx, spamBlock, BlockApplying))
-		require.NoError(t, f.index.sweeper.fenceSupersededLists(ctx))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(ctx, spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.FenceSupersededLists(ctx))
 	})
 }
 
@@ -145,7 +148,7 @@ func TestBlockChangesCompleteWhileOracleTimeStandsStill(t *testing.T) {
 		defer cancel()
 		require.NoError(t, f.index.AddBlock(ctx, spamBlock))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind(spamURL))
-		require.NoError(t, f.index.sweeper.beginBlockChange(ctx, spamBlock, BlockRemoving))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(ctx, spamBlock, BlockRemoving))
 		f.startMaintenance()
 		f.waitForBlockState(spamBlock, "")
 	})
@@ -171,7 +174,7 @@ func (f *fixture) quarantinePages(urls ...string) {
 	f.t.Helper()
 	f.writeCells(func(transaction client.ReadWriter) {
 		for _, url := range urls {
-			transaction.Set(buildPageKey(url, sourceColumn), []byte("malformed"))
+			transaction.Set(buildPageKey(url, schema.SourceColumn), []byte("malformed"))
 		}
 	})
 	f.waitForProgress(func(progress client.Progress) bool { return progress.QuarantinedCount == len(urls) })
@@ -193,7 +196,7 @@ func TestBlockChangeFailsOnlyForAffectedQuarantinedPages(t *testing.T) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, spamURL, 1, `"links":["https://ok.com/"]`), parseChange(t, referrerURL, 1, linksToSpam))
 		f.quarantinePages(spamURL, referrerURL)
-		unrelated := Block{BlockDomain, "other.com"}
+		unrelated := Block{Kind: BlockDomain, Pattern: "other.com"}
 		require.NoError(t, f.index.AddBlock(t.Context(), unrelated))
 		requireQuarantinedPages(t, f.index.AddBlock(t.Context(), spamBlock), spamURL, referrerURL)
 		f.waitForBlockState(spamBlock, BlockApplying)
@@ -215,9 +218,9 @@ func TestLinkHiddenWithoutBlockIsVerifiedAndRepaired(t *testing.T) {
 		f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam))
 		f.addBlockAndBeginRemoval(spamBlock)
 		require.Len(t, f.listVerifiedLinks(), 2, "a block that is being removed may still hide links")
-		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(buildHiddenLinkKey(referrerURL)) })
+		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.BuildHiddenLinkKey(referrerURL)) })
 		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
-		require.Contains(t, f.verifyIndex().Differences, Difference{ViewPages, referrerURL, "no hidden link without a block", spamURL})
+		require.Contains(t, f.verifyIndex().Differences, Difference{View: ViewPages, Row: referrerURL, Expected: "no hidden link without a block", Actual: spamURL})
 		f.repairIndex()
 		require.Len(t, f.listVerifiedLinks(), 3)
 	})

@@ -17,6 +17,8 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -55,8 +57,8 @@ func runUndecidedLockTest(t *testing.T, test func(context.Context, *testing.T, *
 func TestBlockWaitsForNoLockInAnotherTable(t *testing.T) {
 	runUndecidedLockTest(t, func(ctx context.Context, t *testing.T, f *fixture, writer undecidedWriter) {
 		f.startWorker()
-		require.NoError(t, f.index.AddBlock(ctx, Block{BlockDomain, "other.com"}))
-		// This table shares the last shard of pageTable.
+		require.NoError(t, f.index.AddBlock(ctx, Block{Kind: BlockDomain, Pattern: "other.com"}))
+		// This table shares the last shard of schema.PageTable.
 		writer.Set(client.Key{Table: "z", Row: "a", Column: "c"}, nil)
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
 		require.NoError(t, f.index.AddBlock(ctx, spamBlock))
@@ -71,10 +73,10 @@ func TestBlockWaitsForNoLockInAnotherTable(t *testing.T) {
 // The lock may be that of a committed change, which has yet to notify the observer.
 func TestProgressWaitsForLockInPageTable(t *testing.T) {
 	runUndecidedLockTest(t, func(ctx context.Context, t *testing.T, f *fixture, writer undecidedWriter) {
-		writer.Set(client.Key{Table: pageTable, Row: encodeURLKey("http://a.org/"), Column: sourceColumn}, nil)
+		writer.Set(client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey("http://a.org/"), Column: schema.SourceColumn}, nil)
 		commitTimestamp, err := f.cluster.AllocateTimestamp(ctx)
 		require.NoError(t, err)
-		_, err = f.index.sweeper.waitUntilAttempted(ctx, commitTimestamp)
+		_, err = f.index.sweeper.WaitUntilAttempted(ctx, commitTimestamp)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
@@ -114,9 +116,9 @@ func runInterruptedFenceTest(t *testing.T, lostPrefix string, test func(t *testi
 		nodes := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f, outdatedIndex := openFixture(t, nodes), openFixture(t, nodes).index
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, outdatedIndex.blocks.refreshBlockList(t.Context()))
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
-		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
+		require.NoError(t, outdatedIndex.blocks.RefreshBlockList(t.Context()))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
 
 		lostContext, reportLoss := context.WithCancel(t.Context())
 		defer reportLoss()
@@ -131,7 +133,7 @@ func runInterruptedFenceTest(t *testing.T, lostPrefix string, test func(t *testi
 				}
 			}
 		})
-		go func() { _ = fencingIndex.sweeper.fenceSupersededLists(t.Context()) }()
+		go func() { _ = fencingIndex.sweeper.FenceSupersededLists(t.Context()) }()
 		<-lostContext.Done()
 		// The other requests of the fence arrive in this virtual time.
 		time.Sleep(time.Second)
@@ -140,7 +142,7 @@ func runInterruptedFenceTest(t *testing.T, lostPrefix string, test func(t *testi
 }
 
 func TestUndecidedFenceOfOlderListDoesNotStopIndexing(t *testing.T) {
-	runInterruptedFenceTest(t, blockTable, func(t *testing.T, f *fixture, outdatedIndex *Index) {
+	runInterruptedFenceTest(t, schema.BlockTable, func(t *testing.T, f *fixture, outdatedIndex *Index) {
 		startTime := time.Now()
 		f.commitRunDuringOutage(f.index, "d")
 		require.Less(t, time.Since(startTime), time.Second)
@@ -151,10 +153,10 @@ func TestUndecidedFenceOfOlderListDoesNotStopIndexing(t *testing.T) {
 }
 
 func TestInterruptedFenceIsRepeatedInTheReplicaThatMissedIt(t *testing.T) {
-	runInterruptedFenceTest(t, pageTable+":com.m", func(t *testing.T, f *fixture, outdatedIndex *Index) {
+	runInterruptedFenceTest(t, schema.PageTable+":com.m", func(t *testing.T, f *fixture, outdatedIndex *Index) {
 		pausedRun, err := f.beginRunDuringOutage(outdatedIndex, "")
 		require.NoError(t, err)
-		require.NoError(t, f.index.sweeper.fenceSupersededLists(t.Context()))
+		require.NoError(t, f.index.sweeper.FenceSupersededLists(t.Context()))
 		requireConflict(t, pausedRun)
 	})
 }
@@ -162,20 +164,20 @@ func TestInterruptedFenceIsRepeatedInTheReplicaThatMissedIt(t *testing.T) {
 func TestFenceBoundRefusesOutdatedList(t *testing.T) {
 	for name, writeLastFence := range map[string]func(*fixture){
 		"late fence of an older version": func(f *fixture) {
-			require.NoError(f.t, f.index.sweeper.fenceReplicas(f.t.Context(), []client.Cell{{Key: buildListVersionKey(0, supersededColumn), Timestamp: 1}}))
+			require.NoError(f.t, f.index.sweeper.FenceReplicas(f.t.Context(), []client.Cell{{Key: blocklist.BuildListVersionKey(0, blocklist.SupersededColumn), Timestamp: 1}}))
 		},
 		"fence of an earlier release": func(f *fixture) { f.setFenceValues("") },
 		"fence of another cluster":    func(f *fixture) { f.setFenceValues(client.Timestamp(math.MaxUint64).String()) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runBlockTest(t, func(t *testing.T, f *fixture) {
-				require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
-				require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
-				require.NoError(t, f.index.sweeper.fenceSupersededLists(t.Context()))
+				require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
+				require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
+				require.NoError(t, f.index.sweeper.FenceSupersededLists(t.Context()))
 				writeLastFence(f)
 				_, err := f.beginRunDuringOutage(f.index, "d")
 				require.ErrorIs(t, err, client.ErrUnavailable)
-				require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
+				require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
 				f.commitRunDuringOutage(f.index, "d")
 			})
 		})
@@ -184,8 +186,8 @@ func TestFenceBoundRefusesOutdatedList(t *testing.T) {
 
 func (f *fixture) setFenceValues(value string) {
 	f.writeCells(func(transaction client.ReadWriter) {
-		for _, row := range urlKeyBoundaries {
-			transaction.Set(client.Key{Table: pageTable, Row: row, Column: fenceColumn}, []byte(value))
+		for _, row := range schema.URLKeyBoundaries {
+			transaction.Set(client.Key{Table: schema.PageTable, Row: row, Column: blocklist.FenceColumn}, []byte(value))
 		}
 	})
 }

@@ -7,18 +7,19 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // blockTableOutage is a transaction for which the shard of the block list is unavailable.
 type blockTableOutage struct {
 	client.ReadWriter
 	t *testing.T
-	// unavailableRow is a row of pageTable whose shard is unavailable too.
+	// unavailableRow is a row of schema.PageTable whose shard is unavailable too.
 	unavailableRow string
 }
 
 func (o blockTableOutage) isUnavailable(key client.Key) bool {
-	return key.Table == blockTable || (key.Table == pageTable && key.Row == o.unavailableRow)
+	return key.Table == schema.BlockTable || (key.Table == schema.PageTable && key.Row == o.unavailableRow)
 }
 
 func (o blockTableOutage) Get(ctx context.Context, key client.Key) (client.Cell, error) {
@@ -38,7 +39,7 @@ func (f *fixture) beginRunDuringOutage(workerIndex *Index, unavailableRow string
 	f.t.Helper()
 	transaction, err := f.cluster.Begin(f.t.Context())
 	require.NoError(f.t, err)
-	return transaction, workerIndex.indexer.indexPages(f.t.Context(), blockTableOutage{transaction, f.t, unavailableRow}, []string{encodeURLKey(referrerURL)})
+	return transaction, workerIndex.indexer.IndexPages(f.t.Context(), blockTableOutage{transaction, f.t, unavailableRow}, []string{schema.EncodeURLKey(referrerURL)})
 }
 
 func (f *fixture) commitRunDuringOutage(workerIndex *Index, unavailableRow string) {
@@ -51,7 +52,7 @@ func (f *fixture) commitRunDuringOutage(workerIndex *Index, unavailableRow strin
 
 func TestIndexWithoutBlocksDoesNotNeedTheirShard(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
-		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
 		f.commitRunDuringOutage(f.index, "com.m")
 		require.Len(t, f.listVerifiedLinks(), 3)
@@ -66,7 +67,7 @@ func TestIdleWorkerAppliesBlocksWithoutTheirShard(t *testing.T) {
 		stopWorker := f.startWorker()
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		stopWorker()
-		for index, unavailableRow := range urlKeyBoundaries {
+		for index, unavailableRow := range schema.URLKeyBoundaries {
 			f.writeChanges(parseChange(t, referrerURL, int64(index+1), linksToSpam))
 			f.commitRunDuringOutage(workerIndex, unavailableRow)
 			require.Len(t, f.listVerifiedLinks(), 2)
@@ -77,16 +78,16 @@ func TestIdleWorkerAppliesBlocksWithoutTheirShard(t *testing.T) {
 func TestOutdatedCachedListCannotCommitDuringOutage(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.writeChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		var pausedRuns []*client.Transaction
-		for _, unavailableRow := range urlKeyBoundaries {
+		for _, unavailableRow := range schema.URLKeyBoundaries {
 			run, err := f.beginRunDuringOutage(f.index, unavailableRow)
 			require.NoError(t, err)
 			pausedRuns = append(pausedRuns, run)
 		}
-		require.NoError(t, f.index.sweeper.fenceSupersededLists(t.Context()))
-		for index, unavailableRow := range urlKeyBoundaries {
+		require.NoError(t, f.index.sweeper.FenceSupersededLists(t.Context()))
+		for index, unavailableRow := range schema.URLKeyBoundaries {
 			requireConflict(t, pausedRuns[index])
 			_, err := f.beginRunDuringOutage(f.index, unavailableRow)
 			require.ErrorIs(t, err, client.ErrUnavailable)

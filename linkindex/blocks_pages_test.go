@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func TestExportedPageDoesNotReplaceHiddenLinks(t *testing.T) {
@@ -20,7 +21,7 @@ func TestExportedPageDoesNotReplaceHiddenLinks(t *testing.T) {
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		exported := f.readViews(f.takeSnapshot()).pages
 		// The export has a link that is hidden by the time of its replay.
-		laterBlock := Block{BlockDomain, "ok.com"}
+		laterBlock := Block{Kind: BlockDomain, Pattern: "ok.com"}
 		require.NoError(t, f.index.AddBlock(t.Context(), laterBlock))
 		require.Equal(t, []bool{false}, f.writeChanges(exported...).IsWritten)
 		// The exports of earlier releases have no mark.
@@ -62,14 +63,14 @@ func TestSummariesOfRewrittenPagesAreReadInBoundedParts(t *testing.T) {
 		var urls []string
 		for index := range pageCount {
 			urls = append(urls, fmt.Sprint(referrerURL, index))
-			value := encodePage(&crawl.Change{URL: urls[index], FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: buildLinks(300, "a", 1000, 10)})
+			value := schema.EncodePage(&crawl.Change{URL: urls[index], FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: buildLinks(300, "a", 1000, 10)})
 			require.Greater(t, 2*pageCount*len(value), maxReadBytes)
 			f.writeCells(func(transaction client.ReadWriter) {
-				transaction.Set(buildPageKey(urls[index], indexedColumn), value)
+				transaction.Set(buildPageKey(urls[index], schema.IndexedColumn), value)
 				if index == pendingIndex {
 					value = append(bytes.Clone(value[:len(value)-1]), 'b')
 				}
-				transaction.Set(buildPageKey(urls[index], sourceColumn), value)
+				transaction.Set(buildPageKey(urls[index], schema.SourceColumn), value)
 			})
 		}
 		reader := &measuringReader{Reader: f.takeSnapshot()}

@@ -8,11 +8,13 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // endCursor stores the cursor of a sweep that has notified all pages, and notifies none.
 func (f *fixture) endCursor(state BlockState) {
-	f.writeCells((&storedBlock{BlockStatus: BlockStatus{spamBlock, state}}).writeCell)
+	f.writeCells((&blocklist.StoredBlock{BlockStatus: BlockStatus{Block: spamBlock, State: state}}).WriteCell)
 }
 
 func TestSweepRestartsInNewHistory(t *testing.T) {
@@ -35,20 +37,20 @@ func TestSweepRestartsInNewHistory(t *testing.T) {
 				if test.state == BlockRemoving {
 					f.addBlockAndBeginRemoval(spamBlock)
 				} else {
-					require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+					require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 				}
 				f.endCursor(test.state)
-				sweep := f.index.sweeper.newSweep(BlockStatus{spamBlock, test.state})
+				sweep := f.index.sweeper.NewSweep(BlockStatus{Block: spamBlock, State: test.state})
 				if test.isRunningBeforeLoss {
-					require.NoError(t, sweep.runStep(t.Context()))
+					require.NoError(t, sweep.RunStep(t.Context()))
 				}
 				cluster.RebuildCoordinators()
 				if test.isAbandoned {
 					f.startMaintenance()
 					f.waitForBlockState(spamBlock, BlockActive)
 				}
-				for !sweep.isComplete {
-					require.NoError(t, sweep.runStep(t.Context()))
+				for !sweep.IsComplete {
+					require.NoError(t, sweep.RunStep(t.Context()))
 				}
 				require.Len(t, f.listVerifiedLinks(), test.expectedLinkCount)
 			})
@@ -60,22 +62,22 @@ func TestRepairRestartsSweepThatHasPassedAMissingLink(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		snapshot := f.indexChanges(parseChange(t, referrerURL, 1, linksToSpam))
-		rows, err := Filter{Domain: spamBlock.Pattern}.getRange(inlinkTable)
+		rows, err := Filter{Domain: spamBlock.Pattern}.getRange(schema.InlinkTable)
 		require.NoError(t, err)
 		f.writeCells(func(transaction client.ReadWriter) {
 			for _, cell := range requireRows(t, snapshot.Scan(t.Context(), rows)) {
 				transaction.Delete(cell.Key)
 			}
 		})
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.endCursor(BlockApplying)
 		require.EqualValues(t, 1, f.repairIndex().RepairedCount)
 
 		repairTimestamp := f.takeSnapshot().Timestamp()
 		f.repairIndex()
-		stored, err := readBlock(t.Context(), f.takeSnapshot(), spamBlock)
+		stored, err := blocklist.ReadBlock(t.Context(), f.takeSnapshot(), spamBlock)
 		require.NoError(t, err)
-		require.Less(t, stored.timestamp, repairTimestamp, "a repair without corrections leaves the cursor")
+		require.Less(t, stored.Timestamp, repairTimestamp, "a repair without corrections leaves the cursor")
 
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		require.Len(t, f.listVerifiedLinks(), 2)

@@ -14,9 +14,12 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
-var spamBlock = Block{BlockDomain, "spam.com"}
+var spamBlock = Block{Kind: BlockDomain, Pattern: "spam.com"}
 
 const linksToSpam = `"links":["https://ok.com/",{"url":"https://www.spam.com/a","anchor":"offer"},"https://z.com/"]`
 
@@ -54,7 +57,7 @@ func TestBlockRemovesPagesAndHidesLinksUntilUnblock(t *testing.T) {
 		f.indexChanges(spam)
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind(spam.URL))
 
-		overlapping := Block{BlockURL, spam.URL}
+		overlapping := Block{Kind: BlockURL, Pattern: spam.URL}
 		require.NoError(t, f.index.AddBlock(t.Context(), overlapping))
 		require.NoError(t, f.index.RemoveBlock(t.Context(), spamBlock))
 		require.Len(t, f.listVerifiedLinks(), 2)
@@ -66,7 +69,7 @@ func TestBlockRemovesPagesAndHidesLinksUntilUnblock(t *testing.T) {
 
 func TestBlockKindsMatchOnlyTheirURLs(t *testing.T) {
 	urls := []string{"https://github.io/a", "https://github.io/a/b", "https://github.io/ab", "http://github.io:8080/a", "https://alice.github.io/a", "https://github.iom/a"}
-	for block, matchCount := range map[Block]int{{BlockURL, urls[0]}: 1, {BlockPrefix, urls[0]}: 3, {BlockDomain, "github.io"}: 4} {
+	for block, matchCount := range map[Block]int{{Kind: BlockURL, Pattern: urls[0]}: 1, {Kind: BlockPrefix, Pattern: urls[0]}: 3, {Kind: BlockDomain, Pattern: "github.io"}: 4} {
 		t.Run(string(block.Kind), func(t *testing.T) {
 			runBlockTest(t, func(t *testing.T, f *fixture) {
 				f.startWorker()
@@ -89,11 +92,11 @@ func TestInterruptedBlockIsCompletedAcrossBatches(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		var changes []*crawl.Change
-		for index := range sweepBatchRows + 2 {
+		for index := range blocklist.SweepBatchRows + 2 {
 			changes = append(changes, parseChange(t, fmt.Sprint("https://spam.com/", index), 1, `"links":["https://ok.com/"]`))
 		}
 		f.indexChanges(changes...)
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		require.Len(t, f.listVerifiedLinks(), len(changes))
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -103,8 +106,8 @@ func TestInterruptedBlockIsCompletedAcrossBatches(t *testing.T) {
 		for range 2 {
 			group.Go(func() { f.index.MaintainBlocks(ctx, slog.Default()) })
 		}
-		require.NoError(t, pollUntil(ctx, time.Second, func() (bool, error) {
-			stored, err := readBlock(ctx, f.takeSnapshot(), spamBlock)
+		require.NoError(t, indexwait.PollUntil(ctx, time.Second, func() (bool, error) {
+			stored, err := blocklist.ReadBlock(ctx, f.takeSnapshot(), spamBlock)
 			return stored.State == BlockActive, err
 		}))
 		require.Empty(t, f.listVerifiedLinks())
@@ -116,14 +119,14 @@ func TestBlockCoversPageIndexedWithCachedList(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, "https://ok.com/", 1, `"links":[]`))
-		require.NoError(t, f.index.sweeper.beginBlockChange(t.Context(), spamBlock, BlockApplying))
+		require.NoError(t, f.index.sweeper.BeginBlockChange(t.Context(), spamBlock, BlockApplying))
 		f.indexChanges(parseChange(t, "https://spam.com/early", 1, `"links":[]`))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://spam.com/early"))
 		require.NoError(t, f.index.AddBlock(t.Context(), spamBlock))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://spam.com/early"))
 
 		// This block has no page to sweep, and the worker has cached the list without it.
-		require.NoError(t, f.index.AddBlock(t.Context(), Block{BlockDomain, "late.com"}))
+		require.NoError(t, f.index.AddBlock(t.Context(), Block{Kind: BlockDomain, Pattern: "late.com"}))
 		f.indexChanges(parseChange(t, "https://late.com/", 1, `"links":[]`))
 		require.Equal(t, crawl.KindDeleted, f.getIndexedKind("https://late.com/"))
 	})
@@ -135,15 +138,15 @@ func TestBlocksAreVerifiedAndRepaired(t *testing.T) {
 		f.indexChanges(parseChange(t, "https://spam.com/", 1, `"links":[]`), parseChange(t, "https://a.com/", 1, linksToSpam))
 		stopWorker()
 		f.writeCells(func(transaction client.ReadWriter) {
-			(&storedBlock{BlockStatus: BlockStatus{spamBlock, BlockActive}}).writeCell(transaction)
-			transaction.Set(blockListVersionKey, nil)
-			transaction.Set(buildHiddenLinkKey("https://extra.com/"), nil)
+			(&blocklist.StoredBlock{BlockStatus: BlockStatus{Block: spamBlock, State: BlockActive}}).WriteCell(transaction)
+			transaction.Set(blocklist.BlockListVersionKey, nil)
+			transaction.Set(schema.BuildHiddenLinkKey("https://extra.com/"), nil)
 		})
-		require.NoError(t, f.index.blocks.refreshBlockList(t.Context()))
+		require.NoError(t, f.index.blocks.RefreshBlockList(t.Context()))
 		require.Equal(t, []Difference{
-			{ViewHiddenLinks, "https://extra.com/", "", "present"},
-			{ViewPages, "https://a.com/", "no blocked URL", "https://www.spam.com/a"},
-			{ViewPages, "https://spam.com/", "no blocked URL", "https://spam.com/"},
+			{View: ViewHiddenLinks, Row: "https://extra.com/", Expected: "", Actual: "present"},
+			{View: ViewPages, Row: "https://a.com/", Expected: "no blocked URL", Actual: "https://www.spam.com/a"},
+			{View: ViewPages, Row: "https://spam.com/", Expected: "no blocked URL", Actual: "https://spam.com/"},
 		}, f.verifyIndex().Differences)
 		_, err := f.index.Repair(t.Context())
 		require.NoError(t, err)

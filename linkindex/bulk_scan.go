@@ -6,6 +6,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // BulkScan reads a whole view, in ranges that different goroutines or machines can take.
@@ -19,11 +20,11 @@ type BulkScan[Row any] struct {
 
 // The bulk forms of ScanPages, ScanInlinks, ScanInlinkCounts, ScanClusters and ScanDomains.
 var (
-	PageScan        = BulkScan[*crawl.Change]{pageTable, scanPageRange, func(page *crawl.Change) string { return page.URL }}
-	InlinkScan      = BulkScan[Inlink]{inlinkTable, scanInlinkRange, func(link Inlink) string { return link.Target }}
-	InlinkCountScan = BulkScan[InlinkCount]{inlinkTable, scanCountRange, func(count InlinkCount) string { return count.Target }}
-	ClusterScan     = BulkScan[Cluster]{clusterSizeTable, scanClusterRange, nil}
-	DomainScan      = BulkScan[DomainSummary]{domainTable, scanDomainRange, nil}
+	PageScan        = BulkScan[*crawl.Change]{schema.PageTable, scanPageRange, func(page *crawl.Change) string { return page.URL }}
+	InlinkScan      = BulkScan[Inlink]{schema.InlinkTable, scanInlinkRange, func(link Inlink) string { return link.Target }}
+	InlinkCountScan = BulkScan[InlinkCount]{schema.InlinkTable, scanCountRange, func(count InlinkCount) string { return count.Target }}
+	ClusterScan     = BulkScan[Cluster]{schema.ClusterSizeTable, scanClusterRange, nil}
+	DomainScan      = BulkScan[DomainSummary]{schema.DomainTable, scanDomainRange, nil}
 )
 
 // GetRange returns the stored rows to read, which may be cut anywhere. It fails with
@@ -48,9 +49,9 @@ func (s BulkScan[Row]) ScanRange(ctx context.Context, x *Index, snapshot *client
 	}
 }
 
-// decodeEntries is decodeRows for the entries of one kind, and of rows.Column if that is set.
+// decodeEntries is schema.DecodeRows for the entries of one kind, and of rows.Column if that is set.
 func decodeEntries[Row any](ctx context.Context, snapshot *client.Snapshot, rows client.Range, kind client.EntryKinds, decode func(*client.Entry) (Row, error)) iter.Seq2[Row, error] {
-	return decodeRows(func(yield func(*client.Entry, error) bool) {
+	return schema.DecodeRows(func(yield func(*client.Entry, error) bool) {
 		for page, err := range snapshot.ScanRowPages(ctx, rows, kind) {
 			if err != nil {
 				yield(nil, err)
@@ -71,14 +72,10 @@ func scanPageRange(ctx context.Context, snapshot *client.Snapshot, rows client.R
 	}))
 }
 
-func aliasEntryKey(entry *client.Entry) client.Key {
-	return client.Key{Row: aliasString(entry.Row), Column: aliasString(entry.Column)}
-}
-
 func scanInlinkRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[Inlink, error] {
-	var decoder inlinkDecoder
+	var decoder schema.InlinkDecoder
 	return decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (link Inlink, err error) {
-		if link, err = decoder.decodeLink(aliasEntryKey(entry), client.Write{Value: entry.Value}); err != nil {
+		if link, err = decoder.DecodeLink(schema.AliasEntryKey(entry), client.Write{Value: entry.Value}); err != nil {
 			err = &MalformedRowError{Key: entry.GetKey()}
 		}
 		return link, err
@@ -86,9 +83,9 @@ func scanInlinkRange(ctx context.Context, snapshot *client.Snapshot, rows client
 }
 
 func scanCountRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[InlinkCount, error] {
-	var decoder inlinkDecoder
+	var decoder schema.InlinkDecoder
 	return decodeEntries(ctx, snapshot, rows, client.Counters, func(entry *client.Entry) (count InlinkCount, err error) {
-		if count, err = decoder.decodeCount(client.Counter{Key: aliasEntryKey(entry), Values: entry.Sum}); err != nil {
+		if count, err = decoder.DecodeCount(client.Counter{Key: schema.AliasEntryKey(entry), Values: entry.Sum}); err != nil {
 			err = &MalformedRowError{Key: entry.GetKey()}
 		}
 		return count, err
@@ -99,16 +96,16 @@ func scanCountRange(ctx context.Context, snapshot *client.Snapshot, rows client.
 // lie beyond rows.End. The join stops at the last size.
 func scanClusterRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[Cluster, error] {
 	sizes := decodeEntries(ctx, snapshot, rows, client.Counters, func(entry *client.Entry) (Cluster, error) {
-		return decodeSizeCounter(client.Counter{Key: entry.GetKey(), Values: entry.Sum})
+		return schema.DecodeSizeCounter(client.Counter{Key: entry.GetKey(), Values: entry.Sum})
 	})
-	members := decodeEntries(ctx, snapshot, client.Range{Table: clusterMemberTable, Start: rows.Start}, client.Cells, func(entry *client.Entry) (clusterMember, error) {
-		return decodeMemberCell(client.Cell{Key: entry.GetKey(), Value: entry.Value})
+	members := decodeEntries(ctx, snapshot, client.Range{Table: schema.ClusterMemberTable, Start: rows.Start}, client.Cells, func(entry *client.Entry) (schema.ClusterMember, error) {
+		return schema.DecodeMemberCell(client.Cell{Key: entry.GetKey(), Value: entry.Value})
 	})
 	return joinCanonicalURLs(sizes, members)
 }
 
 func scanDomainRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[DomainSummary, error] {
 	return decodeEntries(ctx, snapshot, rows, client.Counters, func(entry *client.Entry) (DomainSummary, error) {
-		return decodeDomainCounter(client.Counter{Key: entry.GetKey(), Values: entry.Sum})
+		return schema.DecodeDomainCounter(client.Counter{Key: entry.GetKey(), Values: entry.Sum})
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // ErrInvalidFilter reports a filter that cannot apply to a selected view.
@@ -81,10 +82,10 @@ func (q *ChangeQuery) Validate() error {
 	filter := Filter{q.Domain, q.URLPrefix}
 	err := filter.Validate()
 	if err == nil && q.hasView(ClusterChanges) {
-		_, err = filter.getRange(clusterSizeTable)
+		_, err = filter.getRange(schema.ClusterSizeTable)
 	}
 	if err == nil && q.hasView(DomainChanges) {
-		_, err = filter.getRange(domainTable)
+		_, err = filter.getRange(schema.DomainTable)
 	}
 	return err
 }
@@ -112,8 +113,8 @@ type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
 // after yielding an error.
 func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) iter.Seq2[ChangePart, error] {
 	scan := &changeScan{query: query, filter: Filter{query.Domain, query.URLPrefix}, index: x, snapshot: snapshot, since: since}
-	pageRows, sightingRows := scan.getRange(pageTable), scan.getRange(pageTable)
-	pageRows.Column, sightingRows.Column = indexedColumn, sightingColumn
+	pageRows, sightingRows := scan.getRange(schema.PageTable), scan.getRange(schema.PageTable)
+	pageRows.Column, sightingRows.Column = schema.IndexedColumn, schema.SightingColumn
 	return func(yield func(ChangePart, error) bool) {
 		if err := query.Validate(); err != nil {
 			yield(nil, err)
@@ -123,9 +124,9 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			isSelected bool
 			parts      iter.Seq2[ChangePart, error]
 		}{
-			{query.hasView(LinkChanges | CountChanges), scan.splitRange(ctx, scan.getRange(inlinkTable), scan.visitInlinks)},
+			{query.hasView(LinkChanges | CountChanges), scan.splitRange(ctx, scan.getRange(schema.InlinkTable), scan.visitInlinks)},
 			{query.hasView(ClusterChanges), scan.splitClusters(ctx)},
-			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(domainTable), scan.visitDomains)},
+			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(schema.DomainTable), scan.visitDomains)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, sightingRows, scan.visitSightings)},
 		} {
@@ -152,7 +153,7 @@ type changeScan struct {
 
 // splitRange yields one part for each page of changes.
 func (s *changeScan) splitRange(ctx context.Context, rows client.Range, visit func(context.Context, client.ChangePage, ChangeHandlers) error) iter.Seq2[ChangePart, error] {
-	return decodeRows(s.snapshot.ScanChangePages(ctx, rows, s.since), func(page client.ChangePage) (ChangePart, error) {
+	return schema.DecodeRows(s.snapshot.ScanChangePages(ctx, rows, s.since), func(page client.ChangePage) (ChangePart, error) {
 		return func(ctx context.Context, handlers ChangeHandlers) error { return visit(ctx, page, handlers) }, nil
 	})
 }
@@ -169,23 +170,23 @@ func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, h
 	if err != nil {
 		return err
 	}
-	var decoder inlinkDecoder
+	var decoder schema.InlinkDecoder
 	var link LinkChange
 	for row, change := range page.All() {
 		switch {
 		case change.Delta == nil && s.query.hasView(LinkChanges):
 			var isValid, hasChanged bool
-			if link.Anchor, link.Rel, isValid = decoder.readLink(aliasString(row), change.Column, change.Last); !isValid && !change.Last.IsDelete {
+			if link.Anchor, link.Rel, isValid = decoder.ReadLink(schema.AliasString(row), change.Column, change.Last); !isValid && !change.Last.IsDelete {
 				return &MalformedRowError{Key: change.GetKey(row)}
 			}
 			if link.Kind, hasChanged = classifyLinkChange(change); isValid && hasChanged && s.isTargetInDomain(&decoder) {
-				link.Target, link.Source = decoder.target, decoder.source
+				link.Target, link.Source = decoder.Target, decoder.Source
 				err = handlers.OnLink(&link)
 			}
 		case change.Delta != nil && s.query.hasView(CountChanges):
 			total, delta := totals.takeNext(), trimDelta(change.Delta, 1)
-			if delta != nil && decoder.readCount(aliasString(row), change.Column, delta) && s.isTargetInDomain(&decoder) {
-				err = handlers.OnCount(decoder.target, delta[0], total.GetValue(0))
+			if delta != nil && decoder.ReadCount(schema.AliasString(row), change.Column, delta) && s.isTargetInDomain(&decoder) {
+				err = handlers.OnCount(decoder.Target, delta[0], total.GetValue(0))
 			}
 		}
 		if err != nil {
@@ -204,14 +205,14 @@ func trimDelta(delta []int64, fieldCount int) []int64 {
 	return nil
 }
 
-func (s *changeScan) isTargetInDomain(decoder *inlinkDecoder) bool {
-	return s.query.Domain == "" || s.filter.isInDomain(s.index, decoder.getTargetText())
+func (s *changeScan) isTargetInDomain(decoder *schema.InlinkDecoder) bool {
+	return s.query.Domain == "" || s.filter.isInDomain(s.index, decoder.GetTargetText())
 }
 
 // classifyLinkChange infers from the first write whether the link existed before it:
 // only an existing link is updated or deleted.
 func classifyLinkChange(change *client.Change) (kind LinkChangeKind, hasChanged bool) {
-	hasExisted := replacesLink(change.First)
+	hasExisted := schema.ReplacesLink(change.First)
 	switch {
 	case change.Last.IsDelete:
 		return LinkRemoved, hasExisted
@@ -231,9 +232,9 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 		if change.Delta == nil {
 			continue
 		}
-		total, values := totals.takeNext(), trimDelta(change.Delta, domainFieldCount)
-		if delta, err := decodeDomainCounter(client.Counter{Key: change.GetKey(row), Values: values}); err == nil && values != nil {
-			if err := handlers.OnDomain(delta, newDomainSummary(delta.Domain, total)); err != nil {
+		total, values := totals.takeNext(), trimDelta(change.Delta, schema.DomainFieldCount)
+		if delta, err := schema.DecodeDomainCounter(client.Counter{Key: change.GetKey(row), Values: values}); err == nil && values != nil {
+			if err := handlers.OnDomain(delta, schema.NewDomainSummary(delta.Domain, total)); err != nil {
 				return err
 			}
 		}
@@ -258,7 +259,7 @@ func (s *changeScan) visitPages(ctx context.Context, page client.ChangePage, han
 func (s *changeScan) visitPage(indexed, sighting client.Cell, onPage func(*crawl.Change) error) error {
 	// A repair deletes the cells of a row that is not a page's, or that has no decodable version.
 	if !indexed.Exists {
-		if _, isPageRow := decodeURLKey(indexed.Row); !isPageRow {
+		if _, isPageRow := schema.DecodeURLKey(indexed.Row); !isPageRow {
 			return nil
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const (
@@ -43,8 +44,8 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 	}
 	return func(yield func(ChangePart, error) bool) {
 		var clusters []changedCluster
-		for change, err := range s.snapshot.ScanChanges(ctx, s.getRange(clusterMemberTable), s.since) {
-			contentHash, url, ok := decodeMemberChange(&change)
+		for change, err := range s.snapshot.ScanChanges(ctx, s.getRange(schema.ClusterMemberTable), s.since) {
+			contentHash, url, ok := schema.DecodeMemberChange(&change)
 			if err == nil && !ok && !change.Last.IsDelete {
 				err = &MalformedRowError{Key: change.Key}
 			}
@@ -73,28 +74,6 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 	}
 }
 
-// buildSizeCorrectionKey returns the cell that a repair deletes with its correction of a size,
-// which may change no member. The cell never exists. Its row sorts before those of the members,
-// and is in their partition.
-func buildSizeCorrectionKey(contentHash string) client.Key {
-	return client.Key{Table: clusterMemberTable, Row: encodeClusterKey(contentHash), Column: valueColumn}
-}
-
-// buildDeclarationChangeKey returns the cell that the observer deletes if a member changes noindex
-// or its declared canonical URL. The cell never exists, and belongs to that page alone.
-func buildDeclarationChangeKey(contentHash, url string) client.Key {
-	return client.Key{Table: clusterMemberTable, Row: encodeMemberKey(contentHash, url), Column: declarationColumn}
-}
-
-// decodeMemberChange returns an empty url for the correction of a size.
-func decodeMemberChange(change *client.Change) (contentHash, url string, ok bool) {
-	if contentHash, url, ok = decodeMemberKey(change.Row); !ok {
-		contentHash, _, ok = cutClusterKey(change.Row)
-		ok = ok && change.Last.IsDelete && change.Key == buildSizeCorrectionKey(contentHash)
-	}
-	return contentHash, url, ok && (change.Column == valueColumn || (change.Column == declarationColumn && change.Last.IsDelete))
-}
-
 func (c *changedCluster) addMemberChange(url string, change *client.Change) {
 	// A member's writes alternate between joining and leaving. One that has left and joined
 	// again may have other declarations.
@@ -112,7 +91,7 @@ func (c *changedCluster) addMemberChange(url string, change *client.Change) {
 func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluster, handlers ChangeHandlers) error {
 	keys := make([]client.Key, len(clusters))
 	for index := range clusters {
-		keys[index] = buildSizeKey(clusters[index].ContentHash)
+		keys[index] = schema.BuildSizeKey(clusters[index].ContentHash)
 	}
 	sizes, err := sumFirstValues(ctx, s.snapshot, keys)
 	if err != nil {
@@ -146,11 +125,11 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 func (s *changeScan) readSingletonURLs(ctx context.Context, clusters []*changedCluster) error {
 	keys := make([]client.Key, len(clusters))
 	for index, cluster := range clusters {
-		keys[index] = client.Key{Table: pageTable, Row: encodeURLKey(cluster.CanonicalURL), Column: indexedColumn}
+		keys[index] = client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(cluster.CanonicalURL), Column: schema.IndexedColumn}
 	}
-	headers, err := s.snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+	headers, err := s.snapshot.BatchGetPrefixes(ctx, keys, schema.FixedHeaderBytes)
 	for index, header := range headers {
-		if header.Exists && !hasNoindexFlag(header.Value) {
+		if header.Exists && !schema.HasNoindexFlag(header.Value) {
 			clusters[index].PreferredURL = clusters[index].CanonicalURL
 		}
 	}

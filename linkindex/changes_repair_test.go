@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // repairAndListChanges returns the pages and clusters that a feed reports for the repair of corrupt.
@@ -33,9 +34,9 @@ func (f *fixture) repairAndListChanges(corrupt corruption) (pages []*crawl.Chang
 
 func TestChangesPassEachKindOfCorrection(t *testing.T) {
 	f, corruptions := newIndexedFixture(t), listCorruptions(t)
-	corruptions["malformed member key"] = replaceCell(client.Key{Table: clusterMemberTable, Row: "h", Column: valueColumn}, nil, []byte{})
-	corruptions["malformed indexed key"] = replaceCell(client.Key{Table: pageTable, Row: "no host", Column: indexedColumn}, nil, []byte("x"))
-	corruptions["domain in another column"] = addToCounter(client.Key{Table: domainTable, Row: "a.com", Column: "w"}, 1)
+	corruptions["malformed member key"] = replaceCell(client.Key{Table: schema.ClusterMemberTable, Row: "h", Column: schema.ValueColumn}, nil, []byte{})
+	corruptions["malformed indexed key"] = replaceCell(client.Key{Table: schema.PageTable, Row: "no host", Column: schema.IndexedColumn}, nil, []byte("x"))
+	corruptions["domain in another column"] = addToCounter(client.Key{Table: schema.DomainTable, Row: "a.com", Column: "w"}, 1)
 	for name, corrupt := range corruptions {
 		_, _, err := f.repairAndListChanges(corrupt)
 		require.NoError(t, err, name)
@@ -51,12 +52,12 @@ func combineCorruptions(first, second corruption) corruption {
 
 func TestChangesReportCorrectedSizeAndRemovedPage(t *testing.T) {
 	f := newIndexedFixture(t)
-	_, clusters, err := f.repairAndListChanges(addToCounter(buildSizeKey("h"), 5))
+	_, clusters, err := f.repairAndListChanges(addToCounter(schema.BuildSizeKey("h"), 5))
 	require.NoError(t, err)
 	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: sourceA}}, clusters)
 
 	pages, _, err := f.repairAndListChanges(combineCorruptions(
-		replaceCell(buildPageKey(sourceB, sourceColumn), nil, []byte("x")), replaceCell(buildPageKey(sourceB, indexedColumn), nil, []byte("x"))))
+		replaceCell(buildPageKey(sourceB, schema.SourceColumn), nil, []byte("x")), replaceCell(buildPageKey(sourceB, schema.IndexedColumn), nil, []byte("x"))))
 	require.NoError(t, err)
 	require.Equal(t, []*crawl.Change{{URL: sourceB, Kind: crawl.KindDeleted}}, pages)
 }
@@ -67,10 +68,10 @@ func TestChangesReportRepairedClusterOnceItHasMember(t *testing.T) {
 	var clusters []Cluster
 	for _, correct := range []func(client.ReadWriter){
 		func(transaction client.ReadWriter) {
-			transaction.Add(buildSizeKey("lost"), 1)
-			transaction.Delete(buildSizeCorrectionKey("lost"))
+			transaction.Add(schema.BuildSizeKey("lost"), 1)
+			transaction.Delete(schema.BuildSizeCorrectionKey("lost"))
 		},
-		func(transaction client.ReadWriter) { transaction.Set(buildMemberKey("lost", sourceA), nil) },
+		func(transaction client.ReadWriter) { transaction.Set(schema.BuildMemberKey("lost", sourceA), nil) },
 	} {
 		since := f.takeSnapshot().Timestamp()
 		f.writeCells(correct)

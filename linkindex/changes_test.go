@@ -80,7 +80,7 @@ func (c viewCopy) applyChanges(f *fixture, since, until *client.Snapshot, query 
 		query.Views |= DomainChanges
 		handlers.OnDomain = func(delta, total DomainSummary) error {
 			old := c.domains[delta.Domain]
-			sum := DomainSummary{delta.Domain, old.Pages + delta.Pages, old.Outlinks + delta.Outlinks, old.Inlinks + delta.Inlinks, old.ExternalInlinks + delta.ExternalInlinks}
+			sum := DomainSummary{Domain: delta.Domain, Pages: old.Pages + delta.Pages, Outlinks: old.Outlinks + delta.Outlinks, Inlinks: old.Inlinks + delta.Inlinks, ExternalInlinks: old.ExternalInlinks + delta.ExternalInlinks}
 			require.True(t, !query.ReadsTotals || total == sum, "total is %v, expected %v", total, sum)
 			setRow(c.domains, sum.Domain, sum, sum != DomainSummary{Domain: sum.Domain})
 			return nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // MaxVotingMembers is the number of members, from the shortest URL on, whose declarations
@@ -57,15 +58,15 @@ func electPreferredURL(ctx context.Context, reader client.Reader, contentHash st
 // readIndexedSummaries returns the indexed versions of urls without their links. It omits a
 // version that is absent or malformed, since that contributes to no view.
 func readIndexedSummaries(ctx context.Context, reader client.Reader, urls []string) (pages []*crawl.Change, _ error) {
-	keys, err := buildURLKeys(pageTable, urls, indexedColumn)
+	keys, err := schema.BuildURLKeys(schema.PageTable, urls, schema.IndexedColumn)
 	if err != nil {
 		return nil, err
 	}
-	cells, err := readSummaryCells(ctx, reader, keys)
-	var decoder pageDecoder
+	cells, err := schema.ReadSummaryCells(ctx, reader, keys)
+	var decoder schema.PageDecoder
 	for index, cell := range cells {
-		if cell.Exists && decoder.readSummary(urls[index], cell.Value) == nil {
-			pages = append(pages, decoder.getChange(urls[index]))
+		if cell.Exists && decoder.ReadSummary(urls[index], cell.Value) == nil {
+			pages = append(pages, decoder.GetChange(urls[index]))
 		}
 	}
 	return pages, err

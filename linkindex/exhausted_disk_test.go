@@ -12,6 +12,8 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -30,7 +32,7 @@ func runExhaustedDiskTest(t *testing.T, test func(context.Context, *testing.T, *
 		f.startWorker()
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		require.NoError(t, pollUntil(ctx, time.Second, func() (bool, error) {
+		require.NoError(t, indexwait.PollUntil(ctx, time.Second, func() (bool, error) {
 			progress, err := observer.GetProgress(ctx, f.cluster, f.index.Observer())
 			return progress.BlockedCount == 1, err
 		}))
@@ -76,7 +78,7 @@ func TestBlockFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
 func TestBlockHidesLinkOfPageWhoseNewVersionIsRefused(t *testing.T) {
 	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture, disk *vfs.MemFS) {
 		_, err := f.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
-			transaction.Set(client.Key{Table: pageTable, Row: encodeURLKey(sourceA), Column: sourceColumn}, encodePage(parseChange(t, sourceA, 2, `"links":["https://new.com/"]`)))
+			transaction.Set(client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(sourceA), Column: schema.SourceColumn}, schema.EncodePage(parseChange(t, sourceA, 2, `"links":["https://new.com/"]`)))
 			return nil
 		})
 		require.NoError(t, err)

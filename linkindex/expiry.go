@@ -7,11 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // deletionPollInterval is the delay between reads of a step's unindexed rows on a full disk.
@@ -42,7 +43,7 @@ func (e Expiry) validate() error {
 	case e.RunID != "" && e.IsDryRun:
 		return fmt.Errorf("%w: a dry run records no progress, and so takes no run ID", ErrInvalidExpiry)
 	case e.AfterURL != "":
-		return validateURL(e.AfterURL)
+		return schema.ValidateURL(e.AfterURL)
 	default:
 		return nil
 	}
@@ -73,7 +74,7 @@ type storedDeletion struct {
 	timestamp client.Timestamp
 }
 
-// getNextMicrosecond returns the least time after fetchedAt that is still after it in Parquet
+// getNextMicrosecond returns the least time after FetchedAt that is still after it in Parquet
 // and in tools that keep only microseconds.
 func getNextMicrosecond(fetchedAt time.Time) time.Time {
 	return fetchedAt.Truncate(time.Microsecond).Add(time.Microsecond)
@@ -87,16 +88,16 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	if err := expiry.validate(); err != nil {
 		return result, err
 	}
-	rows := client.Range{Table: pageTable, Column: sourceColumn, Limit: expiry.PageLimit}
+	rows := client.Range{Table: schema.PageTable, Column: schema.SourceColumn, Limit: expiry.PageLimit}
 	if expiry.AfterURL != "" {
-		rows.Start = encodeURLKey(expiry.AfterURL) + "\x00"
+		rows.Start = schema.EncodeURLKey(expiry.AfterURL) + "\x00"
 	}
 	expireRange := expiry.expireRange
 	if expiry.RunID != "" {
 		expireRange = expiry.expireRangeOnce
 	}
 	var commitTimestamp client.Timestamp
-	err = retryWhileTooOld(ctx, func() (err error) {
+	err = indexwait.RetryWhileTooOld(ctx, func() (err error) {
 		for {
 			isSinglePage := rows.Limit == 1
 			commitTimestamp, err = x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
@@ -135,13 +136,13 @@ func (x *Index) waitUntilDeleted(ctx context.Context, deletedURLs, expiredURLs [
 	var lastReadTime time.Time
 	pendingURLs := deletedURLs
 	var quarantinedRows []string
-	err = pollUntil(ctx, sweepPollInterval, func() (_ bool, err error) {
-		if progress, err = getProgress(ctx, x.cluster); err != nil {
+	err = indexwait.PollUntil(ctx, indexwait.PollInterval, func() (_ bool, err error) {
+		if progress, err = indexwait.GetProgress(ctx, x.cluster); err != nil {
 			return false, err
 		}
 		// An exhausted disk indexes deletions, but not the earlier pages that hold the watermark back.
 		isProcessed := progress.ProcessedExceptQuarantined >= through
-		if !isProcessed && (!slices.ContainsFunc(progress.BlockedRows, isBlockedByFullDisk) || time.Since(lastReadTime) < deletionPollInterval) {
+		if !isProcessed && (!slices.ContainsFunc(progress.BlockedRows, indexwait.IsBlockedByFullDisk) || time.Since(lastReadTime) < deletionPollInterval) {
 			return false, nil
 		}
 		cells, err := x.readVersionHeaders(ctx, pendingURLs)
@@ -165,25 +166,21 @@ func (x *Index) waitUntilDeleted(ctx context.Context, deletedURLs, expiredURLs [
 		return isProcessed || len(pendingURLs) == 0, nil
 	})
 	if len(quarantinedRows) > 0 {
-		err = newQuarantineError(quarantinedRows, progress)
+		err = indexwait.NewQuarantineError(quarantinedRows, progress)
 	}
 	return visible, err
 }
 
-func isBlockedByFullDisk(row client.BlockedRow) bool {
-	return strings.Contains(row.Cause, client.ErrDiskFull.Error())
-}
-
 // readVersionHeaders returns the headers of the source and indexed cells of each of urls, at a fresh snapshot.
 func (x *Index) readVersionHeaders(ctx context.Context, urls []string) (cells []client.Cell, err error) {
-	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
+	keys, err := schema.BuildURLKeys(schema.PageTable, urls, schema.SourceColumn, schema.IndexedColumn)
 	if err != nil {
 		return nil, err
 	}
-	err = retryWhileTooOld(ctx, func() error {
+	err = indexwait.RetryWhileTooOld(ctx, func() error {
 		snapshot, err := x.cluster.NewSnapshot(ctx)
 		if err == nil {
-			cells, err = snapshot.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+			cells, err = snapshot.BatchGetPrefixes(ctx, keys, schema.FixedHeaderBytes)
 		}
 		return err
 	})
@@ -194,21 +191,21 @@ func (x *Index) readVersionHeaders(ctx context.Context, urls []string) (cells []
 // that were fetched before the cutoff.
 func (e Expiry) scanRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, candidates []*crawl.Change, _ error) {
 	result.Timestamp = transaction.StartTimestamp()
-	var decoder pageDecoder
+	var decoder schema.PageDecoder
 	for cell, err := range transaction.Scan(ctx, rows) {
 		if err != nil {
 			return result, nil, err
 		}
-		url, isValid := decodeURLKey(cell.Row)
-		if err := decoder.readHeader(url, cell.Value); err != nil || !isValid {
+		url, isValid := schema.DecodeURLKey(cell.Row)
+		if err := decoder.ReadHeader(url, cell.Value); err != nil || !isValid {
 			return result, nil, &MalformedRowError{Key: cell.Key, Cause: err}
 		}
 		if result.ScannedCount++; result.ScannedCount == rows.Limit {
 			result.LastURL = url
 		}
-		if fetchedAt := time.Unix(0, decoder.fetchedAt); decoder.kind != crawl.KindDeleted && fetchedAt.Before(e.NotSeenSince) {
-			candidates = append(candidates, decoder.getChange(url))
-		} else if decoder.kind == crawl.KindDeleted && !fetchedAt.After(e.NotSeenSince) {
+		if fetchedAt := time.Unix(0, decoder.FetchedAt); decoder.Kind != crawl.KindDeleted && fetchedAt.Before(e.NotSeenSince) {
+			candidates = append(candidates, decoder.GetChange(url))
+		} else if decoder.Kind == crawl.KindDeleted && !fetchedAt.After(e.NotSeenSince) {
 			result.deletions = append(result.deletions, storedDeletion{url, cell.Timestamp})
 		}
 	}
@@ -230,13 +227,13 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 		if result.ExpiredURLs = append(result.ExpiredURLs, page.URL); e.IsDryRun {
 			continue
 		}
-		row, deletion := encodeURLKey(page.URL), &crawl.Change{URL: page.URL, FetchedAt: getNextMicrosecond(page.FetchedAt), Kind: crawl.KindDeleted}
+		row, deletion := schema.EncodeURLKey(page.URL), &crawl.Change{URL: page.URL, FetchedAt: getNextMicrosecond(page.FetchedAt), Kind: crawl.KindDeleted}
 		// A fetch at the cutoff must revive the page.
 		if deletion.FetchedAt.After(e.NotSeenSince) {
 			deletion.FetchedAt = e.NotSeenSince
 		}
-		transaction.Set(client.Key{Table: pageTable, Row: row, Column: sourceColumn}, encodePage(deletion))
-		transaction.LockForRead(client.Key{Table: pageTable, Row: row, Column: sightingColumn})
+		transaction.Set(client.Key{Table: schema.PageTable, Row: row, Column: schema.SourceColumn}, schema.EncodePage(deletion))
+		transaction.LockForRead(client.Key{Table: schema.PageTable, Row: row, Column: schema.SightingColumn})
 	}
 	return result, nil
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // Each step of a run replaces the run's progress record, in the transaction that deletes its
@@ -50,8 +51,8 @@ type expiryProgress struct {
 }
 
 func (e Expiry) getProgressKeys() (progressKey, urlsKey client.Key) {
-	return client.Key{Table: MetadataTable, Row: expiryProgressRowPrefix + e.RunID, Column: valueColumn},
-		client.Key{Table: MetadataTable, Row: expiredURLsRowPrefix + e.RunID, Column: valueColumn}
+	return client.Key{Table: MetadataTable, Row: expiryProgressRowPrefix + e.RunID, Column: schema.ValueColumn},
+		client.Key{Table: MetadataTable, Row: expiredURLsRowPrefix + e.RunID, Column: schema.ValueColumn}
 }
 
 // expireRangeOnce is expireRange for a step of a run. If an earlier attempt has committed the

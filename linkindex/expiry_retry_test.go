@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func TestRetriedExpiryWaitsForAndListsItsDeletions(t *testing.T) {
@@ -64,7 +65,7 @@ func TestExpiryFailsIfDeletedPageIsQuarantined(t *testing.T) {
 		f.startWorker()
 		f.indexChanges(parseChange(t, sourceA, 1, linksToSpam), parseChange(t, sourceB, 1, `"links":[]`))
 		f.writeCells(func(transaction client.ReadWriter) {
-			transaction.Set(buildPageKey(sourceA, indexedColumn), []byte("malformed"))
+			transaction.Set(buildPageKey(sourceA, schema.IndexedColumn), []byte("malformed"))
 		})
 		_, err := f.index.ExpirePages(t.Context(), Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 10})
 		requireQuarantinedPages(t, err, sourceA)
@@ -117,9 +118,9 @@ func TestExpiryDateIsAWholeMicrosecondUnlessThatFollowsTheCutoff(t *testing.T) {
 					require.NoError(t, err)
 					require.Equal(t, []string{sourceA}, result.ExpiredURLs)
 				}
-				cell, err := f.takeSnapshot().Get(t.Context(), buildPageKey(sourceA, sourceColumn))
+				cell, err := f.takeSnapshot().Get(t.Context(), buildPageKey(sourceA, schema.SourceColumn))
 				require.NoError(t, err)
-				actual, err := decodeFetchTime(cell.Value)
+				actual, err := schema.DecodeFetchTime(cell.Value)
 				require.NoError(t, err)
 				require.Equal(t, c.expected.UnixNano(), actual)
 			})
@@ -249,7 +250,7 @@ func waitUntilSnapshotIsTooOld(t *testing.T, f *fixture, timestamp client.Timest
 	require.Eventually(t, func() bool {
 		snapshot, err := f.cluster.NewSnapshotAt(t.Context(), timestamp)
 		if err == nil {
-			_, err = snapshot.Get(t.Context(), buildPageKey(sourceA, sourceColumn))
+			_, err = snapshot.Get(t.Context(), buildPageKey(sourceA, schema.SourceColumn))
 		}
 		return errors.Is(err, client.ErrSnapshotTooOld)
 	}, time.Minute, time.Second)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const notModifiedField = `"not_modified":true`
@@ -65,7 +66,7 @@ func TestPageScansHaveSightingsOfSmallAndLargePages(t *testing.T) {
 	snapshot := f.indexChanges(append(changes, parseChange(t, formatSiteURL("2-absent"), 9, notModifiedField))...)
 	for _, scan := range []iter.Seq2[*crawl.Change, error]{
 		ScanPages(t.Context(), snapshot),
-		PageScan.ScanRange(t.Context(), f.index, snapshot, Filter{}, client.Range{Table: pageTable}),
+		PageScan.ScanRange(t.Context(), f.index, snapshot, Filter{}, client.Range{Table: schema.PageTable}),
 	} {
 		actual := map[string]time.Time{}
 		for _, page := range requireRows(t, scan) {
@@ -80,7 +81,7 @@ func TestExpiryConflictsWithConcurrentSighting(t *testing.T) {
 	f.writeChanges(parseChange(t, pageURL, 1, `"links":[]`))
 	transaction, err := f.cluster.Begin(t.Context())
 	require.NoError(t, err)
-	_, err = Expiry{NotSeenSince: time.Unix(5, 0)}.expireRange(t.Context(), transaction, client.Range{Table: pageTable, Column: sourceColumn})
+	_, err = Expiry{NotSeenSince: time.Unix(5, 0)}.expireRange(t.Context(), transaction, client.Range{Table: schema.PageTable, Column: schema.SourceColumn})
 	require.NoError(t, err)
 	var results []PageResult
 	f.index.SubmitPages(t.Context(), encodeVersions(t, parseChange(t, pageURL, 5, notModifiedField)), func(reported []PageResult) { results = reported })
@@ -92,7 +93,7 @@ func TestExpiryConflictsWithConcurrentSighting(t *testing.T) {
 func TestMalformedSightingIsRepaired(t *testing.T) {
 	f := newFixture(t)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(buildPageKey(pageURL, sightingColumn), []byte("x"))
+		transaction.Set(buildPageKey(pageURL, schema.SightingColumn), []byte("x"))
 	})
 	require.Len(t, f.verifyIndex().Differences, 1)
 	report, err := f.index.Repair(t.Context())

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // Filter restricts links and counts by their target, and pages by their URL. The zero
@@ -19,7 +20,7 @@ func (f Filter) Validate() error {
 	case f.Domain != "" && f.URLPrefix != "":
 		return fmt.Errorf("%w: a domain and a URL prefix exclude each other", ErrInvalidFilter)
 	case f.URLPrefix != "":
-		return validateURL(f.URLPrefix)
+		return schema.ValidateURL(f.URLPrefix)
 	default:
 		return nil
 	}
@@ -31,16 +32,16 @@ func (f Filter) getRange(table string) (client.Range, error) {
 	switch {
 	case f == Filter{}:
 		return client.Range{Table: table}, nil
-	case table == clusterSizeTable:
+	case table == schema.ClusterSizeTable:
 		return client.Range{}, fmt.Errorf("%w: clusters cannot be filtered by domain or URL prefix", ErrInvalidFilter)
-	case table == domainTable && f.URLPrefix != "":
+	case table == schema.DomainTable && f.URLPrefix != "":
 		return client.Range{}, fmt.Errorf("%w: domains cannot be filtered by URL prefix", ErrInvalidFilter)
-	case table == domainTable:
+	case table == schema.DomainTable:
 		return client.Range{Table: table, Start: f.Domain, End: f.Domain + "\x00"}, nil
 	case f.URLPrefix != "":
-		return getURLPrefixRange(table, f.URLPrefix), nil
+		return schema.GetURLPrefixRange(table, f.URLPrefix), nil
 	default:
-		return getHostRange(table, f.Domain), nil
+		return schema.GetHostRange(table, f.Domain), nil
 	}
 }
 

@@ -15,8 +15,11 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
+
+const pageURL = "https://example.com/page"
 
 // fixture is a link index on its own cluster.
 type fixture struct {
@@ -126,7 +129,7 @@ func (f *fixture) readViews(reader client.Reader) views {
 
 func requireRows[Row any](t *testing.T, scan iter.Seq2[Row, error]) []Row {
 	t.Helper()
-	rows, err := collectRows(scan)
+	rows, err := schema.CollectRows(scan)
 	require.NoError(t, err)
 	return rows
 }

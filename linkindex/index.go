@@ -16,30 +16,39 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/indexer"
+	"github.com/cutwater/cutwater/linkindex/internal/metadata"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/verify"
 	"github.com/cutwater/cutwater/observer"
 )
 
-// SchemaVersion covers the tables, the key encodings and the view rules.
-const SchemaVersion = "2"
+const (
+	// SchemaVersion covers the tables, the key encodings and the view rules.
+	SchemaVersion = schema.SchemaVersion
+	// MetadataTable has the schema version and the suffix list. It is all that Open writes.
+	MetadataTable = schema.MetadataTable
+	// ObserverName is the name of Index.Observer.
+	ObserverName = schema.ObserverName
+)
 
 // ErrIncompatibleSchema reports that the cluster holds an index that this
 // version of the package cannot use.
-var ErrIncompatibleSchema = errors.New("link index schema is incompatible")
+var ErrIncompatibleSchema = schema.ErrIncompatibleSchema
 
-var (
-	schemaVersionKey = client.Key{Table: MetadataTable, Row: "schema_version", Column: valueColumn}
-	suffixListKey    = client.Key{Table: MetadataTable, Row: "suffix_list", Column: valueColumn}
-)
+// IsSupportedSchema reports whether Open accepts an index with the schema version.
+func IsSupportedSchema(version string) bool { return schema.IsSupportedSchema(version) }
 
 // Index is a handle on the link index of a cluster. It holds no per-page state
 // and is safe for concurrent use.
 type Index struct {
 	cluster  *client.Client
-	metadata *metadataCache
-	blocks   *blockListCache
-	sweeper  *blockSweeper
-	indexer  *pageIndexer
-	verifier *indexVerifier
+	metadata *metadata.Cache
+	blocks   *blocklist.Cache
+	sweeper  *blocklist.Sweeper
+	indexer  *indexer.Indexer
+	verifier *verify.Verifier
 }
 
 // Open returns the link index of cluster and creates it on first use. Any number
@@ -47,14 +56,14 @@ type Index struct {
 // List in the cluster, and every process computes domains from that copy. Run the
 // observers of the index on the same client, whose reads are how it learns of a restore.
 func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
-	cache, err := openMetadata(ctx, cluster)
+	cache, err := metadata.Open(ctx, cluster)
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{cluster: cluster, metadata: cache, blocks: newBlockListCache(cluster, cache)}
-	x.indexer = newPageIndexer(cache, x.blocks)
-	x.sweeper = newBlockSweeper(x.blocks, x.indexer.indexVersions)
-	x.verifier = newIndexVerifier(cluster, cache, x.indexer)
+	x := &Index{cluster: cluster, metadata: cache, blocks: blocklist.NewCache(cluster, cache)}
+	x.indexer = indexer.New(cache, x.blocks)
+	x.sweeper = blocklist.NewSweeper(x.blocks, x.indexer.IndexVersions)
+	x.verifier = verify.New(cluster, cache, x.indexer)
 	return x, nil
 }
 
@@ -88,11 +97,13 @@ func (x *Index) Refresh(ctx context.Context) error { return x.metadata.Refresh(c
 
 // UpgradeSchema returns once the index has SchemaVersion. Every gateway calls it at its
 // start and after a restore. It works under load, and any number of calls may run concurrently.
-func (x *Index) UpgradeSchema(ctx context.Context) error { return upgradeSchema(ctx, x.cluster) }
+func (x *Index) UpgradeSchema(ctx context.Context) error {
+	return metadata.UpgradeSchema(ctx, x.cluster)
+}
 
 // Observer returns the observer that maintains the views. Pass it to
 // observer.Run in each worker, and to observer.Wait.
-func (x *Index) Observer() observer.Observer { return newObserver(x.indexer.indexPages) }
+func (x *Index) Observer() observer.Observer { return schema.NewObserver(x.indexer.IndexPages) }
 
 // GetCreationTimestamp returns the client's GetHistoryStart or, if that is zero, when the
 // index was created. It identifies the index: while it is the same, no commit is lost,
@@ -100,7 +111,7 @@ func (x *Index) Observer() observer.Observer { return newObserver(x.indexer.inde
 func (x *Index) GetCreationTimestamp() client.Timestamp { return x.metadata.GetCreationTimestamp() }
 
 // GetDomain returns the registrable domain of a normalized host.
-func (x *Index) GetDomain(host string) string { return x.metadata.getDomains().GetDomain(host) }
+func (x *Index) GetDomain(host string) string { return x.metadata.GetDomains().GetDomain(host) }
 
 // GetURLDomain returns the registrable domain of a normalized URL.
 func (x *Index) GetURLDomain(url string) string { return x.GetDomain(urlnorm.GetHost(url)) }

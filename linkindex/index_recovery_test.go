@@ -8,14 +8,15 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func TestOpenRecreatesOnlyTheLostMetadata(t *testing.T) {
-	for lostKey, expectedDomain := range map[client.Key]string{suffixListKey: "example.com", schemaVersionKey: "b.example.com"} {
+	for lostKey, expectedDomain := range map[client.Key]string{schema.SuffixListKey: "example.com", schema.SchemaVersionKey: "b.example.com"} {
 		t.Run(lostKey.Row, func(t *testing.T) {
 			runBlockTest(t, func(t *testing.T, f *fixture) {
 				f.writeCells(func(transaction client.ReadWriter) {
-					transaction.Set(suffixListKey, []byte("com\nexample.com\n"))
+					transaction.Set(schema.SuffixListKey, []byte("com\nexample.com\n"))
 					transaction.Delete(lostKey)
 				})
 				index, err := Open(t.Context(), f.cluster)
@@ -32,8 +33,8 @@ func TestRepairRecreatesMetadataThatANewHistoryLacks(t *testing.T) {
 		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f := openFixture(t, cluster)
 		f.writeCells(func(transaction client.ReadWriter) {
-			transaction.Delete(schemaVersionKey)
-			transaction.Delete(suffixListKey)
+			transaction.Delete(schema.SchemaVersionKey)
+			transaction.Delete(schema.SuffixListKey)
 		})
 		cluster.RebuildCoordinators()
 		f.repairIndex()
@@ -43,13 +44,13 @@ func TestRepairRecreatesMetadataThatANewHistoryLacks(t *testing.T) {
 // dropNotification clears the notifications of the page url without indexing it.
 func (f *fixture) dropNotification(url string) {
 	f.t.Helper()
-	ctx, subscription := f.t.Context(), client.Subscription{Observer: ObserverName, Table: pageTable, Column: sourceColumn}
+	ctx, subscription := f.t.Context(), client.Subscription{Observer: ObserverName, Table: schema.PageTable, Column: schema.SourceColumn}
 	storeIDs, err := f.cluster.ListStores(ctx)
 	require.NoError(f.t, err)
-	claim, err := f.cluster.ClaimRows(ctx, storeIDs[0], subscription, maxBatchPages)
+	claim, err := f.cluster.ClaimRows(ctx, storeIDs[0], subscription, schema.MaxBatchPages)
 	require.NoError(f.t, err)
 	defer claim.Finish()
-	require.NoError(f.t, claim.Report(ctx, []client.RowResult{{Row: encodeURLKey(url), ProcessedThrough: f.takeSnapshot().Timestamp()}}))
+	require.NoError(f.t, claim.Report(ctx, []client.RowResult{{Row: schema.EncodeURLKey(url), ProcessedThrough: f.takeSnapshot().Timestamp()}}))
 }
 
 // The earlier notification of another page holds the watermark below the lost one.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func TestConcurrentOpensCreateOneIndex(t *testing.T) {
@@ -24,7 +25,7 @@ func TestConcurrentOpensCreateOneIndex(t *testing.T) {
 	require.NoError(t, group.Wait())
 	for _, index := range indexes {
 		require.Equal(t, "example.co.uk", index.GetDomain("www.example.co.uk"))
-		ranges, err := index.cluster.ListRanges(t.Context(), pageTable)
+		ranges, err := index.cluster.ListRanges(t.Context(), schema.PageTable)
 		require.NoError(t, err)
 		require.Len(t, ranges, 3)
 	}
@@ -32,7 +33,9 @@ func TestConcurrentOpensCreateOneIndex(t *testing.T) {
 
 func TestOpenUsesStoredSuffixList(t *testing.T) {
 	f := newFixture(t)
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Set(suffixListKey, []byte("com\nexample.com\n")) })
+	f.writeCells(func(transaction client.ReadWriter) {
+		transaction.Set(schema.SuffixListKey, []byte("com\nexample.com\n"))
+	})
 	index, err := Open(t.Context(), f.cluster)
 	require.NoError(t, err)
 	require.Equal(t, "b.example.com", index.GetURLDomain("http://a.b.example.com/"))
@@ -40,7 +43,7 @@ func TestOpenUsesStoredSuffixList(t *testing.T) {
 
 func TestOpenRefusesOtherSchemaVersion(t *testing.T) {
 	f := newFixture(t)
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Set(schemaVersionKey, []byte("99")) })
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Set(schema.SchemaVersionKey, []byte("99")) })
 	_, err := Open(t.Context(), f.cluster)
 	require.ErrorIs(t, err, ErrIncompatibleSchema)
 	require.ErrorContains(t, err, `"99"`)

@@ -1,19 +1,14 @@
 package linkindex
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"strings"
-	"time"
-	"unicode/utf8"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // ErrInvalidChange reports a crawl.Change that is not in canonical form.
@@ -33,13 +28,13 @@ type Version struct {
 // NewVersion encodes change, whose URLs must be normalized. It fails with
 // ErrInvalidChange if change breaks a limit or another rule of crawl.Change.
 func NewVersion(change *crawl.Change) (Version, error) {
-	if err := validateChange(change); err != nil {
+	if err := schema.ValidateChange(change); err != nil {
 		return Version{}, fmt.Errorf("%w: page %.120q: %w", ErrInvalidChange, change.URL, err)
 	}
-	row := encodeURLKey(change.URL)
+	row := schema.EncodeURLKey(change.URL)
 	// change.URL may share memory with a large input record; this copy does not.
-	url, _ := decodeURLKey(row)
-	version := Version{url: url, row: row, value: encodePage(change), kind: change.Kind, expandedBytes: countLinkBytes(change)}
+	url, _ := schema.DecodeURLKey(row)
+	version := Version{url: url, row: row, value: schema.EncodePage(change), kind: change.Kind, expandedBytes: schema.CountLinkBytes(change)}
 	if change.Kind != crawl.KindNotModified && change.LastSeenAt.After(change.FetchedAt) {
 		sighting, err := NewVersion(&crawl.Change{URL: url, FetchedAt: change.LastSeenAt, Kind: crawl.KindNotModified})
 		if err != nil {
@@ -64,88 +59,6 @@ func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value
 
 // CountExpandedBytes estimates the rows that index v, if the page has no earlier version.
 func (v Version) CountExpandedBytes() int { return v.expandedBytes }
-
-// countLinkBytes counts the source, the target and the anchor of each link.
-func countLinkBytes(change *crawl.Change) (byteCount int) {
-	for _, link := range change.Links {
-		byteCount += len(change.URL) + len(link.URL) + len(link.Anchor)
-	}
-	return byteCount
-}
-
-// validateChange checks what the encodings and the diff rely on. The limits also
-// guarantee that the diff between any two versions fits one transaction.
-func validateChange(change *crawl.Change) error {
-	switch {
-	case !isValidURL(change.URL):
-		return errors.New("URL is not normalized")
-	case change.Kind < crawl.KindDeleted || change.Kind > crawl.KindNotModified:
-		return fmt.Errorf("unknown kind %d", change.Kind)
-	case change.FetchedAt.Before(time.Unix(0, math.MinInt64)) || change.FetchedAt.After(time.Unix(0, math.MaxInt64)):
-		return fmt.Errorf("fetch time %s does not fit in int64 Unix nanoseconds", change.FetchedAt)
-	case change.Kind == crawl.KindRedirect && !isValidURL(change.RedirectTo):
-		return fmt.Errorf("redirect target %.120q is not normalized", change.RedirectTo)
-	case change.Kind != crawl.KindRedirect && change.RedirectTo != "":
-		return errors.New("only a redirect may have a redirect target")
-	case change.Kind != crawl.KindLive && (len(change.Links) > 0 || change.OmitsLinks):
-		return errors.New("only a live page may have links or omit some")
-	case len(change.ContentHash) > crawl.MaxContentHashBytes:
-		return fmt.Errorf("content hash has %d bytes, limit is %d", len(change.ContentHash), crawl.MaxContentHashBytes)
-	case change.Kind != crawl.KindLive && (change.Noindex || change.DeclaredCanonicalURL != "" || change.Metadata != ""):
-		return errors.New("only a live page may have noindex, a declared canonical URL or metadata")
-	case change.DeclaredCanonicalURL != "" && !isValidURL(change.DeclaredCanonicalURL):
-		return fmt.Errorf("declared canonical URL %.120q is not normalized", change.DeclaredCanonicalURL)
-	case len(change.Metadata) > crawl.MaxMetadataBytes || !utf8.ValidString(change.Metadata):
-		return fmt.Errorf("metadata of %d bytes is not UTF-8 of at most %d", len(change.Metadata), crawl.MaxMetadataBytes)
-	case len(change.Links) > crawl.MaxLinksPerPage:
-		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
-	}
-	return validateLinks(change)
-}
-
-func validateLinks(change *crawl.Change) error {
-	previous := ""
-	for _, link := range change.Links {
-		switch {
-		case !isValidURL(link.URL):
-			return fmt.Errorf("link %.120q is not normalized", link.URL)
-		case link.URL <= previous || link.URL == change.URL:
-			return fmt.Errorf("link %.120q is out of order, a duplicate or a self-link", link.URL)
-		case len(link.Anchor) > crawl.MaxAnchorBytes || link.Rel > relMask:
-			return fmt.Errorf("link %.120q has an anchor over %d bytes or an unknown flag", link.URL, crawl.MaxAnchorBytes)
-		}
-		previous = link.URL
-	}
-	if byteCount := countLinkBytes(change); byteCount > crawl.MaxLinkBytesPerPage {
-		return fmt.Errorf("links have %d bytes, limit is %d", byteCount, crawl.MaxLinkBytesPerPage)
-	}
-	return nil
-}
-
-// isValidURL reports whether url is within the limit and splitURL accepts it.
-func isValidURL(url string) bool {
-	hasScheme := strings.HasPrefix(url, httpsPrefix) || strings.HasPrefix(url, httpPrefix)
-	return hasScheme && len(url) <= crawl.MaxURLBytes && strings.IndexByte(url, 0) < 0
-}
-
-// compareEncodedPages is crawl.CompareVersions on two encodings of the page url.
-// It decodes links only for different versions with the same fetch time.
-func compareEncodedPages(url string, a, b []byte) (int, error) {
-	timeA, errA := decodeFetchTime(a)
-	timeB, errB := decodeFetchTime(b)
-	if err := cmp.Or(errA, errB); err != nil {
-		return 0, err
-	}
-	if timeA != timeB || bytes.Equal(a, b) {
-		return cmp.Compare(timeA, timeB), nil
-	}
-	changeA, errA := decodeOriginalPage(url, a)
-	changeB, errB := decodeOriginalPage(url, b)
-	if err := cmp.Or(errA, errB); err != nil {
-		return 0, err
-	}
-	return crawl.CompareVersions(changeA, changeB), nil
-}
 
 // WriteResult is the outcome of WritePages.
 type WriteResult struct {
@@ -189,10 +102,10 @@ func (x *Index) writeVersions(ctx context.Context, versions []Version) (WriteRes
 		for keyIndex, cell := range cells {
 			version, order := versions[winners[keyIndex]], 1
 			if cell.Exists {
-				if order, err = compareEncodedPages(version.url, version.value, cell.Value); err != nil {
+				if order, err = schema.CompareEncodedPages(version.url, version.value, cell.Value); err != nil {
 					return fmt.Errorf("source version of page %s: %w", version.url, err)
 				}
-				if order > 0 && omitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
+				if order > 0 && schema.OmitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
 					order = 0
 				}
 				result.Timestamp = max(result.Timestamp, cell.Timestamp)
@@ -224,12 +137,12 @@ func withReserveForDeletions(ctx context.Context, versions []Version) context.Co
 // readComparableCells returns enough of each stored version to order it against the
 // encoded page that getCandidateVersion returns: the header, unless their fetch times are equal.
 func readComparableCells(ctx context.Context, reader client.Reader, keys []client.Key, getCandidateVersion func(keyIndex int) []byte) ([]client.Cell, error) {
-	cells, err := reader.BatchGetPrefixes(ctx, keys, fixedHeaderBytes)
+	cells, err := reader.BatchGetPrefixes(ctx, keys, schema.FixedHeaderBytes)
 	if err != nil {
 		return nil, err
 	}
 	return cells, completeCells(ctx, reader, cells, func(index int) bool {
-		return hasEqualFetchTime(cells[index].Value, getCandidateVersion(index))
+		return schema.HasEqualFetchTime(cells[index].Value, getCandidateVersion(index))
 	})
 }
 
@@ -246,11 +159,11 @@ func selectWinners(versions []Version) (keys []client.Key, winners []int, err er
 		keyIndex, found := indexByCell[cell]
 		if !found {
 			indexByCell[cell] = len(keys)
-			keys = append(keys, client.Key{Table: pageTable, Row: version.row, Column: version.getColumn()})
+			keys = append(keys, client.Key{Table: schema.PageTable, Row: version.row, Column: version.getColumn()})
 			winners = append(winners, versionIndex)
 			continue
 		}
-		order, err := compareEncodedPages(version.url, version.value, versions[winners[keyIndex]].value)
+		order, err := schema.CompareEncodedPages(version.url, version.value, versions[winners[keyIndex]].value)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -259,13 +172,4 @@ func selectWinners(versions []Version) (keys []client.Key, winners []int, err er
 		}
 	}
 	return keys, winners, nil
-}
-
-// GetRowURL returns the URL of the page whose row is row, such as a blocked row
-// of the observer. For a row that is not a page's it returns row, quoted.
-func GetRowURL(row string) string {
-	if url, ok := decodeURLKey(row); ok {
-		return url
-	}
-	return fmt.Sprintf("%q", row)
 }

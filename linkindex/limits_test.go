@@ -1,8 +1,3 @@
-// The race detector makes these transactions at the size limits so slow that they
-// approach the client's prewrite timeout.
-
-//go:build !race
-
 package linkindex
 
 import (
@@ -16,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // Each case replaces every link of a page that is at the limits, and every target
@@ -39,7 +35,7 @@ func TestWorstCaseDiffFitsOneTransaction(t *testing.T) {
 					Links:       buildLinks(linkCount, strings.Repeat(letter, 58), shape.targetLength, shape.anchorLength),
 				})
 				_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-					return f.index.indexer.indexPages(t.Context(), transaction, []string{encodeURLKey(url)})
+					return f.index.indexer.IndexPages(t.Context(), transaction, []string{schema.EncodeURLKey(url)})
 				})
 				require.NoError(t, err)
 			}
@@ -65,11 +61,11 @@ func TestBatchOfPagesThatExpandIsBisected(t *testing.T) {
 	for index := range 4 {
 		url := fmt.Sprintf("http://s.com/%d", index)
 		changes = append(changes, &crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: links})
-		rows = append(rows, encodeURLKey(url))
+		rows = append(rows, schema.EncodeURLKey(url))
 	}
 	timestamp := f.writeChanges(changes...).Timestamp
 	_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
-		return f.index.indexer.indexPages(t.Context(), transaction, rows)
+		return f.index.indexer.IndexPages(t.Context(), transaction, rows)
 	})
 	require.ErrorIs(t, err, client.ErrTooLarge)
 
@@ -94,11 +90,11 @@ func TestBatchNeedsNoMoreMemoryThanOneLargestPage(t *testing.T) {
 			for pair := range slices.Chunk(cells, 2) {
 				rows = append(rows, pair[0].Row)
 			}
-			return f.index.indexer.indexVersions(t.Context(), discardingWriter{transaction}, rows, cells)
+			return f.index.indexer.IndexVersions(t.Context(), discardingWriter{transaction}, rows, cells)
 		}
 		newVersion := func(hostPrefix string) client.Cell {
 			page := &crawl.Change{URL: sourceA, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: buildLinks(15_000, hostPrefix, 800, 200)}
-			return client.Cell{Key: client.Key{Table: pageTable, Row: encodeURLKey(sourceA), Column: sourceColumn}, Value: encodePage(page), Exists: true}
+			return client.Cell{Key: client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(sourceA), Column: schema.SourceColumn}, Value: schema.EncodePage(page), Exists: true}
 		}
 		first, second := newVersion("a"), newVersion("b")
 		require.NoError(t, indexCells(second, first))

@@ -8,13 +8,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // maxParallelLockWaits bounds the shards that one call of WaitForLocks asks at once.
 const maxParallelLockWaits = 64
 
 // queriedTables has the tables that queries read.
-var queriedTables = []string{clusterMemberTable, clusterSizeTable, domainTable, blockTable, inlinkTable, pageTable, redirectTable}
+var queriedTables = []string{schema.ClusterMemberTable, schema.ClusterSizeTable, schema.DomainTable, schema.BlockTable, schema.InlinkTable, schema.PageTable, schema.RedirectTable}
 
 // WaitForLocks returns once no query of the index at timestamp waits for a transaction. It
 // passes over the shards that are unavailable, and ignores the locks of other tables.

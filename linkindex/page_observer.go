@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -21,7 +22,7 @@ func (x *Index) NewPageObserver(name string, observePages func(ctx context.Conte
 	observeRows := func(ctx context.Context, transaction client.ReadWriter, rows []string) error {
 		keys := make([]client.Key, len(rows))
 		for index, row := range rows {
-			keys[index] = client.Key{Table: pageTable, Row: row, Column: indexedColumn}
+			keys[index] = client.Key{Table: schema.PageTable, Row: row, Column: schema.IndexedColumn}
 		}
 		cells, err := transaction.BatchGet(ctx, keys)
 		if err != nil {
@@ -42,12 +43,12 @@ func (x *Index) NewPageObserver(name string, observePages func(ctx context.Conte
 		})
 		return cmp.Or(decodeError, err)
 	}
-	return observer.Observer{Name: name, Table: pageTable, Column: indexedColumn, Backfill: true, Upstream: []observer.Observer{x.Observer()}, Observe: observeRows}
+	return observer.Observer{Name: name, Table: schema.PageTable, Column: schema.IndexedColumn, Backfill: true, Upstream: []observer.Observer{x.Observer()}, Observe: observeRows}
 }
 
 func decodeIndexedPage(cell client.Cell) (*crawl.Change, error) {
 	if !cell.Exists {
 		return &crawl.Change{URL: GetRowURL(cell.Row), Kind: crawl.KindDeleted}, nil
 	}
-	return decodePageCell(cell)
+	return schema.DecodePageCell(cell)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // Page is the state of one page at a snapshot.
@@ -21,13 +22,6 @@ type Page struct {
 }
 
 const (
-	// summaryBytes holds all that precedes the links of most pages.
-	summaryBytes = 32 + crawl.MaxContentHashBytes
-	// maxSummaryBytes holds that of any page. None has both a redirect target and a canonical URL.
-	maxSummaryBytes = summaryBytes + crawl.MaxURLBytes + crawl.MaxMetadataBytes
-)
-
-const (
 	// The versions of pagesPerComparison pages are read together, up to comparedPrefixBytes
 	// each. That holds most pages, and makes a read of at most 8 MiB.
 	pagesPerComparison, comparedPrefixBytes = 16, 256 << 10
@@ -35,7 +29,7 @@ const (
 
 // GetPage returns the page url, a normalized URL.
 func GetPage(ctx context.Context, reader client.Reader, url string) (Page, error) {
-	keys, err := buildURLKeys(pageTable, []string{url}, sourceColumn, indexedColumn)
+	keys, err := schema.BuildURLKeys(schema.PageTable, []string{url}, schema.SourceColumn, schema.IndexedColumn)
 	if err != nil {
 		return Page{}, err
 	}
@@ -45,7 +39,7 @@ func GetPage(ctx context.Context, reader client.Reader, url string) (Page, error
 	}
 	page, err := decodeSummary(url, cells[0], cells[1])
 	if page.Indexed != nil {
-		page.Indexed, err = decodePageCell(cells[1])
+		page.Indexed, err = schema.DecodePageCell(cells[1])
 	}
 	return page, err
 }
@@ -53,11 +47,11 @@ func GetPage(ctx context.Context, reader client.Reader, url string) (Page, error
 // GetPageSummaries is GetPage for several URLs, and leaves Indexed.Links nil. It reads
 // links only where the indexed version is not stored as a reference to the source version.
 func GetPageSummaries(ctx context.Context, reader client.Reader, urls []string) ([]Page, error) {
-	keys, err := buildURLKeys(pageTable, urls, sourceColumn, indexedColumn)
+	keys, err := schema.BuildURLKeys(schema.PageTable, urls, schema.SourceColumn, schema.IndexedColumn)
 	if err != nil {
 		return nil, err
 	}
-	cells, err := readSummaryCells(ctx, reader, keys)
+	cells, err := schema.ReadSummaryCells(ctx, reader, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -105,23 +99,10 @@ func compareCellPairs(ctx context.Context, reader client.Reader, keys []client.K
 	return isDifferent, nil
 }
 
-// readSummaryCells returns at least all that precedes the links in the version at each of keys.
-func readSummaryCells(ctx context.Context, reader client.Reader, keys []client.Key) ([]client.Cell, error) {
-	cells, err := reader.BatchGetPrefixes(ctx, keys, summaryBytes)
-	if err == nil && slices.ContainsFunc(cells, hasIncompleteSummary) {
-		return reader.BatchGetPrefixes(ctx, keys, maxSummaryBytes)
-	}
-	return cells, err
-}
-
-func hasIncompleteSummary(cell client.Cell) bool {
-	return len(cell.Value) == summaryBytes && new(pageDecoder).readSummary("", cell.Value) != nil
-}
-
 // needsWholeValues reports whether prefixes of a page's two versions cannot tell whether
 // the versions are the same.
 func needsWholeValues(source, indexed client.Cell) bool {
-	return len(indexed.Value) >= summaryBytes && indexed.OriginalTimestamp != source.Timestamp && bytes.Equal(source.Value, indexed.Value)
+	return len(indexed.Value) >= schema.SummaryBytes && indexed.OriginalTimestamp != source.Timestamp && bytes.Equal(source.Value, indexed.Value)
 }
 
 // decodeSummary returns the page url without its links.
@@ -130,28 +111,16 @@ func decodeSummary(url string, source, indexed client.Cell) (Page, error) {
 	if !indexed.Exists {
 		return page, nil
 	}
-	var decoder pageDecoder
-	if err := decoder.readSummary(url, indexed.Value); err != nil {
+	var decoder schema.PageDecoder
+	if err := decoder.ReadSummary(url, indexed.Value); err != nil {
 		return Page{}, &MalformedRowError{Key: indexed.Key, Cause: err}
 	}
-	page.Indexed, page.LinkCount = decoder.getChange(url), decoder.linkCount
+	page.Indexed, page.LinkCount = decoder.GetChange(url), decoder.LinkCount
 	return page, nil
 }
 
 // ScanPages yields the indexed version of every page, tombstones included. A
 // *MalformedRowError does not end the sequence.
 func ScanPages(ctx context.Context, reader client.Reader) iter.Seq2[*crawl.Change, error] {
-	return joinSightings(reader.Scan(ctx, client.Range{Table: pageTable}))
-}
-
-func decodePageCell(cell client.Cell) (*crawl.Change, error) {
-	url, ok := decodeURLKey(cell.Row)
-	if !ok {
-		return nil, &MalformedRowError{Key: cell.Key}
-	}
-	change, err := decodePage(url, cell.Value)
-	if err != nil {
-		return nil, &MalformedRowError{Key: cell.Key, Cause: err}
-	}
-	return change, nil
+	return joinSightings(reader.Scan(ctx, client.Range{Table: schema.PageTable}))
 }

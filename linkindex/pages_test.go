@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func TestPageSummariesAgreeWithWholePages(t *testing.T) {
@@ -30,7 +31,7 @@ func TestPageSummariesAgreeWithWholePages(t *testing.T) {
 	// This version differs from the indexed one only in its last byte.
 	require.Equal(t, []bool{true}, f.writeChanges(newLivePage(urls[1], "b")).IsWritten)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(buildPageKey(urls[3], indexedColumn), encodePage(newLivePage(urls[3], "a")))
+		transaction.Set(buildPageKey(urls[3], schema.IndexedColumn), schema.EncodePage(newLivePage(urls[3], "a")))
 	})
 
 	snapshot := f.takeSnapshot()

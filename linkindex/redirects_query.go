@@ -2,12 +2,14 @@ package linkindex
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const (
@@ -43,10 +45,10 @@ type RedirectTree struct {
 // be safe for concurrent use, as a snapshot is. It fails with ErrUpgradeIncomplete at a
 // snapshot that precedes the end of Index.UpgradeSchema.
 func GetRedirectTree(ctx context.Context, reader client.Reader, target string) (*RedirectTree, error) {
-	if err := validateURL(target); err != nil {
+	if err := schema.ValidateURL(target); err != nil {
 		return nil, err
 	}
-	if isCurrent, err := hasCurrentSchema(ctx, reader); err != nil {
+	if isCurrent, err := schema.HasCurrentSchema(ctx, reader); err != nil {
 		return nil, err
 	} else if !isCurrent {
 		return nil, ErrUpgradeIncomplete
@@ -94,7 +96,7 @@ func (x *Index) GetUnblockedRedirectTree(ctx context.Context, reader client.Read
 	if err != nil || len(tree.Sources) == 0 {
 		return tree, err
 	}
-	if isBlocked, err := x.blocks.isBlockedAt(ctx, reader, target); err != nil {
+	if isBlocked, err := x.blocks.IsBlockedAt(ctx, reader, target); err != nil {
 		return nil, err
 	} else if isBlocked {
 		tree.Sources, tree.IsTruncated = nil, false
@@ -110,7 +112,7 @@ func listRedirectSources(ctx context.Context, reader client.Reader, parents []Re
 		group.Go(func() error {
 			redirects, err := listDirectRedirects(ctx, reader, parent.URL, limit)
 			for _, found := range redirects {
-				children[index] = append(children[index], RedirectSource{URL: found.source, RedirectTo: parent.URL, HopCount: parent.HopCount + 1})
+				children[index] = append(children[index], RedirectSource{URL: found.Source, RedirectTo: parent.URL, HopCount: parent.HopCount + 1})
 			}
 			return err
 		})
@@ -190,3 +192,13 @@ func GetRedirectChain(ctx context.Context, reader client.Reader, url string) (Re
 	}
 	return chain, nil
 }
+
+// listDirectRedirects returns the first limit redirects to target, by source key.
+func listDirectRedirects(ctx context.Context, reader client.Reader, target string, limit int) ([]schema.Redirect, error) {
+	rows := schema.GetRedirectRange(target)
+	rows.Column, rows.Limit = schema.ValueColumn, limit
+	return schema.CollectRows(schema.DecodeRows(reader.Scan(ctx, rows), schema.DecodeRedirectCell))
+}
+
+// ErrUpgradeIncomplete reports a snapshot at which the redirect view is incomplete.
+var ErrUpgradeIncomplete = errors.New("the upgrade of the link index to schema version " + SchemaVersion + " has not indexed all redirects at this snapshot")

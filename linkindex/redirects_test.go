@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func formatSiteURL(path any) string { return fmt.Sprint("https://site.com/", path) }
@@ -106,15 +107,15 @@ func TestRedirectRowsAreVerifiedAndRepaired(t *testing.T) {
 	f.startWorker()
 	expected := f.getRedirectTree(f.indexChanges(newRedirect(t, "a", "t", 1)), "t")
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Delete(buildRedirectKey(formatSiteURL("a"), formatSiteURL("t")))
-		transaction.Set(buildRedirectKey(formatSiteURL("b"), formatSiteURL("t")), nil)
+		transaction.Delete(schema.BuildRedirectKey(formatSiteURL("a"), formatSiteURL("t")))
+		transaction.Set(schema.BuildRedirectKey(formatSiteURL("b"), formatSiteURL("t")), nil)
 	})
 	require.Equal(t, []Difference{
-		{ViewRedirects, "https://site.com/t from https://site.com/a", "present", ""},
-		{ViewRedirects, "https://site.com/t from https://site.com/b", "", "present"},
+		{View: ViewRedirects, Row: "https://site.com/t from https://site.com/a", Expected: "present", Actual: ""},
+		{View: ViewRedirects, Row: "https://site.com/t from https://site.com/b", Expected: "", Actual: "present"},
 	}, f.verifyIndex().Differences)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(client.Key{Table: redirectTable, Row: "malformed", Column: valueColumn}, nil)
+		transaction.Set(client.Key{Table: schema.RedirectTable, Row: "malformed", Column: schema.ValueColumn}, nil)
 	})
 	report, err := f.index.Repair(t.Context())
 	require.NoError(t, err)

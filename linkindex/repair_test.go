@@ -12,6 +12,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/verify"
 )
 
 func (f *fixture) repairIndex() *RepairReport {
@@ -30,9 +32,9 @@ func listCorruptions(t *testing.T) map[string]corruption {
 	orphanLinkKey, _ := buildInlinkKeys("http://uncrawled.com/", targetURL)
 	setCell := func(key client.Key, value string) corruption { return replaceCell(key, nil, []byte(value)) }
 	deleteCell := func(key client.Key) corruption { return replaceCell(key, nil, nil) }
-	indexedKey := buildPageKey(sourceA, indexedColumn)
+	indexedKey := buildPageKey(sourceA, schema.IndexedColumn)
 	encodeOther := func(fetchSecond int64) string {
-		return string(encodePage(parseChange(t, sourceA, fetchSecond, `"content_hash":"other","links":["http://other.com/"]`)))
+		return string(schema.EncodePage(parseChange(t, sourceA, fetchSecond, `"content_hash":"other","links":["http://other.com/"]`)))
 	}
 	return map[string]corruption{
 		"missing link":            deleteCell(linkKey),
@@ -40,27 +42,27 @@ func listCorruptions(t *testing.T) map[string]corruption {
 		"link of no page":         setCell(orphanLinkKey, "\x00T"),
 		"altered link":            setCell(linkKey, "\x02U"),
 		"link without a value":    setCell(linkKey, ""),
-		"link in another column":  setCell(client.Key{Table: inlinkTable, Row: linkKey.Row, Column: "w"}, "\x00"),
-		"malformed link key":      setCell(client.Key{Table: inlinkTable, Row: "no separator", Column: valueColumn}, "\x00"),
+		"link in another column":  setCell(client.Key{Table: schema.InlinkTable, Row: linkKey.Row, Column: "w"}, "\x00"),
+		"malformed link key":      setCell(client.Key{Table: schema.InlinkTable, Row: "no separator", Column: schema.ValueColumn}, "\x00"),
 		"missing count":           addToCounter(countKey, -2),
 		"extra count":             addToCounter(extraCountKey, -1),
 		"count with two fields":   addToCounter(countKey, 3, 4),
 		"malformed count key":     addToCounter(linkKey, 1, 2),
-		"missing member":          deleteCell(buildMemberKey("h", sourceA)),
-		"extra member":            setCell(buildMemberKey("x", sourceA), ""),
-		"member that is no URL":   setCell(buildMemberKey("h", "\x00"), ""),
-		"member with a value":     setCell(buildMemberKey("h", sourceA), "x"),
-		"altered size":            addToCounter(buildSizeKey("h"), -1),
-		"malformed size key":      addToCounter(client.Key{Table: clusterSizeTable, Row: "h", Column: valueColumn}, 1),
-		"altered domain":          addToCounter(buildDomainKey("t.com"), 0, 0, 1, -1),
-		"domain with five fields": addToCounter(buildDomainKey("a.com"), 0, 0, 0, 0, 5),
+		"missing member":          deleteCell(schema.BuildMemberKey("h", sourceA)),
+		"extra member":            setCell(schema.BuildMemberKey("x", sourceA), ""),
+		"member that is no URL":   setCell(schema.BuildMemberKey("h", "\x00"), ""),
+		"member with a value":     setCell(schema.BuildMemberKey("h", sourceA), "x"),
+		"altered size":            addToCounter(schema.BuildSizeKey("h"), -1),
+		"malformed size key":      addToCounter(client.Key{Table: schema.ClusterSizeTable, Row: "h", Column: schema.ValueColumn}, 1),
+		"altered domain":          addToCounter(schema.BuildDomainKey("t.com"), 0, 0, 1, -1),
+		"domain with five fields": addToCounter(schema.BuildDomainKey("a.com"), 0, 0, 0, 0, 5),
 		"missing indexed page":    deleteCell(indexedKey),
 		"older indexed page":      setCell(indexedKey, encodeOther(4)),
 		"newer indexed page":      setCell(indexedKey, encodeOther(6)),
 		"malformed indexed page":  setCell(indexedKey, "x"),
-		"extra indexed page":      setCell(buildPageKey("http://a.com/extra", indexedColumn), encodeOther(5)),
-		"malformed source page":   setCell(buildPageKey(sourceB, sourceColumn), "x"),
-		"malformed page key":      setCell(client.Key{Table: pageTable, Row: "no host", Column: sourceColumn}, "x"),
+		"extra indexed page":      setCell(buildPageKey("http://a.com/extra", schema.IndexedColumn), encodeOther(5)),
+		"malformed source page":   setCell(buildPageKey(sourceB, schema.SourceColumn), "x"),
+		"malformed page key":      setCell(client.Key{Table: schema.PageTable, Row: "no host", Column: schema.SourceColumn}, "x"),
 	}
 }
 
@@ -98,18 +100,18 @@ func TestRepairCorrectsEachRowOnce(t *testing.T) {
 	require.EqualValues(t, 2, f.repairIndex().RepairedCount)
 }
 
-// startRound returns a function that runs a round of repair on the present snapshot.
-func (f *fixture) startRound() func() error {
+// startRepairIteration returns a function that runs an iteration of repair on the present snapshot.
+func (f *fixture) startRepairIteration() func() error {
 	verification := f.beginVerification()
-	return func() error { return f.index.verifier.repairVerification(f.t.Context(), verification, &RepairReport{}) }
+	return func() error { return f.index.verifier.RepairVerification(f.t.Context(), verification, &RepairReport{}) }
 }
 
 func TestTwoRepairsOfOneSnapshotCorrectACounterOnce(t *testing.T) {
 	f := newIndexedFixture(t)
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("h"), 5) })
-	runFirst, runSecond := f.startRound(), f.startRound()
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(schema.BuildSizeKey("h"), 5) })
+	runFirst, runSecond := f.startRepairIteration(), f.startRepairIteration()
 	require.NoError(t, runFirst())
-	require.ErrorIs(t, runSecond(), errRepairSuperseded)
+	require.ErrorIs(t, runSecond(), verify.ErrRepairSuperseded)
 	require.Empty(t, f.verifyIndex().Differences)
 }
 
@@ -122,11 +124,11 @@ func TestRepairFollowsPagesThatChangedAfterItsSnapshot(t *testing.T) {
 			transaction.Delete(linkKey)
 			transaction.Add(countKey, 7)
 			transaction.Set(extraLinkKey, []byte("\x00extra"))
-			transaction.Delete(buildMemberKey("h", source))
+			transaction.Delete(schema.BuildMemberKey("h", source))
 		}
-		transaction.Set(buildMemberKey("new", sourceA), []byte("malformed"))
+		transaction.Set(schema.BuildMemberKey("new", sourceA), []byte("malformed"))
 	})
-	runStaleDefectRound := f.startRound()
+	runStaleDefectRound := f.startRepairIteration()
 	f.startWorker()
 	f.indexChanges(parseChange(t, sourceA, 6, `"content_hash":"new","links":[{"url":"`+targetURL+`","anchor":"T"}]`))
 	require.NoError(t, runStaleDefectRound())
@@ -134,7 +136,7 @@ func TestRepairFollowsPagesThatChangedAfterItsSnapshot(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []string{sourceA}, members)
 
-	runStaleRound := f.startRound()
+	runStaleRound := f.startRepairIteration()
 	f.indexChanges(
 		parseChange(t, sourceA, 7, `"content_hash":"h","links":["http://x.com/"]`),
 		parseChange(t, sourceB, 7, `"content_hash":"h","links":[{"url":"`+targetURL+`","anchor":"T"}]`))
@@ -182,21 +184,21 @@ func TestConcurrentAndCanceledRepairsUnderLoadCorrectManyRows(t *testing.T) {
 	var hasReturned atomic.Bool
 	repairs.Go(func() error {
 		defer hasReturned.Store(true)
-		_, _ = f.index.verifier.repairWithLimit(canceledContext, 2000)
+		_, _ = f.index.verifier.RepairWithLimit(canceledContext, 2000)
 		return nil
 	})
-	for token := (client.Cell{}); !token.Exists; {
+	for marker := (client.Cell{}); !marker.Exists; {
 		isFinal := hasReturned.Load()
 		var err error
-		token, err = f.takeSnapshot().Get(t.Context(), repairTokenKey)
+		marker, err = f.takeSnapshot().Get(t.Context(), schema.RepairMarkerKey)
 		require.NoError(t, err)
-		require.True(t, token.Exists || !isFinal, "the repair returned without a commit")
+		require.True(t, marker.Exists || !isFinal, "the repair returned without a commit")
 	}
 	cancelRepair()
 	// The smaller limit makes more partitions than one scan keeps.
 	for _, maxCollectedRows := range []int64{2000, 20} {
 		repairs.Go(func() error {
-			report, err := f.index.verifier.repairWithLimit(t.Context(), maxCollectedRows)
+			report, err := f.index.verifier.RepairWithLimit(t.Context(), maxCollectedRows)
 			if err == nil && len(report.Differences) > 0 {
 				err = fmt.Errorf("differences remain: %v", report.Differences)
 			}

@@ -2,85 +2,20 @@ package linkindex
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"iter"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // ErrInvalidURL reports a query argument that cannot be a normalized URL.
-var ErrInvalidURL = errors.New("URL is not normalized")
+var ErrInvalidURL = schema.ErrInvalidURL
 
-// MalformedRowError reports a stored cell or counter that this package cannot
-// have written.
-type MalformedRowError struct {
-	Key client.Key
-	// Cause is nil if the key or the size of the value is at fault.
-	Cause error
-}
+// MalformedRowError reports a stored cell or counter that this package cannot have written.
+type MalformedRowError = schema.MalformedRowError
 
-// Error names the cell.
-func (e *MalformedRowError) Error() string {
-	message := fmt.Sprintf("malformed row %.200q, column %q, in table %s", e.Key.Row, e.Key.Column, e.Key.Table)
-	if e.Cause != nil {
-		message += ": " + e.Cause.Error()
-	}
-	return message
-}
-
-// Unwrap returns the cause.
-func (e *MalformedRowError) Unwrap() error { return e.Cause }
-
-// decodeRows maps a scan through decode. An error of the scan ends the sequence;
-// an error of decode does not.
-func decodeRows[Stored, Row any](scan iter.Seq2[Stored, error], decode func(Stored) (Row, error)) iter.Seq2[Row, error] {
-	return func(yield func(Row, error) bool) {
-		for stored, err := range scan {
-			if err != nil {
-				var zero Row
-				yield(zero, err)
-				return
-			}
-			if !yield(decode(stored)) {
-				return
-			}
-		}
-	}
-}
-
-func collectRows[Row any](scan iter.Seq2[Row, error]) ([]Row, error) {
-	var rows []Row
-	for row, err := range scan {
-		if err != nil {
-			return nil, err
-		}
-		rows = append(rows, row)
-	}
-	return rows, nil
-}
-
-func validateURL(url string) error {
-	if !isValidURL(url) {
-		return fmt.Errorf("%w: %.120q", ErrInvalidURL, url)
-	}
-	return nil
-}
-
-// buildURLKeys returns, for each of urls, the key of each of columns in its row.
-func buildURLKeys(table string, urls []string, columns ...string) ([]client.Key, error) {
-	keys := make([]client.Key, 0, len(urls)*len(columns))
-	for _, url := range urls {
-		if err := validateURL(url); err != nil {
-			return nil, err
-		}
-		row := encodeURLKey(url)
-		for _, column := range columns {
-			keys = append(keys, client.Key{Table: table, Row: row, Column: column})
-		}
-	}
-	return keys, nil
-}
+// GetRowURL returns the URL of the page whose row is row, such as a blocked row
+// of the observer. For a row that is not a page's it returns row, quoted.
+func GetRowURL(row string) string { return schema.GetRowURL(row) }
 
 func sumFirstValues(ctx context.Context, reader client.Reader, keys []client.Key) ([]int64, error) {
 	counters, err := reader.BatchSum(ctx, keys)

@@ -10,10 +10,11 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // A sighting is a change of crawl.KindNotModified. The latest one of a URL is stored in
-// sightingColumn, in the encoding of a page. It is independent of the page's versions, so
+// schema.SightingColumn, in the encoding of a page. It is independent of the page's versions, so
 // their order of arrival does not matter, and it notifies no observer.
 
 // maxWholePagesPerRead keeps a read of the largest pages within its limit.
@@ -21,9 +22,9 @@ const maxWholePagesPerRead = client.MaxBatchReadBytes/crawl.MaxLinkBytesPerPage 
 
 func (v Version) getColumn() string {
 	if v.kind == crawl.KindNotModified {
-		return sightingColumn
+		return schema.SightingColumn
 	}
-	return sourceColumn
+	return schema.SourceColumn
 }
 
 func (v Version) hasSighting() bool { return v.kind == crawl.KindNotModified || v.sighting != nil }
@@ -80,7 +81,7 @@ func applySighting(page *crawl.Change, sighting client.Cell) error {
 	if !sighting.Exists || page.Kind == crawl.KindDeleted {
 		return nil
 	}
-	seenAt, err := decodeFetchTime(sighting.Value)
+	seenAt, err := schema.DecodeFetchTime(sighting.Value)
 	if err != nil {
 		return &MalformedRowError{Key: sighting.Key, Cause: err}
 	}
@@ -96,7 +97,7 @@ func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*craw
 	pages = slices.DeleteFunc(slices.Clone(pages), func(page *crawl.Change) bool { return page == nil })
 	keys := make([]client.Key, len(pages))
 	for index, page := range pages {
-		keys[index] = client.Key{Table: pageTable, Row: encodeURLKey(page.URL), Column: sightingColumn}
+		keys[index] = client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(page.URL), Column: schema.SightingColumn}
 	}
 	sightings, err := reader.BatchGet(ctx, keys)
 	for index, sighting := range sightings {
@@ -111,7 +112,7 @@ func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change,
 	return func(yield func(*crawl.Change, error) bool) {
 		var indexed, sighting client.Cell
 		finishRow := func() bool {
-			page, err := decodePageCell(indexed)
+			page, err := schema.DecodePageCell(indexed)
 			if err == nil && sighting.Row == indexed.Row {
 				err = applySighting(page, sighting)
 			}
@@ -127,9 +128,9 @@ func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change,
 				return
 			}
 			switch cell.Column {
-			case indexedColumn:
+			case schema.IndexedColumn:
 				indexed = cell
-			case sightingColumn:
+			case schema.SightingColumn:
 				sighting = cell
 			}
 		}
@@ -141,12 +142,12 @@ func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change,
 
 // readSightings returns the sighting cell for each change of page.
 func (s *changeScan) readSightings(ctx context.Context, page client.ChangePage) ([]client.Cell, error) {
-	return s.snapshot.BatchGet(ctx, listPageKeys(page, sightingColumn))
+	return s.snapshot.BatchGet(ctx, listPageKeys(page, schema.SightingColumn))
 }
 
 func listPageKeys(page client.ChangePage, column string) (keys []client.Key) {
 	for row := range page.All() {
-		keys = append(keys, client.Key{Table: pageTable, Row: string(row), Column: column})
+		keys = append(keys, client.Key{Table: schema.PageTable, Row: string(row), Column: column})
 	}
 	return keys
 }
@@ -157,7 +158,7 @@ func (s *changeScan) visitSightings(ctx context.Context, page client.ChangePage,
 	if err != nil {
 		return err
 	}
-	for keys := range slices.Chunk(listPageKeys(page, indexedColumn), maxWholePagesPerRead) {
+	for keys := range slices.Chunk(listPageKeys(page, schema.IndexedColumn), maxWholePagesPerRead) {
 		indexedCells, err := s.snapshot.BatchGet(ctx, keys)
 		for index, indexed := range indexedCells {
 			if err == nil && indexed.Exists && indexed.Timestamp <= s.since {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // maxParallelTies bounds the transactions of one SubmitPages call.
@@ -43,7 +44,7 @@ func (x *Index) submitColumn(ctx context.Context, versions []Version, report fun
 	if len(versions) == 0 {
 		return
 	}
-	column := getVersionedColumn(versions[0].getColumn())
+	column := schema.GetVersionedColumn(versions[0].getColumn())
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		results := make([]PageResult, len(versions))

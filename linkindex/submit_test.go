@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func (f *fixture) submitChanges(changes ...*crawl.Change) []PageResult {
@@ -51,9 +52,9 @@ func TestConcurrentSubmissionsStoreTheWinnerOfEachPage(t *testing.T) {
 	submissions.Wait()
 	snapshot := f.takeSnapshot()
 	for index, replay := range f.submitChanges(all...) {
-		cell, err := snapshot.Get(t.Context(), buildPageKey(all[index].URL, sourceColumn))
+		cell, err := snapshot.Get(t.Context(), buildPageKey(all[index].URL, schema.SourceColumn))
 		require.NoError(t, err)
-		require.Equal(t, encodePage(winners[all[index].URL]), cell.Value)
+		require.Equal(t, schema.EncodePage(winners[all[index].URL]), cell.Value)
 		require.Equal(t, PageResult{Index: index, Timestamp: cell.Timestamp}, replay)
 	}
 }
@@ -61,10 +62,10 @@ func TestConcurrentSubmissionsStoreTheWinnerOfEachPage(t *testing.T) {
 func TestSourceVersionOfUnknownFormatFailsOnlyItsSubmittedPage(t *testing.T) {
 	f := newFixture(t)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(buildPageKey(pageURL, sourceColumn), append([]byte{pageFormat + 1}, encodePage(parseChange(t, pageURL, 1, `"deleted":true`))[1:]...))
+		transaction.Set(buildPageKey(pageURL, schema.SourceColumn), append([]byte{schema.PageFormat + 1}, schema.EncodePage(parseChange(t, pageURL, 1, `"deleted":true`))[1:]...))
 	})
 	results := f.submitChanges(parseChange(t, pageURL, 2, `"deleted":true`), parseChange(t, pageURL+"other", 2, `"deleted":true`))
-	require.ErrorIs(t, results[0].Err, errInvalidPageEncoding)
+	require.ErrorIs(t, results[0].Err, schema.ErrInvalidPageEncoding)
 	require.NoError(t, results[1].Err)
 	require.True(t, results[1].IsWritten)
 }

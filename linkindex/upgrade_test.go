@@ -8,6 +8,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/metadata"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const upgradeRedirectCount = 5
@@ -23,15 +25,15 @@ func beginUpgrade(t *testing.T) (*fixture, client.Key) {
 	}
 	f.indexChanges(changes...)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(schemaVersionKey, []byte(previousSchemaVersion))
+		transaction.Set(schema.SchemaVersionKey, []byte(schema.PreviousSchemaVersion))
 		for _, change := range changes {
-			transaction.Delete(buildRedirectKey(change.URL, change.RedirectTo))
+			transaction.Delete(schema.BuildRedirectKey(change.URL, change.RedirectTo))
 		}
 	})
 	f.requireIncompleteUpgrade(f.takeSnapshot())
-	_, _, err := advanceUpgrade(t.Context(), f.cluster)
+	_, _, err := metadata.AdvanceUpgrade(t.Context(), f.cluster)
 	require.NoError(t, err)
-	return f, client.Key{Table: MetadataTable, Row: upgradeRowPrefix + "d", Column: valueColumn}
+	return f, client.Key{Table: MetadataTable, Row: metadata.UpgradeRowPrefix + "d", Column: schema.ValueColumn}
 }
 
 func (f *fixture) requireIncompleteUpgrade(snapshot *client.Snapshot) {
@@ -44,12 +46,12 @@ func (f *fixture) requireIncompleteUpgrade(snapshot *client.Snapshot) {
 func TestInterruptedUpgradeResumes(t *testing.T) {
 	f, cursorKey := beginUpgrade(t)
 	f.writeCells(func(transaction client.ReadWriter) {
-		hasMore, err := backfillRedirects(t.Context(), transaction, cursorKey, 2)
+		hasMore, err := metadata.BackfillRedirects(t.Context(), transaction, cursorKey, 2)
 		require.NoError(t, err)
 		require.True(t, hasMore)
 	})
 	interrupted := f.takeSnapshot()
-	require.Len(t, requireRows(t, interrupted.Scan(t.Context(), client.Range{Table: redirectTable})), 2)
+	require.Len(t, requireRows(t, interrupted.Scan(t.Context(), client.Range{Table: schema.RedirectTable})), 2)
 	f.requireIncompleteUpgrade(interrupted)
 
 	var group errgroup.Group
@@ -60,7 +62,7 @@ func TestInterruptedUpgradeResumes(t *testing.T) {
 	}
 	require.NoError(t, group.Wait())
 	require.Len(t, f.getRedirectTree(f.takeSnapshot(), "t").Sources, upgradeRedirectCount)
-	require.Empty(t, requireRows(t, f.takeSnapshot().Scan(t.Context(), client.NewPrefixRange(MetadataTable, upgradeRowPrefix))))
+	require.Empty(t, requireRows(t, f.takeSnapshot().Scan(t.Context(), client.NewPrefixRange(MetadataTable, metadata.UpgradeRowPrefix))))
 	f.requireIncompleteUpgrade(interrupted)
 }
 
@@ -68,7 +70,7 @@ func TestBackfillConflictsWithChangeOfItsRedirect(t *testing.T) {
 	f, cursorKey := beginUpgrade(t)
 	transaction, err := f.cluster.Begin(t.Context())
 	require.NoError(t, err)
-	_, err = backfillRedirects(t.Context(), transaction, cursorKey, upgradeBatchPages)
+	_, err = metadata.BackfillRedirects(t.Context(), transaction, cursorKey, metadata.UpgradeBatchPages)
 	require.NoError(t, err)
 	f.indexChanges(newRedirect(t, 0, "other", 2))
 	_, err = transaction.Commit(t.Context())

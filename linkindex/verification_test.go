@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/linkindex/internal/verify"
 )
 
 func (f *fixture) beginVerification() *Verification {
@@ -19,18 +21,18 @@ func (f *fixture) beginVerification() *Verification {
 
 func TestVerificationResumesFromEveryCheckpointAtItsSnapshot(t *testing.T) {
 	f := newIndexedFixture(t)
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildCountKey(targetURL), 1) })
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(schema.BuildCountKey(targetURL), 1) })
 	expected := f.verifyIndex()
 	require.Len(t, expected.Differences, 1)
 
 	verification := f.beginVerification()
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("later"), 1) })
-	require.NoError(t, f.index.cluster.Split(t.Context(), pageTable, "com.b"))
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(schema.BuildSizeKey("later"), 1) })
+	require.NoError(t, f.index.cluster.Split(t.Context(), schema.PageTable, "com.b"))
 	for stepCount := 0; ; stepCount++ {
 		report, err := verification.RunUntil(t.Context(), time.Now())
 		require.NoError(t, err)
 		if report != nil {
-			require.Greater(t, stepCount, 2*len(verifiedTables))
+			require.Greater(t, stepCount, 2*len(verify.VerifiedTables))
 			require.Equal(t, expected.Differences, report.Differences)
 			require.Equal(t, expected.RowCounts, report.RowCounts)
 			return
@@ -53,7 +55,7 @@ func TestVerificationFailsUnlessRangesCoverEveryRowOnce(t *testing.T) {
 		"overlap": func(ranges []client.SizedRange) []client.SizedRange { return slices.Concat(ranges, ranges[:1]) },
 	} {
 		verification := f.beginVerification()
-		verification.state.PendingRanges = alterRanges(verification.state.PendingRanges)
+		verification.State.PendingRanges = alterRanges(verification.State.PendingRanges)
 		_, err := verification.RunUntil(t.Context(), time.Time{})
 		require.ErrorContains(t, err, "exactly once", name)
 	}

@@ -2,97 +2,76 @@ package linkindex
 
 import (
 	"context"
-	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/verify"
+)
+
+type (
+	// Report is the result of Verify. The index is correct if its Differences is empty.
+	Report = verify.Report
+	// RepairReport is the result of Repair: the corrections, and the Report after the last one.
+	RepairReport = verify.RepairReport
+	// Difference is one Row of a View whose Actual value is not the Expected one.
+	Difference = verify.Difference
+	// RowCounts holds the numbers of stored rows.
+	RowCounts = verify.RowCounts
+	// Verification is a run of Verify that can be interrupted, and continued by another process.
+	Verification = verify.Verification
+	// VerificationProgress describes an unfinished verification.
+	VerificationProgress = verify.VerificationProgress
+
+	// TotalsChecker detects missing ranges in a copy of one snapshot's rows, such as a backup.
+	TotalsChecker = verify.TotalsChecker
+	// RangeCounter counts one range of rows for a TotalsChecker.
+	RangeCounter = verify.RangeCounter
+	// Totals is the part of a TotalsChecker that adds up between processes.
+	Totals = verify.Totals
 )
 
 // The values of Difference.View.
 const (
-	ViewPages          = "pages"
-	ViewInlinks        = "inlinks"
-	ViewInlinkCounts   = "inlink_counts"
-	ViewClusterMembers = "cluster_members"
-	ViewClusterSizes   = "cluster_sizes"
-	ViewDomains        = "domains"
-	ViewRedirects      = "redirects"
-	ViewSightings      = "sightings"
-	ViewHiddenLinks    = "hidden_links"
+	ViewPages          = verify.ViewPages
+	ViewInlinks        = verify.ViewInlinks
+	ViewInlinkCounts   = verify.ViewInlinkCounts
+	ViewClusterMembers = verify.ViewClusterMembers
+	ViewClusterSizes   = verify.ViewClusterSizes
+	ViewDomains        = verify.ViewDomains
+	ViewRedirects      = verify.ViewRedirects
+	ViewSightings      = verify.ViewSightings
+	ViewHiddenLinks    = verify.ViewHiddenLinks
 )
 
 // MaxDifferences bounds Report.Differences.
-const MaxDifferences = 100
+const MaxDifferences = verify.MaxDifferences
 
-// defaultMaxCollectedRows bounds the expected number of rows that Verify holds
-// in memory in order to name the differing ones.
-const defaultMaxCollectedRows = 200_000
+// ErrInvalidCheckpoint reports a checkpoint that Verification.EncodeCheckpoint did not return.
+var ErrInvalidCheckpoint = verify.ErrInvalidCheckpoint
 
-// Difference is one row whose stored value is not the recomputed one.
-type Difference struct {
-	// View is one of the View constants.
-	View string
-	// Row names the row for a human reader.
-	Row string
-	// Expected is empty for an extra row.
-	Expected string
-	// Actual is empty for a missing row.
-	Actual string
+// Verify recomputes all views from the indexed page versions at one pinned
+// snapshot and compares them with the stored views. It also reports each page
+// that has an unindexed source version at or below the watermark. It works under
+// load. The stores do the work for each row, and its memory does not grow with the data.
+func (x *Index) Verify(ctx context.Context) (*Report, error) {
+	return x.verifier.Verify(ctx)
 }
 
-// RowCounts holds the numbers of stored rows.
-type RowCounts struct {
-	Pages, Inlinks, InlinkCounts, Clusters, Domains int64
+// BeginVerification pins a new snapshot until Close.
+func (x *Index) BeginVerification(ctx context.Context) (*Verification, error) {
+	return x.verifier.BeginVerification(ctx)
 }
 
-// Report is the result of Verify. The index is correct if Differences is empty.
-type Report struct {
-	// Snapshot is the timestamp at which all tables were read.
-	Snapshot client.Timestamp
-	// Processed is the watermark that the source versions were checked against.
-	Processed client.Timestamp
-	RowCounts RowCounts
-	// PendingPages counts the source versions above Processed that are not indexed.
-	PendingPages int64
-	// Differences is sorted by view and row.
-	Differences []Difference
-	// IsTruncated reports that more rows differ than Differences lists.
-	IsTruncated bool
+// ResumeVerification continues from a result of EncodeCheckpoint. It fails with
+// client.ErrSnapshotTooOld if the snapshot is no longer readable, or of another index.
+func (x *Index) ResumeVerification(ctx context.Context, checkpoint []byte) (*Verification, error) {
+	return x.verifier.ResumeVerification(ctx, checkpoint)
 }
 
-// indexVerifier verifies and repairs one index. It is safe for concurrent use.
-type indexVerifier struct {
-	cluster  *client.Client
-	metadata *metadataCache
-	indexer  *pageIndexer
-}
-
-// newIndexVerifier returns the verifier of the index of cluster. Only a repair uses pages.
-func newIndexVerifier(cluster *client.Client, cache *metadataCache, pages *pageIndexer) *indexVerifier {
-	return &indexVerifier{cluster: cluster, metadata: cache, indexer: pages}
-}
-
-// Verify runs a whole verification at a new snapshot.
-func (x *indexVerifier) Verify(ctx context.Context) (*Report, error) {
-	verification, err := x.BeginVerification(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer verification.Close()
-	return verification.RunUntil(ctx, time.Time{})
-}
-
-func (r *Report) addDifference(difference Difference) {
-	if len(r.Differences) == MaxDifferences {
-		r.IsTruncated = true
-		return
-	}
-	r.Differences = append(r.Differences, difference)
-}
-
-func (c *RowCounts) addCounts(part RowCounts) {
-	c.Pages += part.Pages
-	c.Inlinks += part.Inlinks
-	c.InlinkCounts += part.InlinkCounts
-	c.Clusters += part.Clusters
-	c.Domains += part.Domains
+// Repair corrects every difference that Verify finds, and verifies again. It works
+// under load, and any number of calls may run at once or be interrupted. Its memory does
+// not grow with the data; the rows to compare go to temporary files.
+//
+// A page's source version is the authority, and is replaced by the indexed version only
+// if it cannot be decoded. A page with no version that can be decoded is deleted.
+func (x *Index) Repair(ctx context.Context) (*RepairReport, error) {
+	return x.verifier.Repair(ctx)
 }

@@ -2,15 +2,13 @@ package linkindex
 
 import (
 	"fmt"
-	"math"
-	"math/big"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"pgregory.net/rapid"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const sourceA, sourceB, targetURL = "http://a.com/", "http://b.org/", "http://t.com/"
@@ -26,7 +24,7 @@ func newIndexedFixture(t *testing.T) *fixture {
 }
 
 func buildInlinkKeys(source, target string) (linkKey, countKey client.Key) {
-	return buildLinkKey(source, target), buildCountKey(target)
+	return schema.BuildLinkKey(source, target), schema.BuildCountKey(target)
 }
 
 // corruption changes one cell or counter. Applying it a second time with isUndo
@@ -72,39 +70,39 @@ func TestVerifyNamesEachKindOfCorruptedRow(t *testing.T) {
 	formatDomain := func(pages, outlinks, inlinks, externalInlinks int) string {
 		return fmt.Sprintf("pages=%d outlinks=%d inlinks=%d external_inlinks=%d", pages, outlinks, inlinks, externalInlinks)
 	}
-	malformedKey := client.Key{Table: inlinkTable, Row: "no separator", Column: valueColumn}
-	alteredMemberKey := buildMemberKey("h", sourceA)
+	malformedKey := client.Key{Table: schema.InlinkTable, Row: "no separator", Column: schema.ValueColumn}
+	alteredMemberKey := schema.BuildMemberKey("h", sourceA)
 	for name, testCase := range map[string]struct {
 		corrupt  corruption
 		expected []Difference
 	}{
-		"missing link":   {replaceCell(linkKey, []byte("\x00T"), nil), []Difference{{ViewInlinks, linkRow, link, ""}}},
-		"extra link":     {replaceCell(extraLinkKey, nil, []byte("\x00T")), []Difference{{ViewInlinks, "http://x.com/ from " + sourceA, "", link}}},
-		"altered anchor": {replaceCell(linkKey, []byte("\x00T"), []byte("\x00U")), []Difference{{ViewInlinks, linkRow, link, `anchor="U" rel=[]`}}},
-		"altered flags":  {replaceCell(linkKey, []byte("\x00T"), []byte("\x02T")), []Difference{{ViewInlinks, linkRow, link, `anchor="T" rel=[ugc]`}}},
+		"missing link":   {replaceCell(linkKey, []byte("\x00T"), nil), []Difference{{View: ViewInlinks, Row: linkRow, Expected: link, Actual: ""}}},
+		"extra link":     {replaceCell(extraLinkKey, nil, []byte("\x00T")), []Difference{{View: ViewInlinks, Row: "http://x.com/ from " + sourceA, Expected: "", Actual: link}}},
+		"altered anchor": {replaceCell(linkKey, []byte("\x00T"), []byte("\x00U")), []Difference{{View: ViewInlinks, Row: linkRow, Expected: link, Actual: `anchor="U" rel=[]`}}},
+		"altered flags":  {replaceCell(linkKey, []byte("\x00T"), []byte("\x02T")), []Difference{{View: ViewInlinks, Row: linkRow, Expected: link, Actual: `anchor="T" rel=[ugc]`}}},
 		"malformed link": {replaceCell(malformedKey, nil, []byte("\x00")), []Difference{
-			{ViewInlinks, `"no separator"`, "", (&MalformedRowError{Key: malformedKey}).Error()},
+			{View: ViewInlinks, Row: `"no separator"`, Expected: "", Actual: (&MalformedRowError{Key: malformedKey}).Error()},
 		}},
 
-		"missing count": {addToCounter(countKey, -2), []Difference{{ViewInlinkCounts, targetURL, "2", ""}}},
-		"extra count":   {addToCounter(extraCountKey, -1), []Difference{{ViewInlinkCounts, "http://x.com/", "", "-1"}}},
-		"altered count": {addToCounter(countKey, 1), []Difference{{ViewInlinkCounts, targetURL, "2", "3"}}},
+		"missing count": {addToCounter(countKey, -2), []Difference{{View: ViewInlinkCounts, Row: targetURL, Expected: "2", Actual: ""}}},
+		"extra count":   {addToCounter(extraCountKey, -1), []Difference{{View: ViewInlinkCounts, Row: "http://x.com/", Expected: "", Actual: "-1"}}},
+		"altered count": {addToCounter(countKey, 1), []Difference{{View: ViewInlinkCounts, Row: targetURL, Expected: "2", Actual: "3"}}},
 
-		"missing member": {replaceCell(buildMemberKey("h", sourceA), []byte{}, nil), []Difference{{ViewClusterMembers, `"h" member ` + sourceA, "present", ""}}},
-		"extra member":   {replaceCell(buildMemberKey("x", sourceA), nil, []byte{}), []Difference{{ViewClusterMembers, `"x" member ` + sourceA, "", "present"}}},
+		"missing member": {replaceCell(schema.BuildMemberKey("h", sourceA), []byte{}, nil), []Difference{{View: ViewClusterMembers, Row: `"h" member ` + sourceA, Expected: "present", Actual: ""}}},
+		"extra member":   {replaceCell(schema.BuildMemberKey("x", sourceA), nil, []byte{}), []Difference{{View: ViewClusterMembers, Row: `"x" member ` + sourceA, Expected: "", Actual: "present"}}},
 		"altered member": {replaceCell(alteredMemberKey, []byte{}, []byte("x")), []Difference{
-			{ViewClusterMembers, `"h" member ` + sourceA, "present", ""},
-			{ViewClusterMembers, fmt.Sprintf("%q", alteredMemberKey.Row), "", (&MalformedRowError{Key: alteredMemberKey}).Error()},
+			{View: ViewClusterMembers, Row: `"h" member ` + sourceA, Expected: "present", Actual: ""},
+			{View: ViewClusterMembers, Row: fmt.Sprintf("%q", alteredMemberKey.Row), Expected: "", Actual: (&MalformedRowError{Key: alteredMemberKey}).Error()},
 		}},
 
-		"missing size": {addToCounter(buildSizeKey("h"), -2), []Difference{{ViewClusterSizes, `"h"`, "2", ""}}},
-		"extra size":   {addToCounter(buildSizeKey("x"), 1), []Difference{{ViewClusterSizes, `"x"`, "", "1"}}},
-		"altered size": {addToCounter(buildSizeKey("h"), -1), []Difference{{ViewClusterSizes, `"h"`, "2", "1"}}},
+		"missing size": {addToCounter(schema.BuildSizeKey("h"), -2), []Difference{{View: ViewClusterSizes, Row: `"h"`, Expected: "2", Actual: ""}}},
+		"extra size":   {addToCounter(schema.BuildSizeKey("x"), 1), []Difference{{View: ViewClusterSizes, Row: `"x"`, Expected: "", Actual: "1"}}},
+		"altered size": {addToCounter(schema.BuildSizeKey("h"), -1), []Difference{{View: ViewClusterSizes, Row: `"h"`, Expected: "2", Actual: "1"}}},
 
-		"missing domain": {addToCounter(buildDomainKey("a.com"), -1, -1), []Difference{{ViewDomains, "a.com", formatDomain(1, 1, 0, 0), ""}}},
-		"extra domain":   {addToCounter(buildDomainKey("x.com"), 1), []Difference{{ViewDomains, "x.com", "", formatDomain(1, 0, 0, 0)}}},
-		"altered domain with the same total": {addToCounter(buildDomainKey("t.com"), 0, 0, 1, -1), []Difference{
-			{ViewDomains, "t.com", formatDomain(0, 0, 2, 2), formatDomain(0, 0, 3, 1)},
+		"missing domain": {addToCounter(schema.BuildDomainKey("a.com"), -1, -1), []Difference{{View: ViewDomains, Row: "a.com", Expected: formatDomain(1, 1, 0, 0), Actual: ""}}},
+		"extra domain":   {addToCounter(schema.BuildDomainKey("x.com"), 1), []Difference{{View: ViewDomains, Row: "x.com", Expected: "", Actual: formatDomain(1, 0, 0, 0)}}},
+		"altered domain with the same total": {addToCounter(schema.BuildDomainKey("t.com"), 0, 0, 1, -1), []Difference{
+			{View: ViewDomains, Row: "t.com", Expected: formatDomain(0, 0, 2, 2), Actual: formatDomain(0, 0, 3, 1)},
 		}},
 	} {
 		f.writeCells(func(transaction client.ReadWriter) { testCase.corrupt(transaction, false) })
@@ -120,7 +118,9 @@ func TestVerifyNamesCorruptedPages(t *testing.T) {
 	f := newIndexedFixture(t)
 	// A tombstone has no effect on a view, so only the page check can notice.
 	const url = "http://a.com/gone"
-	encodeTombstone := func(fetchSecond int64) []byte { return encodePage(parseChange(t, url, fetchSecond, `"deleted":true`)) }
+	encodeTombstone := func(fetchSecond int64) []byte {
+		return schema.EncodePage(parseChange(t, url, fetchSecond, `"deleted":true`))
+	}
 	for name, testCase := range map[string]struct {
 		url     string
 		corrupt []byte
@@ -131,7 +131,7 @@ func TestVerifyNamesCorruptedPages(t *testing.T) {
 		"malformed": {url, []byte("x")},
 		"extra":     {"http://a.com/extra", encodeTombstone(5)},
 	} {
-		key := buildPageKey(testCase.url, indexedColumn)
+		key := buildPageKey(testCase.url, schema.IndexedColumn)
 		original, err := f.takeSnapshot().Get(t.Context(), key)
 		require.NoError(t, err)
 		corrupt := replaceCell(key, original.Value, testCase.corrupt)
@@ -157,7 +157,7 @@ func TestVerifyFailsOnlyForUnindexedSourceAtOrBelowWatermark(t *testing.T) {
 	for _, fetchSecond := range []int64{6, 7} {
 		f.writeChanges(parseChange(t, sourceA, fetchSecond, `"links":[]`))
 		verification := f.beginVerification()
-		verification.state.Report.Processed = first
+		verification.State.Report.Processed = first
 		report, err := verification.RunUntil(t.Context(), time.Time{})
 		require.NoError(t, err)
 		require.Len(t, report.Differences, 1)
@@ -171,7 +171,7 @@ func TestVerifyTruncatesLongListsOfDifferences(t *testing.T) {
 	f := newIndexedFixture(t)
 	f.writeCells(func(transaction client.ReadWriter) {
 		for index := range 3 * MaxDifferences {
-			transaction.Add(buildDomainKey(fmt.Sprintf("d%d.com", index)), 1)
+			transaction.Add(schema.BuildDomainKey(fmt.Sprintf("d%d.com", index)), 1)
 		}
 	})
 	report := f.verifyIndex()
@@ -181,21 +181,21 @@ func TestVerifyTruncatesLongListsOfDifferences(t *testing.T) {
 
 func TestVerifyRefinesBucketsThatAreTooLargeToCollect(t *testing.T) {
 	f := newIndexedFixture(t)
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("h"), 1) })
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(schema.BuildSizeKey("h"), 1) })
 	verification := f.beginVerification()
 	// So many rows need two refinements.
-	verification.state.LinkCount = 1 << 50
+	verification.State.LinkCount = 1 << 50
 	report, err := verification.RunUntil(t.Context(), time.Time{})
 	require.NoError(t, err)
 	require.Equal(t, 4, verification.GetProgress().Pass)
-	require.Equal(t, []Difference{{ViewClusterSizes, `"h"`, "2", "3"}}, report.Differences)
+	require.Equal(t, []Difference{{View: ViewClusterSizes, Row: `"h"`, Expected: "2", Actual: "3"}}, report.Differences)
 	require.False(t, report.IsTruncated)
 }
 
 func TestScanClustersFailsOnClusterWithoutMembers(t *testing.T) {
 	f := newIndexedFixture(t)
-	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(buildSizeKey("a"), 1) })
-	_, err := collectRows(ScanClusters(t.Context(), f.takeSnapshot()))
+	f.writeCells(func(transaction client.ReadWriter) { transaction.Add(schema.BuildSizeKey("a"), 1) })
+	_, err := schema.CollectRows(ScanClusters(t.Context(), f.takeSnapshot()))
 	require.ErrorContains(t, err, `cluster "a" has size 1 but no member row`)
 }
 
@@ -203,24 +203,9 @@ func TestWritePagesKeepsSourceVersionOfUnknownFormat(t *testing.T) {
 	f := newFixture(t)
 	change := parseChange(t, pageURL, 1, `"deleted":true`)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(buildPageKey(pageURL, sourceColumn), append([]byte{pageFormat + 1}, encodePage(change)[1:]...))
+		transaction.Set(buildPageKey(pageURL, schema.SourceColumn), append([]byte{schema.PageFormat + 1}, schema.EncodePage(change)[1:]...))
 	})
 	_, err := f.index.WritePages(t.Context(), encodeVersions(t, change))
-	require.ErrorIs(t, err, errInvalidPageEncoding)
+	require.ErrorIs(t, err, schema.ErrInvalidPageEncoding)
 	require.ErrorContains(t, err, pageURL)
-}
-
-func TestBucketSumIsExactModulo128Bits(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var sum bucketSum
-		expected := new(big.Int)
-		for range rapid.IntRange(1, 5).Draw(t, "termCount") {
-			number := rapid.Int64().Draw(t, "number")
-			hash := math.MaxUint64 - rapid.Uint64().Draw(t, "hashComplement")
-			sum.addProduct(number, hash)
-			expected.Add(expected, new(big.Int).Mul(big.NewInt(number), new(big.Int).SetUint64(hash)))
-		}
-		expected.Mod(expected, new(big.Int).Lsh(big.NewInt(1), 128))
-		require.Equal(t, fmt.Sprintf("%032x", expected), fmt.Sprintf("%016x%016x", sum.High, sum.Low))
-	})
 }

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 func TestWinningVersionIsIndependentOfArrivalOrder(t *testing.T) {
@@ -59,7 +60,7 @@ func TestReplayWritesNothingAndReturnsTimestampOfWinner(t *testing.T) {
 	replay := f.writeChanges(change, parseChange(t, pageURL, 1, `"deleted":true`))
 	require.Equal(t, []bool{false, false}, replay.IsWritten)
 	require.GreaterOrEqual(t, replay.Timestamp, first.Timestamp)
-	cell, err := f.takeSnapshot().Get(t.Context(), buildPageKey(pageURL, sourceColumn))
+	cell, err := f.takeSnapshot().Get(t.Context(), buildPageKey(pageURL, schema.SourceColumn))
 	require.NoError(t, err)
 	require.Equal(t, first.Timestamp, cell.Timestamp)
 
@@ -81,19 +82,19 @@ func TestLinkRules(t *testing.T) {
 		{"url":"http://b.com/","rel":["nofollow"]}, {"url":"http://b.com/","rel":["nofollow","sponsored"]},
 		"/#self", "/relative"]`)))
 	require.ElementsMatch(t, []Inlink{
-		{"http://a.com/", source, "first", crawl.RelUGC},
-		{"http://b.com/", source, "", crawl.RelNofollow | crawl.RelSponsored},
-		{"http://source.com/relative", source, "", 0},
+		{Target: "http://a.com/", Source: source, Anchor: "first", Rel: crawl.RelUGC},
+		{Target: "http://b.com/", Source: source, Anchor: "", Rel: crawl.RelNofollow | crawl.RelSponsored},
+		{Target: "http://source.com/relative", Source: source, Anchor: "", Rel: 0},
 	}, actual.inlinks)
-	require.ElementsMatch(t, []InlinkCount{{"http://a.com/", 1}, {"http://b.com/", 1}, {"http://source.com/relative", 1}}, actual.counts)
+	require.ElementsMatch(t, []InlinkCount{{Target: "http://a.com/", Count: 1}, {Target: "http://b.com/", Count: 1}, {Target: "http://source.com/relative", Count: 1}}, actual.counts)
 
 	// One link changes its anchor, one its flags, one is removed and one is added.
 	actual = f.readViews(f.indexChanges(parseChange(t, source, 2,
 		`"links":[{"url":"http://a.com/","anchor":"changed","rel":["ugc"]}, "http://b.com/", "http://c.com/"]`)))
 	require.ElementsMatch(t, []Inlink{
-		{"http://a.com/", source, "changed", crawl.RelUGC}, {"http://b.com/", source, "", 0}, {"http://c.com/", source, "", 0},
+		{Target: "http://a.com/", Source: source, Anchor: "changed", Rel: crawl.RelUGC}, {Target: "http://b.com/", Source: source, Anchor: "", Rel: 0}, {Target: "http://c.com/", Source: source, Anchor: "", Rel: 0},
 	}, actual.inlinks)
-	require.ElementsMatch(t, []InlinkCount{{"http://a.com/", 1}, {"http://b.com/", 1}, {"http://c.com/", 1}}, actual.counts)
+	require.ElementsMatch(t, []InlinkCount{{Target: "http://a.com/", Count: 1}, {Target: "http://b.com/", Count: 1}, {Target: "http://c.com/", Count: 1}}, actual.counts)
 }
 
 func TestPagesThatAreNotLiveLeaveOnlyTombstones(t *testing.T) {
@@ -128,13 +129,13 @@ func TestClusterRules(t *testing.T) {
 	snapshot := f.indexChanges(
 		buildMember("http://a.com/long", 1, "h"), buildMember("http://z.com/b", 1, "h"), buildMember("http://z.org/a", 1, "h"),
 		buildMember("http://single.com/", 1, "h\x00"), buildMember("http://none.com/", 1, ""))
-	require.Equal(t, []Cluster{{"h", 3, "http://z.com/b"}, {"h\x00", 1, "http://single.com/"}}, f.readViews(snapshot).clusters)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 3, CanonicalURL: "http://z.com/b"}, {ContentHash: "h\x00", Size: 1, CanonicalURL: "http://single.com/"}}, f.readViews(snapshot).clusters)
 	members, err := ListClusterMembers(t.Context(), snapshot, "h", "http://z.com/b", 0)
 	require.NoError(t, err)
 	require.Equal(t, []string{"http://z.org/a", "http://a.com/long"}, members)
 
 	snapshot = f.indexChanges(buildMember("http://z.com/b", 2, "h\x00"))
-	require.Equal(t, []Cluster{{"h", 2, "http://z.org/a"}, {"h\x00", 2, "http://z.com/b"}}, f.readViews(snapshot).clusters)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: "http://z.org/a"}, {ContentHash: "h\x00", Size: 2, CanonicalURL: "http://z.com/b"}}, f.readViews(snapshot).clusters)
 }
 
 func TestDomainRules(t *testing.T) {
@@ -226,7 +227,7 @@ func computeViews(changes []*crawl.Change) (expected views) {
 		members[page.ContentHash] = append(members[page.ContentHash], page.URL)
 		getSummary(page.URL).Pages++
 		for _, link := range page.Links {
-			expected.inlinks = append(expected.inlinks, Inlink{link.URL, page.URL, link.Anchor, link.Rel})
+			expected.inlinks = append(expected.inlinks, Inlink{Target: link.URL, Source: page.URL, Anchor: link.Anchor, Rel: link.Rel})
 			counts[link.URL]++
 			getSummary(page.URL).Outlinks++
 			getSummary(link.URL).Inlinks++
@@ -236,12 +237,12 @@ func computeViews(changes []*crawl.Change) (expected views) {
 		}
 	}
 	for target, count := range counts {
-		expected.counts = append(expected.counts, InlinkCount{target, count})
+		expected.counts = append(expected.counts, InlinkCount{Target: target, Count: count})
 	}
 	for contentHash, urls := range members {
 		slices.Sort(urls)
 		shortest := slices.MinFunc(urls, func(a, b string) int { return len(a) - len(b) })
-		expected.clusters = append(expected.clusters, Cluster{contentHash, int64(len(urls)), shortest})
+		expected.clusters = append(expected.clusters, Cluster{ContentHash: contentHash, Size: int64(len(urls)), CanonicalURL: shortest})
 	}
 	for _, summary := range domains {
 		expected.domains = append(expected.domains, *summary)

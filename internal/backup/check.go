@@ -30,26 +30,26 @@ func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes
 		return observer.Name == linkindex.ObserverName && !observer.IsBackfilling
 	})
 	hasAllFiles := r.Partition.IsWhole() || (r.isSelection && r.Partition.Index == 0)
-	tally := &linkindex.Tally{ListsPendingRows: hasNotifications && !r.Partition.IsWhole() && !r.isSelection}
+	checker := &linkindex.TotalsChecker{ListsPendingRows: hasNotifications && !r.Partition.IsWhole() && !r.isSelection}
 	checkFiles := func(files []File) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(parallelism)
 		for _, file := range files {
 			group.Go(func() error {
-				return tally.AddRange(func(rows *linkindex.RangeTally) error { return r.checkFile(ctx, file, rows, checkedBytes) })
+				return checker.AddRange(func(rows *linkindex.RangeCounter) error { return r.checkFile(ctx, file, rows, checkedBytes) })
 			})
 		}
 		return group.Wait()
 	}
 	err := checkFiles(r.Files)
-	summary := Summary{tally.GetTotals(), r.Observers, tally.GetPendingRows()}
+	summary := Summary{checker.GetTotals(), r.Observers, checker.GetPendingRows()}
 	if err != nil || !hasAllFiles {
 		return summary, err
 	}
 	if err := checkFiles(r.otherFiles); err != nil {
 		return summary, err
 	}
-	return summary, checkTotals(tally, hasNotifications)
+	return summary, checkTotals(checker, hasNotifications)
 }
 
 // CountCheckedBytes returns the size of the files that CheckContent reads.
@@ -67,14 +67,14 @@ func (r *Reader) BuildNotificationChunk(pageRows [][]byte) []byte {
 	return api.CompressChunk(pb.MustMarshal(chunk))
 }
 
-func checkTotals(tally *linkindex.Tally, hasNotifications bool) error {
-	if err := tally.CheckTotals(hasNotifications); err != nil {
+func checkTotals(checker *linkindex.TotalsChecker, hasNotifications bool) error {
+	if err := checker.CheckTotals(hasNotifications); err != nil {
 		return fmt.Errorf("%w: %w", ErrInconsistent, err)
 	}
 	return nil
 }
 
-func (r *Reader) checkFile(ctx context.Context, file File, rows *linkindex.RangeTally, checkedBytes *atomic.Int64) error {
+func (r *Reader) checkFile(ctx context.Context, file File, rows *linkindex.RangeCounter, checkedBytes *atomic.Int64) error {
 	var chunkCount int64
 	for content, err := range r.ReadChunks(file) {
 		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
@@ -85,7 +85,7 @@ func (r *Reader) checkFile(ctx context.Context, file File, rows *linkindex.Range
 		if err != nil {
 			return fmt.Errorf("the backup is damaged: chunk %d of %s: %w", chunkCount, file.Name, err)
 		}
-		tallyChunk(chunk, rows)
+		countChunk(chunk, rows)
 		checkedBytes.Add(int64(len(content)))
 	}
 	if chunkCount != file.ChunkCount {
@@ -104,7 +104,7 @@ func decodeChunk(content []byte) (*pb.BackupChunk, error) {
 	return chunk, cmp.Or(chunk.UnmarshalVTUnsafe(encoded), mvcc.ValidateChunk(chunk, nil, mvcc.MaxRow))
 }
 
-func tallyChunk(chunk *pb.BackupChunk, rows *linkindex.RangeTally) {
+func countChunk(chunk *pb.BackupChunk, rows *linkindex.RangeCounter) {
 	for rowKey, mutations := range mvcc.Batch(chunk.Cells).All() {
 		table, row := splitRowKey(rowKey)
 		for mutation := range mutations.All() {

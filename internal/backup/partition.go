@@ -48,12 +48,12 @@ type Summary struct {
 // JoinSummaries returns the observers of a backup, from the summaries of all its
 // partitions in order. They are valid also if it fails with ErrInconsistent.
 func JoinSummaries(summaries []Summary) ([]api.Observer, error) {
-	tally, observers := new(linkindex.Tally), summaries[0].Observers
+	checker, observers := new(linkindex.TotalsChecker), summaries[0].Observers
 	for _, summary := range summaries {
-		tally.AddTotals(summary.Totals)
+		checker.AddTotals(summary.Totals)
 		observers = joinObservers(observers, summary.Observers)
 	}
-	return observers, checkTotals(tally, false)
+	return observers, checkTotals(checker, false)
 }
 
 // joinObservers returns those of observers that another partition lists too. A partition

@@ -1,0 +1,2 @@
+// Package metadata creates the link index, caches its suffix list and identity, and upgrades its schema.
+package metadata

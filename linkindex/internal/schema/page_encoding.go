@@ -1,0 +1,326 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+)
+
+// A page version is stored in this format. A string is a uvarint length and its
+// bytes. The URL is not stored, since the row key holds it.
+//
+//	byte     PageFormat
+//	byte     crawl.Kind, plus the flags below
+//	int64    fetch time in Unix nanoseconds, big-endian
+//	string   redirect target
+//	string   content hash
+//	string   with canonicalFlag: declared canonical URL, or empty for the page URL
+//	string   with metadataFlag: metadata
+//	uvarint  number of links; then for each link, in order of target:
+//	uvarint    length of the prefix shared with the previous target (or the page URL)
+//	string     rest of the target
+//	uvarint    anchor length << relBitCount | crawl.Rel
+//	bytes      anchor
+//	bytes    with rewrittenFlag, in a live page: an encoded page that has the hidden links,
+//	         and truncatedFlag if the version was ingested with crawl.Change.OmitsLinks
+const (
+	PageFormat       = 1
+	truncatedFlag    = 0x80
+	noindexFlag      = 0x40
+	canonicalFlag    = 0x20
+	metadataFlag     = 0x10
+	rewrittenFlag    = 0x08
+	kindMask         = 0x07
+	fetchTimeOffset  = 2
+	FixedHeaderBytes = fetchTimeOffset + 8
+	relBitCount      = 3
+	RelMask          = 1<<relBitCount - 1
+	minLinkBytes     = 3
+)
+
+// ErrInvalidPageEncoding is wrapped by every error of a PageDecoder.
+var ErrInvalidPageEncoding = errors.New("invalid page encoding")
+
+var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+// EncodePage returns the stored form of change. Equal changes have equal encodings.
+func EncodePage(change *crawl.Change) []byte { return EncodePageWithHiddenLinks(change, nil) }
+
+// EncodePageWithHiddenLinks returns the stored form of a version that has both the links of
+// change and HiddenLinks.
+func EncodePageWithHiddenLinks(change *crawl.Change, hiddenLinks []crawl.Link) []byte {
+	buffer, _ := pageBufferPool.Get().(*[]byte)
+	defer pageBufferPool.Put(buffer)
+	*buffer = appendPage((*buffer)[:0], change)
+	if change.OmitsLinks || len(hiddenLinks) > 0 {
+		hidden := &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks}
+		*buffer = MarkRewritten(appendPage(*buffer, hidden))
+	}
+	return bytes.Clone(*buffer)
+}
+
+func appendPage(value []byte, change *crawl.Change) []byte {
+	flags := byte(change.Kind)
+	if change.Truncated {
+		flags |= truncatedFlag
+	}
+	if change.Noindex {
+		flags |= noindexFlag
+	}
+	if change.DeclaredCanonicalURL != "" {
+		flags |= canonicalFlag
+	}
+	if change.Metadata != "" {
+		flags |= metadataFlag
+	}
+	value = append(value, PageFormat, flags)
+	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
+	value = appendString(value, change.RedirectTo)
+	value = appendString(value, change.ContentHash)
+	switch change.DeclaredCanonicalURL {
+	case "":
+	case change.URL:
+		value = appendString(value, "")
+	default:
+		value = appendString(value, change.DeclaredCanonicalURL)
+	}
+	if change.Metadata != "" {
+		value = appendString(value, change.Metadata)
+	}
+	value = binary.AppendUvarint(value, uint64(len(change.Links)))
+	previous := change.URL
+	for _, link := range change.Links {
+		sharedLength := countSharedBytes(previous, link.URL)
+		value = binary.AppendUvarint(value, uint64(sharedLength))
+		value = appendString(value, link.URL[sharedLength:])
+		value = binary.AppendUvarint(value, uint64(len(link.Anchor))<<relBitCount|uint64(link.Rel))
+		value = append(value, link.Anchor...)
+		previous = link.URL
+	}
+	return value
+}
+
+func appendString(value []byte, text string) []byte {
+	return append(binary.AppendUvarint(value, uint64(len(text))), text...)
+}
+
+// PageDecoder reads an encoded page link by link without allocating. Its slices
+// alias the encoded value, except Target, which the next ReadLink overwrites.
+type PageDecoder struct {
+	Kind        crawl.Kind
+	flags       byte
+	FetchedAt   int64
+	RedirectTo  []byte
+	ContentHash []byte
+	canonical   []byte
+	metadata    []byte
+	LinkCount   int
+
+	// The link that ReadLink decoded last.
+	Target []byte
+	Anchor []byte
+	Rel    crawl.Rel
+
+	// HiddenLinks is set once ReadLink has passed the last link.
+	HiddenLinks []crawl.Link
+	// originalOmitsLinks is set with it, and reports that the version lacks further links.
+	originalOmitsLinks bool
+
+	url             string
+	unread          []byte
+	unreadLinkCount int
+	// Err is the first decoding error.
+	Err error
+}
+
+// ResetAbsent makes d describe a page that has no version: kind 0 and no links.
+func (d *PageDecoder) ResetAbsent() { *d = PageDecoder{Target: d.Target[:0]} }
+
+// ReadHeader starts decoding value, a version of the page url.
+func (d *PageDecoder) ReadHeader(url string, value []byte) error {
+	if d.ReadSummary(url, value) == nil && d.LinkCount > len(d.unread)/minLinkBytes {
+		d.setError("%d links cannot fit in %d bytes", d.LinkCount, len(d.unread))
+	}
+	return d.Err
+}
+
+// ReadSummary is ReadHeader for a value whose links may be cut off.
+func (d *PageDecoder) ReadSummary(url string, value []byte) error {
+	*d = PageDecoder{url: url, Target: append(d.Target[:0], url...)}
+	if d.FetchedAt, d.Err = DecodeFetchTime(value); d.Err != nil {
+		return d.Err
+	}
+	d.Kind, d.flags = crawl.Kind(value[1]&kindMask), value[1]
+	if d.Kind < crawl.KindDeleted || d.Kind > crawl.KindLive {
+		d.setError("unknown kind %d", d.Kind)
+	}
+	d.unread = value[FixedHeaderBytes:]
+	d.RedirectTo = d.readBytes(d.readUvarint())
+	d.ContentHash = d.readBytes(d.readUvarint())
+	if d.flags&canonicalFlag != 0 {
+		d.canonical = d.readBytes(d.readUvarint())
+	}
+	if d.flags&metadataFlag != 0 {
+		d.metadata = d.readBytes(d.readUvarint())
+	}
+	if linkCount := d.readUvarint(); linkCount > crawl.MaxLinksPerPage {
+		d.setError("%d links exceed the limit of %d", linkCount, crawl.MaxLinksPerPage)
+	} else {
+		d.LinkCount, d.unreadLinkCount = int(linkCount), int(linkCount)
+	}
+	return d.Err
+}
+
+// DecodeFetchTime returns the fetch time of an encoded page in Unix nanoseconds.
+func DecodeFetchTime(value []byte) (int64, error) {
+	if len(value) < FixedHeaderBytes {
+		return 0, fmt.Errorf("%w: %d bytes are fewer than a header", ErrInvalidPageEncoding, len(value))
+	}
+	if value[0] != PageFormat {
+		return 0, fmt.Errorf("%w: format is %d, expected %d", ErrInvalidPageEncoding, value[0], PageFormat)
+	}
+	return int64(binary.BigEndian.Uint64(value[fetchTimeOffset:])), nil
+}
+
+// HasNoindexFlag reads the flag from an encoded page, or from its first FixedHeaderBytes.
+func HasNoindexFlag(value []byte) bool {
+	return len(value) >= FixedHeaderBytes && value[1]&noindexFlag != 0
+}
+
+// HasEqualDeclarations reports whether two versions of a page agree on noindex and the canonical URL.
+func (d *PageDecoder) HasEqualDeclarations(other *PageDecoder) bool {
+	return (d.flags^other.flags)&(noindexFlag|canonicalFlag) == 0 && bytes.Equal(d.canonical, other.canonical)
+}
+
+// ReadLink decodes the next link. It returns false after the last link and after
+// an error, which it leaves in d.Err.
+func (d *PageDecoder) ReadLink() bool {
+	if d.unreadLinkCount == 0 && len(d.unread) > 0 {
+		d.readHiddenLinks()
+	}
+	if d.unreadLinkCount == 0 || d.Err != nil {
+		return false
+	}
+	d.unreadLinkCount--
+	sharedLength := d.readUvarint()
+	suffix := d.readBytes(d.readUvarint())
+	if sharedLength > uint64(len(d.Target)) || int(sharedLength)+len(suffix) > crawl.MaxURLBytes {
+		d.setError("link shares %d of %d bytes and adds %d", sharedLength, len(d.Target), len(suffix))
+		return false
+	}
+	d.Target = append(d.Target[:sharedLength], suffix...)
+	lengthAndRel := d.readUvarint()
+	d.Anchor, d.Rel = d.readBytes(lengthAndRel>>relBitCount), crawl.Rel(lengthAndRel&RelMask)
+	return d.Err == nil
+}
+
+// HasEqualUnreadLinks reports whether d and other, which must have the same Target, are certain to
+// decode the same links from here on. Equal targets decode equal bytes to equal links.
+func (d *PageDecoder) HasEqualUnreadLinks(other *PageDecoder) bool {
+	return d.unreadLinkCount == other.unreadLinkCount && bytes.Equal(d.unread, other.unread)
+}
+
+func (d *PageDecoder) readHiddenLinks() {
+	if !d.HasHiddenLinks() || IsRewritten(client.Cell{Value: d.unread}) {
+		d.setError("%d bytes follow the last link", len(d.unread))
+	} else if hidden, err := decodePage(d.url, d.unread); err != nil {
+		d.setError("hidden links: %v", err)
+	} else {
+		d.HiddenLinks, d.originalOmitsLinks, d.unread = hidden.Links, hidden.Truncated, nil
+	}
+}
+
+func (d *PageDecoder) readUvarint() uint64 {
+	number, byteCount := binary.Uvarint(d.unread)
+	if byteCount <= 0 {
+		d.setError("incomplete or oversized uvarint")
+		return 0
+	}
+	d.unread = d.unread[byteCount:]
+	return number
+}
+
+func (d *PageDecoder) readBytes(length uint64) []byte {
+	if length > uint64(len(d.unread)) {
+		d.setError("field of %d bytes exceeds the remaining %d", length, len(d.unread))
+		return nil
+	}
+	field := d.unread[:length]
+	d.unread = d.unread[length:]
+	return field
+}
+
+func (d *PageDecoder) setError(format string, arguments ...any) {
+	if d.Err == nil {
+		d.Err = fmt.Errorf("%w: %s", ErrInvalidPageEncoding, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// GetChange returns the fields that ReadHeader decoded, without links.
+func (d *PageDecoder) GetChange(url string) *crawl.Change {
+	change := &crawl.Change{
+		URL:         url,
+		FetchedAt:   time.Unix(0, d.FetchedAt).UTC(),
+		Kind:        d.Kind,
+		RedirectTo:  string(d.RedirectTo),
+		ContentHash: string(d.ContentHash),
+		Truncated:   d.flags&truncatedFlag != 0,
+		OmitsLinks:  d.HasHiddenLinks(),
+		Noindex:     d.flags&noindexFlag != 0,
+		Metadata:    string(d.metadata),
+	}
+	if d.flags&canonicalFlag != 0 {
+		change.DeclaredCanonicalURL = cmp.Or(string(d.canonical), url)
+	}
+	return change
+}
+
+// decodePage inverts EncodePage, and omits hidden links. The result does not alias value.
+func decodePage(url string, value []byte) (*crawl.Change, error) {
+	return new(PageDecoder).ReadPage(url, value)
+}
+
+// ReadPage is DecodePage, and leaves the hidden links in d.
+func (d *PageDecoder) ReadPage(url string, value []byte) (*crawl.Change, error) {
+	if err := d.ReadHeader(url, value); err != nil {
+		return nil, err
+	}
+	change := d.GetChange(url)
+	// Substrings of a Builder stay valid when it grows.
+	var text strings.Builder
+	if d.LinkCount > 0 {
+		change.Links = make([]crawl.Link, 0, d.LinkCount)
+		text.Grow(min(2*len(value), crawl.MaxLinkBytesPerPage))
+	}
+	for d.ReadLink() {
+		start := text.Len()
+		text.Write(d.Target)
+		text.Write(d.Anchor)
+		link := text.String()[start:]
+		change.Links = append(change.Links, crawl.Link{
+			URL: link[:len(d.Target)], Anchor: link[len(d.Target):], Rel: d.Rel,
+		})
+	}
+	if d.Err != nil {
+		return nil, d.Err
+	}
+	return change, nil
+}
+
+// HasEqualFetchTime reports whether two encoded pages, or their headers, have the same fetch time.
+func HasEqualFetchTime(a, b []byte) bool {
+	return min(len(a), len(b)) >= FixedHeaderBytes && bytes.Equal(a[fetchTimeOffset:FixedHeaderBytes], b[fetchTimeOffset:FixedHeaderBytes])
+}
+
+// GetVersionedColumn describes column of PageTable, whose values are ordered by their fetch times.
+func GetVersionedColumn(column string) client.VersionedColumn {
+	return client.VersionedColumn{Table: PageTable, Column: column, VersionOffset: fetchTimeOffset, FormatLength: 1}
+}

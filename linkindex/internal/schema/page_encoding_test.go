@@ -1,0 +1,105 @@
+package schema
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+const pageURL = "https://example.com/page"
+
+var anyChange = rapid.Custom(func(t *rapid.T) *crawl.Change {
+	change := &crawl.Change{
+		URL:       pageURL,
+		FetchedAt: time.Unix(0, rapid.OneOf(rapid.Int64Range(-1, 0), rapid.Int64()).Draw(t, "fetchedAt")).UTC(),
+		Kind:      rapid.SampledFrom([]crawl.Kind{crawl.KindLive, crawl.KindLive, crawl.KindRedirect, crawl.KindDeleted}).Draw(t, "kind"),
+	}
+	switch change.Kind {
+	case crawl.KindRedirect:
+		change.RedirectTo = anyURL.Draw(t, "redirectTo")
+	case crawl.KindLive:
+		change.ContentHash, change.Truncated = anyContentHash.Draw(t, "contentHash"), rapid.Bool().Draw(t, "truncated")
+		change.OmitsLinks = rapid.Bool().Draw(t, "omitsLinks")
+		targets := rapid.SliceOfDistinct(anyURL, rapid.ID).Draw(t, "targets")
+		slices.Sort(targets)
+		for _, target := range targets {
+			change.Links = append(change.Links, crawl.Link{
+				URL:    target,
+				Anchor: strings.Repeat("\x00é", rapid.IntRange(0, crawl.MaxAnchorBytes/3).Draw(t, "anchorLength")),
+				Rel:    crawl.Rel(rapid.IntRange(0, RelMask).Draw(t, "rel")),
+			})
+		}
+	}
+	return change
+})
+
+func TestPageEncodingFormat(t *testing.T) {
+	value := EncodePage(&crawl.Change{
+		URL: pageURL, FetchedAt: time.Unix(0, 0x0102), Kind: crawl.KindLive, ContentHash: "hh", Truncated: true,
+		Links: []crawl.Link{
+			{URL: "https://example.com/a", Anchor: "A", Rel: crawl.RelUGC},
+			{URL: "https://example.com/ab"},
+		},
+	})
+	require.Equal(t, "\x01\x83\x00\x00\x00\x00\x00\x00\x01\x02"+"\x00"+"\x02hh"+"\x02"+"\x14\x01a\x0aA"+"\x15\x01b\x00", string(value))
+}
+
+func TestPageEncodingRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		change := anyChange.Draw(t, "change")
+		require.NoError(t, ValidateChange(change))
+		decoded, err := decodePage(pageURL, EncodePage(change))
+		require.NoError(t, err)
+		require.Equal(t, change, decoded)
+	})
+}
+
+func TestDecodePageRefusesCutExtendedAndUnknownEncodings(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		value := EncodePage(anyChange.Draw(t, "change"))
+		for _, invalid := range [][]byte{
+			value[:rapid.IntRange(0, len(value)-1).Draw(t, "length")],
+			slices.Concat(value, []byte{0}),
+			slices.Concat([]byte{PageFormat + 1}, value[1:]),
+			slices.Concat([]byte{PageFormat, 4}, value[2:]),
+		} {
+			_, err := decodePage(pageURL, invalid)
+			require.ErrorIs(t, err, ErrInvalidPageEncoding)
+		}
+	})
+}
+
+func TestCompareEncodedPagesAgreesWithCompareVersions(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := anyChange.Draw(t, "a"), anyChange.Draw(t, "b")
+		if rapid.Bool().Draw(t, "hasSameFetchTime") {
+			b.FetchedAt = a.FetchedAt
+		}
+		order, err := CompareEncodedPages(pageURL, EncodePage(a), EncodePage(b))
+		require.NoError(t, err)
+		require.Equal(t, cmp.Compare(crawl.CompareVersions(a, b), 0), cmp.Compare(order, 0))
+	})
+}
+
+func FuzzDecodePage(f *testing.F) {
+	for seed := range 8 {
+		f.Add(EncodePage(anyChange.Example(seed)))
+	}
+	f.Fuzz(func(t *testing.T, value []byte) {
+		change, err := decodePage(pageURL, value)
+		if err != nil {
+			require.ErrorIs(t, err, ErrInvalidPageEncoding)
+			return
+		}
+		decoded, err := decodePage(pageURL, EncodePage(change))
+		require.NoError(t, err)
+		require.Equal(t, change, decoded)
+	})
+}

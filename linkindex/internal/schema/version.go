@@ -1,0 +1,40 @@
+package schema
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cutwater/cutwater/client"
+)
+
+// SchemaVersion covers the tables, the key encodings and the view rules.
+const SchemaVersion = "2"
+
+// The stored schema version goes from PreviousSchemaVersion, which has no redirect table,
+// through UpgradingSchemaVersion to SchemaVersion. The observer maintains the table under
+// all three, so the upgrade adds only the rows of pages that have not changed since.
+const (
+	PreviousSchemaVersion  = "1"
+	UpgradingSchemaVersion = "1-2"
+)
+
+// ErrIncompatibleSchema reports that the cluster holds an index that this
+// version of the package cannot use.
+var ErrIncompatibleSchema = errors.New("link index schema is incompatible")
+
+// The cells of the schema version and of the Public Suffix List.
+var (
+	SchemaVersionKey = client.Key{Table: MetadataTable, Row: "schema_version", Column: ValueColumn}
+	SuffixListKey    = client.Key{Table: MetadataTable, Row: "suffix_list", Column: ValueColumn}
+)
+
+// IsSupportedSchema reports whether Open accepts an index with the schema version.
+func IsSupportedSchema(version string) bool {
+	return version == SchemaVersion || version == UpgradingSchemaVersion || version == PreviousSchemaVersion
+}
+
+// HasCurrentSchema reports whether the stored version is SchemaVersion, which ends an upgrade.
+func HasCurrentSchema(ctx context.Context, reader client.Reader) (bool, error) {
+	version, err := reader.Get(ctx, SchemaVersionKey)
+	return string(version.Value) == SchemaVersion, err
+}
