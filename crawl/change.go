@@ -16,7 +16,7 @@ const (
 	KindDeleted  Kind = 1
 	KindRedirect Kind = 2
 	KindLive     Kind = 3
-	// KindNotModified is a sighting: a fetch that found the URL unchanged, such as a 304. It
+	// KindNotModified is a not-modified record: a fetch that found the URL unchanged, such as a 304. It
 	// is not a version of the page, and only postpones its expiry.
 	KindNotModified Kind = 4
 )
@@ -45,7 +45,7 @@ type Change struct {
 	URL       string
 	FetchedAt time.Time
 	Kind      Kind
-	// LastSeenAt is the time of a later sighting of a live page or a redirect, or zero.
+	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.
 	LastSeenAt time.Time
 	// RedirectTo is set only for KindRedirect.
 	RedirectTo string

@@ -16,4 +16,4 @@
 
 Two options were not built. Rejecting every repeated flag would break the systemd units, whose environment file appends overrides. Storing the metadata of a sighting would need a third versioned cell for each page to keep the order of arrival irrelevant. A deletion or redirect with `metadata` is still accepted: it leaves no stale value, and its rejection would keep the page's links.
 
-**Tests.** `TestEveryPathArgumentRejectsRemoteLocations`, `TestArgumentsThatWouldBeMisreadAreRejected`, `TestZeroPaddedNumbersAreDecimal`, `TestParametersInABodyAreRejected`, `TestDeclarations`, `TestSightingHasTheLaterOfItsTimes`.
+**Tests.** `TestEveryPathArgumentRejectsRemoteLocations`, `TestArgumentsThatWouldBeMisreadAreRejected`, `TestZeroPaddedNumbersAreDecimal`, `TestParametersInABodyAreRejected`, `TestDeclarations`, `TestNotModifiedRecordHasTheLaterOfItsTimes`.

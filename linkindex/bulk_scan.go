@@ -67,7 +67,7 @@ func decodeEntries[Row any](ctx context.Context, snapshot *client.Snapshot, rows
 }
 
 func scanPageRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[*crawl.Change, error] {
-	return joinSightings(decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (client.Cell, error) {
+	return joinNotModifiedRecords(decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (client.Cell, error) {
 		return client.Cell{Key: entry.GetKey(), Value: entry.Value, Exists: true}, nil
 	}))
 }

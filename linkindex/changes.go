@@ -113,8 +113,8 @@ type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
 // after yielding an error.
 func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) iter.Seq2[ChangePart, error] {
 	scan := &changeScan{query: query, filter: Filter{query.Domain, query.URLPrefix}, index: x, snapshot: snapshot, since: since}
-	pageRows, sightingRows := scan.getRange(schema.PageTable), scan.getRange(schema.PageTable)
-	pageRows.Column, sightingRows.Column = schema.IndexedColumn, schema.SightingColumn
+	pageRows, notModifiedRows := scan.getRange(schema.PageTable), scan.getRange(schema.PageTable)
+	pageRows.Column, notModifiedRows.Column = schema.IndexedColumn, schema.NotModifiedColumn
 	return func(yield func(ChangePart, error) bool) {
 		if err := query.Validate(); err != nil {
 			yield(nil, err)
@@ -128,7 +128,7 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			{query.hasView(ClusterChanges), scan.splitClusters(ctx)},
 			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(schema.DomainTable), scan.visitDomains)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
-			{query.hasView(PageChanges), scan.splitRange(ctx, sightingRows, scan.visitSightings)},
+			{query.hasView(PageChanges), scan.splitRange(ctx, notModifiedRows, scan.visitNotModifiedRecords)},
 		} {
 			if !view.isSelected {
 				continue
@@ -243,20 +243,20 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 }
 
 func (s *changeScan) visitPages(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-	sightings, err := s.readSightings(ctx, page)
+	notModifiedRecords, err := s.readNotModifiedRecords(ctx, page)
 	if err != nil {
 		return err
 	}
 	for row, change := range page.All() {
-		if err := s.visitPage(client.Cell{Key: change.GetKey(row), Value: change.Last.Value, Exists: !change.Last.IsDelete}, sightings[0], handlers.OnPage); err != nil {
+		if err := s.visitPage(client.Cell{Key: change.GetKey(row), Value: change.Last.Value, Exists: !change.Last.IsDelete}, notModifiedRecords[0], handlers.OnPage); err != nil {
 			return err
 		}
-		sightings = sightings[1:]
+		notModifiedRecords = notModifiedRecords[1:]
 	}
 	return nil
 }
 
-func (s *changeScan) visitPage(indexed, sighting client.Cell, onPage func(*crawl.Change) error) error {
+func (s *changeScan) visitPage(indexed, notModified client.Cell, onPage func(*crawl.Change) error) error {
 	// A repair deletes the cells of a row that is not a page's, or that has no decodable version.
 	if !indexed.Exists {
 		if _, isPageRow := schema.DecodeURLKey(indexed.Row); !isPageRow {
@@ -265,7 +265,7 @@ func (s *changeScan) visitPage(indexed, sighting client.Cell, onPage func(*crawl
 	}
 	version, err := decodeIndexedPage(indexed)
 	if err == nil {
-		err = applySighting(version, sighting)
+		err = applyNotModifiedRecord(version, notModified)
 	}
 	if err != nil || !s.filter.isInDomain(s.index, version.URL) {
 		return err

@@ -233,7 +233,7 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 			deletion.FetchedAt = e.NotSeenSince
 		}
 		transaction.Set(client.Key{Table: schema.PageTable, Row: row, Column: schema.SourceColumn}, schema.EncodePage(deletion))
-		transaction.LockForRead(client.Key{Table: schema.PageTable, Row: row, Column: schema.SightingColumn})
+		transaction.LockForRead(client.Key{Table: schema.PageTable, Row: row, Column: schema.NotModifiedColumn})
 	}
 	return result, nil
 }

@@ -72,7 +72,7 @@ func TestExpiryFailsIfDeletedPageIsQuarantined(t *testing.T) {
 	})
 }
 
-// The last page of the step gets an old sighting during every attempt that includes it.
+// The last page of the step gets an old not-modified record during every attempt that includes it.
 func TestExpiryProgressesBesideConflictingWrites(t *testing.T) {
 	runBlockTest(t, func(t *testing.T, f *fixture) {
 		f.startWorker()
@@ -86,9 +86,9 @@ func TestExpiryProgressesBesideConflictingWrites(t *testing.T) {
 		defer writer.Wait()
 		defer cancel()
 		writer.Go(func() {
-			for sighting := (crawl.Change{URL: changes[3].URL, FetchedAt: time.Unix(2, 0), Kind: crawl.KindNotModified}); ctx.Err() == nil; {
-				sighting.FetchedAt = sighting.FetchedAt.Add(time.Nanosecond)
-				f.index.SubmitPages(ctx, encodeVersions(t, &sighting), func([]PageResult) {})
+			for notModified := (crawl.Change{URL: changes[3].URL, FetchedAt: time.Unix(2, 0), Kind: crawl.KindNotModified}); ctx.Err() == nil; {
+				notModified.FetchedAt = notModified.FetchedAt.Add(time.Nanosecond)
+				f.index.SubmitPages(ctx, encodeVersions(t, &notModified), func([]PageResult) {})
 			}
 		})
 		result, err := f.index.ExpirePages(ctx, Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: 4})

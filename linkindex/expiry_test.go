@@ -49,12 +49,12 @@ func TestExpiryKeepsPagesThatWereFetchedOrSeen(t *testing.T) {
 	require.Len(t, f.listVerifiedLinks(), 4)
 }
 
-func TestPageScansHaveSightingsOfSmallAndLargePages(t *testing.T) {
+func TestPageScansHaveNotModifiedRecordsOfSmallAndLargePages(t *testing.T) {
 	f := newFixture(t)
 	f.startWorker()
 	var changes []*crawl.Change
 	expected := map[string]time.Time{}
-	// The indexed version of a large page is a copy, which a RowPage yields after the sighting.
+	// The indexed version of a large page is a copy, which a RowPage yields after the not-modified record.
 	for index, linkCount := range []int{0, 0, 100, 100, 100} {
 		change := parseChange(t, formatSiteURL(strconv.Itoa(index)), 1, `"links":[]`)
 		change.Links = buildLinks(linkCount, "target", 60, 10)
@@ -76,7 +76,7 @@ func TestPageScansHaveSightingsOfSmallAndLargePages(t *testing.T) {
 	}
 }
 
-func TestExpiryConflictsWithConcurrentSighting(t *testing.T) {
+func TestExpiryConflictsWithConcurrentNotModifiedRecord(t *testing.T) {
 	f := newFixture(t)
 	f.writeChanges(parseChange(t, pageURL, 1, `"links":[]`))
 	transaction, err := f.cluster.Begin(t.Context())
@@ -90,10 +90,10 @@ func TestExpiryConflictsWithConcurrentSighting(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrConflict)
 }
 
-func TestMalformedSightingIsRepaired(t *testing.T) {
+func TestMalformedNotModifiedRecordIsRepaired(t *testing.T) {
 	f := newFixture(t)
 	f.writeCells(func(transaction client.ReadWriter) {
-		transaction.Set(buildPageKey(pageURL, schema.SightingColumn), []byte("x"))
+		transaction.Set(buildPageKey(pageURL, schema.NotModifiedColumn), []byte("x"))
 	})
 	require.Len(t, f.verifyIndex().Differences, 1)
 	report, err := f.index.Repair(t.Context())

@@ -21,8 +21,8 @@ type Version struct {
 	value         []byte
 	kind          crawl.Kind
 	expandedBytes int
-	// sighting is the encoding of the change's LastSeenAt, or nil.
-	sighting []byte
+	// not-modified record is the encoding of the change's LastSeenAt, or nil.
+	notModified []byte
 }
 
 // NewVersion encodes change, whose URLs must be normalized. It fails with
@@ -36,11 +36,11 @@ func NewVersion(change *crawl.Change) (Version, error) {
 	url, _ := schema.DecodeURLKey(row)
 	version := Version{url: url, row: row, value: schema.EncodePage(change), kind: change.Kind, expandedBytes: schema.CountLinkBytes(change)}
 	if change.Kind != crawl.KindNotModified && change.LastSeenAt.After(change.FetchedAt) {
-		sighting, err := NewVersion(&crawl.Change{URL: url, FetchedAt: change.LastSeenAt, Kind: crawl.KindNotModified})
+		notModified, err := NewVersion(&crawl.Change{URL: url, FetchedAt: change.LastSeenAt, Kind: crawl.KindNotModified})
 		if err != nil {
 			return Version{}, err
 		}
-		version.sighting = sighting.value
+		version.notModified = notModified.value
 	}
 	return version, nil
 }
@@ -55,7 +55,7 @@ func (v Version) GetRow() string { return v.row }
 func (v Version) IsDeletion() bool { return v.kind == crawl.KindDeleted }
 
 // CountBytes returns the bytes of memory that v refers to.
-func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) + cap(v.sighting) }
+func (v Version) CountBytes() int { return len(v.url) + len(v.row) + cap(v.value) + cap(v.notModified) }
 
 // CountExpandedBytes estimates the rows that index v, if the page has no earlier version.
 func (v Version) CountExpandedBytes() int { return v.expandedBytes }
@@ -77,8 +77,8 @@ type WriteResult struct {
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
 	cellVersions := slices.Clip(versions)
 	for _, version := range versions {
-		if version.sighting != nil {
-			cellVersions = append(cellVersions, version.getSighting())
+		if version.notModified != nil {
+			cellVersions = append(cellVersions, version.getNotModifiedRecord())
 		}
 	}
 	result, err := x.writeVersions(ctx, cellVersions)

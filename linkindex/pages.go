@@ -122,5 +122,5 @@ func decodeSummary(url string, source, indexed client.Cell) (Page, error) {
 // ScanPages yields the indexed version of every page, tombstones included. A
 // *MalformedRowError does not end the sequence.
 func ScanPages(ctx context.Context, reader client.Reader) iter.Seq2[*crawl.Change, error] {
-	return joinSightings(reader.Scan(ctx, client.Range{Table: schema.PageTable}))
+	return joinNotModifiedRecords(reader.Scan(ctx, client.Range{Table: schema.PageTable}))
 }

@@ -32,8 +32,8 @@ type PageResult struct {
 // concurrently. SubmitPages keeps no version that it has reported, and returns after the
 // last. It retries a shard that has no leader until ctx ends.
 func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func([]PageResult)) {
-	if slices.ContainsFunc(versions, Version.hasSighting) {
-		x.submitWithSightings(ctx, versions, report)
+	if slices.ContainsFunc(versions, Version.hasNotModifiedRecord) {
+		x.submitWithNotModifiedRecords(ctx, versions, report)
 	} else {
 		x.submitColumn(ctx, versions, report)
 	}

@@ -30,15 +30,15 @@ type (
 
 // The values of Difference.View.
 const (
-	ViewPages          = verify.ViewPages
-	ViewInlinks        = verify.ViewInlinks
-	ViewInlinkCounts   = verify.ViewInlinkCounts
-	ViewClusterMembers = verify.ViewClusterMembers
-	ViewClusterSizes   = verify.ViewClusterSizes
-	ViewDomains        = verify.ViewDomains
-	ViewRedirects      = verify.ViewRedirects
-	ViewSightings      = verify.ViewSightings
-	ViewHiddenLinks    = verify.ViewHiddenLinks
+	ViewPages              = verify.ViewPages
+	ViewInlinks            = verify.ViewInlinks
+	ViewInlinkCounts       = verify.ViewInlinkCounts
+	ViewClusterMembers     = verify.ViewClusterMembers
+	ViewClusterSizes       = verify.ViewClusterSizes
+	ViewDomains            = verify.ViewDomains
+	ViewRedirects          = verify.ViewRedirects
+	ViewNotModifiedRecords = verify.ViewNotModifiedRecords
+	ViewHiddenLinks        = verify.ViewHiddenLinks
 )
 
 // MaxDifferences bounds Report.Differences.

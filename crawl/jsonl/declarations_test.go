@@ -48,7 +48,7 @@ func TestDeclarations(t *testing.T) {
 	}
 }
 
-func TestSightingHasTheLaterOfItsTimes(t *testing.T) {
+func TestNotModifiedRecordHasTheLaterOfItsTimes(t *testing.T) {
 	for lastSeenYear, expectedYear := range map[string]int{"2019": 2020, "2021": 2021} {
 		line := `{"url":"http://a.com/","fetched_at":"2020-01-01T00:00:00Z","not_modified":true,"last_seen_at":"` + lastSeenYear + `-01-01T00:00:00Z"}`
 		change, _, err := ParseLine([]byte(line), time.Now())

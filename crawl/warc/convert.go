@@ -173,15 +173,15 @@ func newChange(warcHeader header, kind crawl.Kind, now time.Time) (*crawl.Change
 	return &crawl.Change{URL: pageURL, FetchedAt: fetchedAt, Kind: kind}, crawl.ValidateFetchTime(fetchedAt, now)
 }
 
-// NewSighting returns what a revisit record states without its original: that the crawler
+// NewNotModifiedRecord returns what a revisit record states without its original: that the crawler
 // has seen the URL. It returns nil if revisit is nil, or has no valid URL and date.
-func NewSighting(revisit *Record, now time.Time) *crawl.Change {
+func NewNotModifiedRecord(revisit *Record, now time.Time) *crawl.Change {
 	if revisit == nil {
 		return nil
 	}
 	capture, _ := parseCapture(revisit) // The header is valid in any case.
-	if sighting, err := newChange(capture.header, crawl.KindNotModified, now); err == nil {
-		return sighting
+	if notModified, err := newChange(capture.header, crawl.KindNotModified, now); err == nil {
+		return notModified
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/test/reference"
 )
 
-func TestSightingsSurviveExportAndPreventExpiry(t *testing.T) {
+func TestNotModifiedRecordsSurviveExportAndPreventExpiry(t *testing.T) {
 	t.Parallel()
 	const seenURL, oldURL, newURL = "https://a.com/seen", "https://a.com/old", "https://a.com/new"
 	lines := []string{
@@ -50,7 +50,7 @@ func TestSightingsSurviveExportAndPreventExpiry(t *testing.T) {
 	imported.requireSuccess(t, "verify")
 }
 
-func TestNotModifiedResponseAndUnresolvedRevisitAreSightings(t *testing.T) {
+func TestNotModifiedResponseAndUnresolvedRevisitAreNotModifiedRecords(t *testing.T) {
 	t.Parallel()
 	gateway := startIndex(t)
 	gateway.indexLines(t, formatChangeLine("https://a.com/", 2010, `"links":[]`), formatChangeLine("https://b.com/", 2010, `"links":[]`), formatChangeLine("https://copy.example/0", 2010, `"links":[]`))

@@ -66,16 +66,16 @@ func TestExportsHaveEveryFieldOfPagesOfEverySize(t *testing.T) {
 		changes = append(changes, page)
 	}
 	gateway := startIndex(t)
-	var versions, sightings []string
+	var versions, notModifiedRecords []string
 	for _, change := range changes {
 		change.FetchedAt = fetchedAt
 		versions = append(versions, string(jsonl.AppendLine(nil, change)))
 		if change.Kind != crawl.KindDeleted {
-			sightings = append(sightings, string(jsonl.AppendLine(nil, &crawl.Change{URL: change.URL, Kind: crawl.KindNotModified, FetchedAt: fetchedAt.Add(time.Hour)})))
+			notModifiedRecords = append(notModifiedRecords, string(jsonl.AppendLine(nil, &crawl.Change{URL: change.URL, Kind: crawl.KindNotModified, FetchedAt: fetchedAt.Add(time.Hour)})))
 		}
 	}
 	gateway.indexLines(t, versions...)
-	gateway.indexLines(t, sightings...)
+	gateway.indexLines(t, notModifiedRecords...)
 
 	var expectedPages, linePages []exportedPage
 	var expectedInlinks []string

@@ -184,7 +184,7 @@ func (s *service) submitRecord(ctx context.Context, record input.Record, blocked
 		return nil
 	case isSkipped:
 		s.countSkippedRecord(record.SkipReason, response)
-		if record.Change = warc.NewSighting(record.Revisit, time.Now()); record.Change == nil {
+		if record.Change = warc.NewNotModifiedRecord(record.Revisit, time.Now()); record.Change == nil {
 			return nil
 		}
 	}

@@ -1152,7 +1152,7 @@ components:
                   rel: {type: array, items: {type: string}}
         html: {type: string}
         not_modified: {type: boolean, description: "The URL was seen unchanged, which only postpones its expiry."}
-        last_seen_at: {type: string, format: date-time, description: The time of the latest such sighting after `fetched_at`.}
+        last_seen_at: {type: string, format: date-time, description: The time of the latest such record after `fetched_at`.}
         declared_canonical_url: {type: string, description: "Resolved against the page's URL. The default is the canonical link of `html`."}
         noindex: {type: boolean, description: Also set by a robots directive in `html`.}
         metadata: {description: "Opaque, up to 4,096 bytes. A value that is not a string is kept as its JSON text."}

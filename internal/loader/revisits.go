@@ -42,8 +42,8 @@ func (r *inputReader) resolveRevisits(ctx context.Context, files []*inputFile) e
 	err = r.resolver.ReadRecords(ctx, r.budget, func(fileIndex int, record input.Record) error {
 		needsRetry[fileIndex] = needsRetry[fileIndex] || record.Revisit != nil || record.Err != nil || hasUnknownMethod(record)
 		source := recordSource{file: files[fileIndex], position: record.Position, isDeferred: true}
-		if sighting := warc.NewSighting(record.Revisit, time.Now()); sighting != nil {
-			if err := r.addRecord(ctx, source, input.Record{Change: sighting}, &line); err != nil {
+		if notModified := warc.NewNotModifiedRecord(record.Revisit, time.Now()); notModified != nil {
+			if err := r.addRecord(ctx, source, input.Record{Change: notModified}, &line); err != nil {
 				return err
 			}
 		}

@@ -67,15 +67,15 @@ func (l *link) UnmarshalJSON(text []byte) error {
 // methods must not be called concurrently.
 type Index struct {
 	pages map[string]*pageLine
-	// sightings has the latest time at which each URL was seen unchanged.
-	sightings map[string]time.Time
+	// not-modified records has the latest time at which each URL was seen unchanged.
+	notModifiedRecords map[string]time.Time
 }
 
 // AddChanges applies the changes in input, which holds JSON Lines. The result
 // depends neither on their order nor on repetitions.
 func (x *Index) AddChanges(input io.Reader) error {
 	if x.pages == nil {
-		x.pages, x.sightings = map[string]*pageLine{}, map[string]time.Time{}
+		x.pages, x.notModifiedRecords = map[string]*pageLine{}, map[string]time.Time{}
 	}
 	var mutex sync.Mutex
 	return forEachLine(input, func(line []byte) error {
@@ -98,8 +98,8 @@ func (x *Index) applyChange(page *pageLine) error {
 	if page.NotModified && page.FetchedAt.After(seenAt) {
 		seenAt = page.FetchedAt
 	}
-	if !page.Deleted && seenAt.After(x.sightings[page.URL]) {
-		x.sightings[page.URL] = seenAt
+	if !page.Deleted && seenAt.After(x.notModifiedRecords[page.URL]) {
+		x.notModifiedRecords[page.URL] = seenAt
 	}
 	if page.LastSeenAt = (time.Time{}); page.NotModified {
 		return nil

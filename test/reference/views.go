@@ -76,7 +76,7 @@ func (p *pageLine) formatValue() string {
 func (x *Index) listPages(yield func(row)) {
 	for _, page := range x.pages {
 		exported := *page
-		if seenAt := x.sightings[page.URL]; !page.Deleted && seenAt.After(page.FetchedAt) {
+		if seenAt := x.notModifiedRecords[page.URL]; !page.Deleted && seenAt.After(page.FetchedAt) {
 			exported.LastSeenAt = seenAt
 		}
 		yield(&exported)

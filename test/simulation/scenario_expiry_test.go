@@ -15,7 +15,7 @@ func prepareExpiry(c *scenario) (runRound func()) {
 		urls := m.drawURLs(len(m.urls))
 		earlierChanges, concurrentChanges := drawRecrawl(m, urls[:24]), drawRecrawl(m, urls[24:24+c.random.IntN(2)*12])
 		m.ingestChanges(earlierChanges...)
-		applySightings(m, earlierChanges)
+		applyNotModifiedRecords(m, earlierChanges)
 		m.waitForIndex()
 		isStale := map[string]bool{}
 		for url, page := range m.versions {
@@ -42,14 +42,14 @@ func prepareExpiry(c *scenario) (runRound func()) {
 			}
 		}
 		c.requireEqual("URLs that expire lists", slices.Sorted(slices.Values(expectedURLs)), slices.Sorted(slices.Values(listedURLs)))
-		if applySightings(m, concurrentChanges); len(concurrentChanges) > 0 {
+		if applyNotModifiedRecords(m, concurrentChanges); len(concurrentChanges) > 0 {
 			m.waitForIndex()
 		}
 		m.compareViews()
 	}
 }
 
-// drawRecrawl returns a new version or a sighting for each of urls.
+// drawRecrawl returns a new version or a not-modified record for each of urls.
 func drawRecrawl(m *pageModel, urls []string) []modelPage {
 	changes := m.drawVersions(urls)
 	for index, change := range changes {
@@ -60,7 +60,7 @@ func drawRecrawl(m *pageModel, urls []string) []modelPage {
 	return changes
 }
 
-func applySightings(m *pageModel, changes []modelPage) {
+func applyNotModifiedRecords(m *pageModel, changes []modelPage) {
 	for _, change := range changes {
 		if page := m.versions[change.URL]; change.NotModified && !page.Deleted {
 			page.LastSeenAt = change.FetchedAt

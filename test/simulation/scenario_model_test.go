@@ -39,7 +39,7 @@ type modelPage struct {
 type pageModel struct {
 	*scenario
 	urls []string
-	// versions has the latest version of each page, with its last sighting.
+	// versions has the latest version of each page, with its last not-modified record.
 	versions map[string]modelPage
 	// lastFetchTime increases with each change.
 	lastFetchTime time.Time
@@ -88,7 +88,7 @@ func (m *pageModel) encodePages(pages []modelPage) []byte {
 	return content.Bytes()
 }
 
-// ingestChanges returns once changes are committed. It adds their versions, and not their sightings, to the model.
+// ingestChanges returns once changes are committed. It adds their versions, and not their not-modified records, to the model.
 func (m *pageModel) ingestChanges(changes ...modelPage) {
 	m.requireProgress("ingest", func(ctx context.Context) error {
 		response, err := m.crawl.Gateway.Ingest(ctx, bytes.NewReader(m.encodePages(changes)))

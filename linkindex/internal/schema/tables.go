@@ -19,9 +19,9 @@ const (
 	// BlockTable sorts next to MetadataTable, and so shares its shard.
 	BlockTable = MetadataTable + "_blocks"
 
-	SourceColumn   = "s"
-	IndexedColumn  = "i"
-	SightingColumn = "t"
+	SourceColumn      = "s"
+	IndexedColumn     = "i"
+	NotModifiedColumn = "t"
 	// declarationColumn, in ClusterMemberTable, has only tombstones.
 	declarationColumn = "d"
 	// ValueColumn holds the values of every table but PageTable.

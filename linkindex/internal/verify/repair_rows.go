@@ -19,7 +19,7 @@ func (r *repairIteration) correctDefects(ctx context.Context, transaction client
 		switch found.View {
 		case ViewPages:
 			pageRows = append(pageRows, found.Key.Row)
-		case ViewInlinks, ViewClusterMembers, ViewRedirects, ViewHiddenLinks, ViewSightings:
+		case ViewInlinks, ViewClusterMembers, ViewRedirects, ViewHiddenLinks, ViewNotModifiedRecords:
 			cellKeys = append(cellKeys, found.Key)
 		default:
 			counterKeys = append(counterKeys, found.Key)

@@ -202,9 +202,9 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 	switch string(entry.Column) {
 	case schema.SourceColumn:
 		s.source = client.Cell{Value: entry.Value, Exists: true}
-	case schema.SightingColumn:
+	case schema.NotModifiedColumn:
 		if _, err := schema.DecodeFetchTime(entry.Value); err != nil {
-			s.reportMalformedEntry(ViewSightings, entry, err)
+			s.reportMalformedEntry(ViewNotModifiedRecords, entry, err)
 		}
 	case schema.IndexedColumn:
 		s.indexed = client.Cell{Value: entry.Value, Exists: true}

@@ -11,15 +11,15 @@ import (
 
 // The values of Difference.View.
 const (
-	ViewPages          = "pages"
-	ViewInlinks        = "inlinks"
-	ViewInlinkCounts   = "inlink_counts"
-	ViewClusterMembers = "cluster_members"
-	ViewClusterSizes   = "cluster_sizes"
-	ViewDomains        = "domains"
-	ViewRedirects      = "redirects"
-	ViewSightings      = "sightings"
-	ViewHiddenLinks    = "hidden_links"
+	ViewPages              = "pages"
+	ViewInlinks            = "inlinks"
+	ViewInlinkCounts       = "inlink_counts"
+	ViewClusterMembers     = "cluster_members"
+	ViewClusterSizes       = "cluster_sizes"
+	ViewDomains            = "domains"
+	ViewRedirects          = "redirects"
+	ViewNotModifiedRecords = "sightings"
+	ViewHiddenLinks        = "hidden_links"
 )
 
 // MaxDifferences bounds Report.Differences.

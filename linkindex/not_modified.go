@@ -13,8 +13,8 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
-// A sighting is a change of crawl.KindNotModified. The latest one of a URL is stored in
-// schema.SightingColumn, in the encoding of a page. It is independent of the page's versions, so
+// A not-modified record is a change of crawl.KindNotModified. The latest one of a URL is stored in
+// schema.NotModifiedColumn, in the encoding of a page. It is independent of the page's versions, so
 // their order of arrival does not matter, and it notifies no observer.
 
 // maxWholePagesPerRead keeps a read of the largest pages within its limit.
@@ -22,16 +22,18 @@ const maxWholePagesPerRead = client.MaxBatchReadBytes/crawl.MaxLinkBytesPerPage 
 
 func (v Version) getColumn() string {
 	if v.kind == crawl.KindNotModified {
-		return schema.SightingColumn
+		return schema.NotModifiedColumn
 	}
 	return schema.SourceColumn
 }
 
-func (v Version) hasSighting() bool { return v.kind == crawl.KindNotModified || v.sighting != nil }
+func (v Version) hasNotModifiedRecord() bool {
+	return v.kind == crawl.KindNotModified || v.notModified != nil
+}
 
-// getSighting returns the version for the LastSeenAt of v.
-func (v Version) getSighting() Version {
-	return Version{url: v.url, row: v.row, value: v.sighting, kind: crawl.KindNotModified}
+// getNotModifiedRecord returns the version for the LastSeenAt of v.
+func (v Version) getNotModifiedRecord() Version {
+	return Version{url: v.url, row: v.row, value: v.notModified, kind: crawl.KindNotModified}
 }
 
 // versionGroup is some versions of a SubmitPages call, with their indexes in it.
@@ -40,16 +42,16 @@ type versionGroup struct {
 	indexes  []int
 }
 
-// submitWithSightings is SubmitPages for versions of both columns.
-func (x *Index) submitWithSightings(ctx context.Context, versions []Version, report func([]PageResult)) {
-	var pages, sightings, combined versionGroup
-	var attachedSightings []Version
+// submitWithNotModifiedRecords is SubmitPages for versions of both columns.
+func (x *Index) submitWithNotModifiedRecords(ctx context.Context, versions []Version, report func([]PageResult)) {
+	var pages, notModifiedRecords, combined versionGroup
+	var attachedNotModifiedRecords []Version
 	for index, version := range versions {
 		group := &pages
 		if version.kind == crawl.KindNotModified {
-			group = &sightings
-		} else if version.sighting != nil {
-			group, attachedSightings = &combined, append(attachedSightings, version.getSighting())
+			group = &notModifiedRecords
+		} else if version.notModified != nil {
+			group, attachedNotModifiedRecords = &combined, append(attachedNotModifiedRecords, version.getNotModifiedRecord())
 		}
 		group.versions, group.indexes = append(group.versions, version), append(group.indexes, index)
 	}
@@ -67,8 +69,8 @@ func (x *Index) submitWithSightings(ctx context.Context, versions []Version, rep
 	var others sync.WaitGroup
 	defer others.Wait()
 	others.Go(func() { submitGroup(pages) })
-	others.Go(func() { submitGroup(sightings) })
-	x.submitColumn(ctx, attachedSightings, func(results []PageResult) {
+	others.Go(func() { submitGroup(notModifiedRecords) })
+	x.submitColumn(ctx, attachedNotModifiedRecords, func(results []PageResult) {
 		for _, result := range results {
 			attachedResults[combined.indexes[result.Index]] = result
 		}
@@ -76,14 +78,14 @@ func (x *Index) submitWithSightings(ctx context.Context, versions []Version, rep
 	submitGroup(combined)
 }
 
-// applySighting sets page.LastSeenAt if the sighting exists and is later than the page.
-func applySighting(page *crawl.Change, sighting client.Cell) error {
-	if !sighting.Exists || page.Kind == crawl.KindDeleted {
+// applyNotModifiedRecord sets page.LastSeenAt if the not-modified record exists and is later than the page.
+func applyNotModifiedRecord(page *crawl.Change, notModified client.Cell) error {
+	if !notModified.Exists || page.Kind == crawl.KindDeleted {
 		return nil
 	}
-	seenAt, err := schema.DecodeFetchTime(sighting.Value)
+	seenAt, err := schema.DecodeFetchTime(notModified.Value)
 	if err != nil {
-		return &MalformedRowError{Key: sighting.Key, Cause: err}
+		return &MalformedRowError{Key: notModified.Key, Cause: err}
 	}
 	if seenAt > page.FetchedAt.UnixNano() {
 		page.LastSeenAt = time.Unix(0, seenAt).UTC()
@@ -97,24 +99,24 @@ func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*craw
 	pages = slices.DeleteFunc(slices.Clone(pages), func(page *crawl.Change) bool { return page == nil })
 	keys := make([]client.Key, len(pages))
 	for index, page := range pages {
-		keys[index] = client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(page.URL), Column: schema.SightingColumn}
+		keys[index] = client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(page.URL), Column: schema.NotModifiedColumn}
 	}
-	sightings, err := reader.BatchGet(ctx, keys)
-	for index, sighting := range sightings {
-		err = cmp.Or(err, applySighting(pages[index], sighting))
+	notModifiedRecords, err := reader.BatchGet(ctx, keys)
+	for index, notModified := range notModifiedRecords {
+		err = cmp.Or(err, applyNotModifiedRecord(pages[index], notModified))
 	}
 	return err
 }
 
-// joinSightings decodes the indexed versions in a scan of all columns of the page table.
+// joinNotModifiedRecords decodes the indexed versions in a scan of all columns of the page table.
 // The cells of one row may come in any order, as those of a client.RowPage do.
-func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change, error] {
+func joinNotModifiedRecords(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change, error] {
 	return func(yield func(*crawl.Change, error) bool) {
-		var indexed, sighting client.Cell
+		var indexed, notModified client.Cell
 		finishRow := func() bool {
 			page, err := schema.DecodePageCell(indexed)
-			if err == nil && sighting.Row == indexed.Row {
-				err = applySighting(page, sighting)
+			if err == nil && notModified.Row == indexed.Row {
+				err = applyNotModifiedRecord(page, notModified)
 			}
 			indexed = client.Cell{}
 			return yield(page, err)
@@ -130,8 +132,8 @@ func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change,
 			switch cell.Column {
 			case schema.IndexedColumn:
 				indexed = cell
-			case schema.SightingColumn:
-				sighting = cell
+			case schema.NotModifiedColumn:
+				notModified = cell
 			}
 		}
 		if indexed.Exists {
@@ -140,9 +142,9 @@ func joinSightings(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change,
 	}
 }
 
-// readSightings returns the sighting cell for each change of page.
-func (s *changeScan) readSightings(ctx context.Context, page client.ChangePage) ([]client.Cell, error) {
-	return s.snapshot.BatchGet(ctx, listPageKeys(page, schema.SightingColumn))
+// readNotModifiedRecords returns the not-modified record cell for each change of page.
+func (s *changeScan) readNotModifiedRecords(ctx context.Context, page client.ChangePage) ([]client.Cell, error) {
+	return s.snapshot.BatchGet(ctx, listPageKeys(page, schema.NotModifiedColumn))
 }
 
 func listPageKeys(page client.ChangePage, column string) (keys []client.Key) {
@@ -152,9 +154,9 @@ func listPageKeys(page client.ChangePage, column string) (keys []client.Key) {
 	return keys
 }
 
-// visitSightings reports the pages of which only LastSeenAt has changed.
-func (s *changeScan) visitSightings(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-	sightings, err := s.readSightings(ctx, page)
+// visitNotModifiedRecords reports the pages of which only LastSeenAt has changed.
+func (s *changeScan) visitNotModifiedRecords(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+	notModifiedRecords, err := s.readNotModifiedRecords(ctx, page)
 	if err != nil {
 		return err
 	}
@@ -162,7 +164,7 @@ func (s *changeScan) visitSightings(ctx context.Context, page client.ChangePage,
 		indexedCells, err := s.snapshot.BatchGet(ctx, keys)
 		for index, indexed := range indexedCells {
 			if err == nil && indexed.Exists && indexed.Timestamp <= s.since {
-				err = s.visitPage(indexed, sightings[index], func(version *crawl.Change) error {
+				err = s.visitPage(indexed, notModifiedRecords[index], func(version *crawl.Change) error {
 					if version.LastSeenAt.IsZero() {
 						return nil
 					}
@@ -173,7 +175,7 @@ func (s *changeScan) visitSightings(ctx context.Context, page client.ChangePage,
 		if err != nil {
 			return err
 		}
-		sightings = sightings[len(keys):]
+		notModifiedRecords = notModifiedRecords[len(keys):]
 	}
 	return nil
 }
