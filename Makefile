@@ -44,7 +44,7 @@ SLOW_PACKAGE_PATTERN := /(test/(endtoend|faults|simulation)|internal/(bench|cli|
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-race check-race lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -67,6 +67,9 @@ test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 
 check-race: ## Run the tests of the core packages with the race detector.
 	GO="$(GO)" tools/race.sh $(RACE_PACKAGES)
+
+check-invariants: ## Run the tests of the engine and the store with the checks behind the build tag "invariants".
+	$(GO) test -tags invariants $(TEST_FLAGS) ./internal/lsm/... ./internal/mvcc ./internal/store/... ./test/protocol ./test/replication/sharding
 
 check-links: $(VENV)/installed ## Compare link extraction with Python libraries on the WARC files in CUTWATER_CORPUS_DIR.
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"

@@ -8,11 +8,18 @@
 // Enabled is a constant, so other builds do not evaluate the arguments.
 package invariants
 
-import "fmt"
+import (
+	"fmt"
+)
 
 // Check panics unless condition holds.
 func Check(condition bool, format string, arguments ...any) {
 	if !condition {
-		panic("invariant violated: " + fmt.Sprintf(format, arguments...))
+		Fail(format, arguments...)
 	}
+}
+
+// Fail panics. A check of each key uses it, since the arguments of Check are allocated in any case.
+func Fail(format string, arguments ...any) {
+	panic("invariant violated: " + fmt.Sprintf(format, arguments...))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
@@ -22,20 +23,27 @@ func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit
 
 // WriteFlush is the first half of Flush, and does not change the tree.
 func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (table.Runs, error) {
-	view := t.OpenView()
-	defer view.Close()
-	frozen := View{Schema: view.Schema, memtables: view.memtables[:int(mark)-t.flushedCount]}
-	writer := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, view.Partitions, lower)
-	if err := frozen.Visit(IteratorOptions{}, writer.AddEntry); err != nil {
+	writer := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, t.GetPartitions(), lower)
+	if err := t.getFrozenView(mark).Visit(IteratorOptions{}, writer.AddEntry); err != nil {
 		writer.Abort()
 		return nil, err
 	}
 	return writer.FinishFlush(upper)
 }
 
+// getFrozenView returns the unflushed entries up to mark. It is not closed.
+func (t *Tree) getFrozenView(mark Mark) *View {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return &View{Schema: &t.Directory.Options.Schema, memtables: t.memtables[:int(mark)-t.flushedCount]}
+}
+
 // InstallFlush replaces the memtables up to mark by flushed, whose references it takes over. Those
 // runs must have the same entries, and each must be within one of the current partitions.
 func (t *Tree) InstallFlush(mark Mark, flushed table.Runs, commit Commit) error {
+	if invariants.Enabled {
+		t.checkFlush(mark, flushed)
+	}
 	return t.switchPartitions(t.GetPartitions().AddRuns(flushed), flushed, int(mark)-t.flushedCount, commit)
 }
 

@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/memtable"
 	"github.com/cutwater/cutwater/internal/lsm/table"
@@ -44,6 +45,9 @@ type Tree struct {
 // NewTree returns a tree that starts with partitions, which it retains.
 func (d *Directory) NewTree(partitions Partitions) *Tree {
 	defer d.changeCount.Add(1)
+	if invariants.Enabled {
+		checkPartitions(&d.Options.Schema, partitions)
+	}
 	first := newVersion(partitions)
 	d.treeBytes.Add(first.status.DiskBytes)
 	return &Tree{Directory: d, memtables: []*memtable.Table{{}}, version: first}
@@ -122,6 +126,9 @@ type Mark int
 
 // Freeze marks the present end of the entries, all of which must be published.
 func (t *Tree) Freeze() Mark {
+	if invariants.Enabled {
+		invariants.Check(!t.builder.HasNewEntries(), "Freeze would drop entries that are not published")
+	}
 	t.builder = memtable.Builder{ExpectsReads: t.builder.ExpectsReads}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -196,6 +203,9 @@ func (t *Tree) switchPartitions(partitions Partitions, added table.Runs, flushed
 }
 
 func (t *Tree) setPartitions(partitions Partitions, flushedCount int) {
+	if invariants.Enabled {
+		checkPartitions(&t.Directory.Options.Schema, partitions)
+	}
 	next := newVersion(partitions)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -76,11 +76,15 @@ func TestNewestVersionIsReadFromOneRunAndThenFromCache(t *testing.T) {
 	t.Parallel()
 	const runCount = 10
 	f, readCount := openVersionFixture(t)
-	tree := f.Directory.NewTree(nil)
+	var runs table.Runs
 	for timestamp := 1; timestamp <= runCount; timestamp++ {
+		tree := f.Directory.NewTree(nil)
 		lsmtest.AddKeys(tree, encodeVersion("a", timestamp))
-		f.FlushTree(tree)
+		flushed, err := tree.WriteFlush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lsmtest.HighestKey)
+		require.NoError(t, err)
+		runs = append(runs, flushed...)
 	}
+	tree := f.Directory.NewTree(lsm.Partitions{{Runs: runs}})
 	// The first read needs a section index and a data block.
 	for _, expectedReadCount := range []int{2, 0} {
 		*readCount = 0

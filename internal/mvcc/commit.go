@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -35,6 +36,9 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 		for mutation := range Mutations(mutations).All() {
 			versionType := versionTypes[mutation.Operation]
 			w.key = appendVersion(appendColumn(w.key[:rowPrefixLength], versionType.family, mutation.Column), timestamp, versionType.kind)
+			if invariants.Enabled {
+				checkDataKey(w.key)
+			}
 			// Mutations ascend by column, and keys first by family.
 			if isFirstKey || versionType.family < lastFamily {
 				w.Tree.Add(w.key, mutation.Value)

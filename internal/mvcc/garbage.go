@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 )
@@ -18,13 +19,17 @@ import (
 // The result does not depend on which earlier collections the view has been through,
 // so replicas that collect at different times can still be compared.
 func NewGarbageFilter(safePoint uint64) compaction.Filter {
-	return func(view *lsm.View, emit lsm.Visitor) error {
+	filter := func(view *lsm.View, emit lsm.Visitor) error {
 		c := &collector{safePoint: safePoint, emit: emit, referenced: map[string]struct{}{}}
 		if err := view.Visit(lsm.IteratorOptions{}, c.visitEntry); err != nil {
 			return err
 		}
 		return c.finishColumn()
 	}
+	if invariants.Enabled {
+		return newCheckedFilter(filter, safePoint)
+	}
+	return filter
 }
 
 // IsOutcomeBelow reports whether key is the outcome record of a transaction that started

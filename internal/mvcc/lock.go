@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -83,7 +84,12 @@ func (l *Lock) Partition(start, end []byte) (inside, outside *Lock) {
 type LockTable map[uint64][]*Lock
 
 // Add adds a lock, whose rows the transaction must not hold already.
-func (t LockTable) Add(lock *Lock) { t[lock.StartTimestamp] = append(t[lock.StartTimestamp], lock) }
+func (t LockTable) Add(lock *Lock) {
+	if invariants.Enabled {
+		t.checkDisjoint(lock)
+	}
+	t[lock.StartTimestamp] = append(t[lock.StartTimestamp], lock)
+}
 
 func (t LockTable) set(startTimestamp uint64, locks []*Lock) {
 	if len(locks) == 0 {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -48,12 +49,12 @@ type Writer struct {
 // NewWriter returns a writer with the locks and notifications of a checkpoint.
 func NewWriter(tree *lsm.Tree, checkpoint *pb.Checkpoint) *Writer {
 	w := &Writer{Tree: tree, Locks: LockTable{}, notificationKeys: map[string]struct{}{}}
-	w.Absorb(checkpoint)
+	w.MergeCheckpoint(checkpoint)
 	return w
 }
 
-// Absorb adds the locks and notifications of a checkpoint of other rows.
-func (w *Writer) Absorb(checkpoint *pb.Checkpoint) {
+// MergeCheckpoint adds the locks and notifications of a checkpoint of other rows.
+func (w *Writer) MergeCheckpoint(checkpoint *pb.Checkpoint) {
 	for _, record := range checkpoint.GetLocks() {
 		w.Locks.Add(NewLock(record))
 	}
@@ -109,6 +110,9 @@ func (w *Writer) RemoveNotifications(observer string) {
 // Maintain adds the rollups of a command, and removes its notifications.
 func (w *Writer) Maintain(command *pb.MaintenanceCommand) {
 	for _, rollup := range command.Rollups {
+		if invariants.Enabled {
+			checkDataKey(rollup.Key)
+		}
 		w.Tree.Add(rollup.Key, rollup.Value)
 	}
 	for _, key := range command.ClearedNotificationKeys {
@@ -146,6 +150,9 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 
 func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, versionKind kind) {
 	w.key = appendVersion(appendColumn(w.key, family, mutation.Column), timestamp, versionKind)
+	if invariants.Enabled {
+		checkDataKey(w.key)
+	}
 	w.Tree.Add(w.key, mutation.Value)
 }
 

@@ -190,3 +190,10 @@ func FinishTransfer(t require.TestingT, sender *transfer.Sender, receiver *trans
 	require.NoError(t, err)
 	return partitions
 }
+
+// RequireViolation expects action to violate the invariant whose message contains expectedMessage.
+func RequireViolation(t *testing.T, expectedMessage string, action func()) {
+	t.Helper()
+	defer func() { require.Regexp(t, "^invariant violated: .*"+expectedMessage, recover()) }()
+	action()
+}

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/crlib/crbytes"
+
+	"github.com/cutwater/cutwater/internal/invariants"
 )
 
 // SeekTarget selects the keys [Key, Upper). A nil Upper is no bound.
@@ -149,6 +151,10 @@ func (m *Merger) GetWinningCursor() Cursor { return m.inputs[m.GetWinnerIndex()]
 
 // Advance moves from an entry to the next, which has a greater key unless KeepsDuplicates is set.
 func (m *Merger) Advance() {
+	if invariants.Enabled {
+		m.checkDuplicates()
+		defer m.checkOrder(bytes.Clone(m.Key))
+	}
 	nodes := m.nodes
 	for winner := nodes[0]; ; {
 		index := winner.getInputIndex()

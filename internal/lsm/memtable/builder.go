@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/crlib/crbytes"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -24,6 +25,8 @@ type Builder struct {
 	shortSequences []*sortedRun
 	// lastKey is that of sequence, or empty after AddNext.
 	lastKey []byte
+	// checkedKey is the last key, if invariants are enabled.
+	checkedKey []byte
 	// timestamps covers sequence.
 	timestamps kv.TimestampRange
 }
@@ -41,6 +44,9 @@ func (b *Builder) Add(schema *kv.Schema, key, value []byte) {
 // AddNext is a faster Add for a key that is known to be above the last one, and to share at
 // least its first sharedLength bytes with that.
 func (b *Builder) AddNext(schema *kv.Schema, key []byte, sharedLength int, value []byte) {
+	if invariants.Enabled {
+		checkNextKey(b.checkedKey, key, sharedLength)
+	}
 	b.lastKey = b.lastKey[:0]
 	b.extendSequence(schema, key, sharedLength, value)
 }
@@ -56,6 +62,9 @@ func (b *Builder) getFanIn() int64 {
 }
 
 func (b *Builder) extendSequence(schema *kv.Schema, key []byte, sharedLength int, value []byte) {
+	if invariants.Enabled {
+		b.checkedKey = append(b.checkedKey[:0], key...)
+	}
 	if maxLength := kv.MaxEntryHeaderBytes + len(key) + len(value); len(b.chunks) == 0 || b.usedBytes+maxLength > len(b.chunks[len(b.chunks)-1]) {
 		b.addChunk(maxLength)
 	}

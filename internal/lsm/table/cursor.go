@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"slices"
-	"sort"
 	"sync"
 
 	"github.com/cutwater/cutwater/internal/lsm/kv"
@@ -90,7 +89,7 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	if target.Group != nil && !c.index.filter.mayContain(target.GroupHash) {
 		return false
 	}
-	block := sort.Search(c.index.countBlocks()-1, func(block int) bool { return bytes.Compare(c.index.getSeparator(block+1), key) > 0 })
+	block := c.index.findBlock(key)
 	for matchedLength, hasBlock := 0, c.enterBlock(block); hasBlock && c.Advance(); {
 		var isBelow bool
 		if matchedLength, isBelow = c.CompareWithTarget(key, matchedLength); isBelow {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -175,6 +176,9 @@ func (d *Directory) openFile(number uint64) (f *File, err error) {
 // releaseFile deletes in the background: the last reference may be a query's, and
 // unlinking a large file takes long.
 func (d *Directory) releaseFile(f *File) {
+	if invariants.Enabled {
+		f.checkReferenced()
+	}
 	if f.referenceCount.Add(-1) > 0 {
 		return
 	}

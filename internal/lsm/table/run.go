@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -28,6 +29,9 @@ type Runs []*Run
 // Retain adds a reference to each file, and returns r.
 func (r Runs) Retain() Runs {
 	for _, run := range r {
+		if invariants.Enabled {
+			run.File.checkReferenced()
+		}
 		run.File.referenceCount.Add(1)
 	}
 	return r

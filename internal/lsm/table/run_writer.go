@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -26,6 +27,9 @@ func (d *Directory) NewRunWriter(ctx context.Context, policy WritePolicy, collec
 func (w *RunWriter) EndRun(lower, upper []byte) {
 	written := kv.Summary{Total: w.summary.Total.Add(w.usage), Uncollected: w.summary.Uncollected}
 	if added := written.Subtract(w.Ended); added.Total.KeyCount > 0 {
+		if invariants.Enabled {
+			w.checkRunBounds(lower, upper)
+		}
 		w.Descriptors, w.Ended = append(w.Descriptors, RunDescriptor{w.number, lower, upper, added}), written
 	}
 }

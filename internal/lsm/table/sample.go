@@ -69,7 +69,7 @@ func (f *File) findBlockExtent(key []byte) (start, end int64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	block := sort.Search(index.countBlocks()-1, func(block int) bool { return bytes.Compare(index.getSeparator(block+1), key) > 0 })
+	block := index.findBlock(key)
 	blockStart, blockEnd := index.getBlockExtent(block)
 	return s.offset + int64(blockStart), s.offset + int64(blockEnd), nil
 }

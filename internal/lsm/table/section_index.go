@@ -1,7 +1,9 @@
 package table
 
 import (
+	"bytes"
 	"encoding/binary"
+	"sort"
 )
 
 // sectionIndex is the payload of a section index block.
@@ -35,4 +37,9 @@ func (x *sectionIndex) getBlockExtent(block int) (start, end int) { return x.get
 func (x *sectionIndex) getSeparator(block int) []byte {
 	start, end := x.getExtent(block, 4)
 	return x.separators[start:end]
+}
+
+// findBlock returns the last block that starts at or below key, or the first.
+func (x *sectionIndex) findBlock(key []byte) int {
+	return sort.Search(x.countBlocks()-1, func(block int) bool { return bytes.Compare(x.getSeparator(block+1), key) > 0 })
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -65,6 +66,8 @@ type Writer struct {
 	maxTimestamp           uint64
 
 	fileIndex []byte
+	// added is kept only if invariants are enabled.
+	added addedEntries
 }
 
 // CreateFile starts a run whose keys have been collected up to collectedTimestamp,
@@ -83,6 +86,9 @@ func (w *Writer) Add(key, value []byte) error {
 	sharedLength := crbytes.CommonPrefix(w.lastKey, key)
 	if !kv.IsAscending(w.lastKey, key, sharedLength) {
 		return fmt.Errorf("key %q is not above key %q", key, w.lastKey)
+	}
+	if invariants.Enabled {
+		w.added.recordEntry(key, value)
 	}
 	options := &w.directory.Options
 	if len(w.block) > 0 && len(w.block)+len(value) > w.blockBytes {
@@ -193,7 +199,11 @@ func (w *Writer) Finish(lower, upper []byte) (Runs, error) {
 		return nil, fmt.Errorf("write %s: %w", w.directory.GetPath(w.number), w.err)
 	}
 	defer w.setCountedBytes(0)
-	return w.directory.OpenRuns([]RunDescriptor{{FileNumber: w.number, Lower: lower, Upper: upper, Summary: w.summary}})
+	runs, err := w.directory.OpenRuns([]RunDescriptor{{FileNumber: w.number, Lower: lower, Upper: upper, Summary: w.summary}})
+	if invariants.Enabled && err == nil {
+		w.added.checkFile(runs[0].File)
+	}
+	return runs, err
 }
 
 // Abort discards the file.

@@ -74,7 +74,7 @@ func (a *applier) mergeRightShard(command *pb.MergeCommand) error {
 	if err := s.Engine.Catalog.ReadRecord(right.ID.Group, storage.RecordCheckpoint, &stored); err != nil {
 		return err
 	}
-	a.writer.Absorb(&stored)
+	a.writer.MergeCheckpoint(&stored)
 	rightState, state := stored.State, a.state
 	a.mergeObservers(rightState, command.UpgradesColumns)
 	state.Gaps = slices.Concat(state.Gaps, rightState.Gaps)

@@ -20,7 +20,7 @@ func TestRollupBelowSafePointIsNotApplied(t *testing.T) {
 	require.NoError(t, err)
 	tree := directory.NewTree(nil)
 	a := &applier{Replica: &Replica{writer: mvcc.NewWriter(tree, nil)}, state: &pb.ShardState{SafePoint: 200}}
-	command := &pb.MaintenanceCommand{ReadTimestamp: 199, Rollups: []*pb.KeyValue{{Key: []byte("key of a rollup")}}}
+	command := &pb.MaintenanceCommand{ReadTimestamp: 199, Rollups: []*pb.KeyValue{{Key: []byte("drow\x00ncolumn\x00\xff\xff\xff\xff\xff\xff\xff\xfe\x00")}}}
 	var failure *pb.Failure
 	require.ErrorAs(t, a.applyMaintenance(command), &failure)
 	require.Equal(t, pb.Failure_TOO_OLD, failure.Code)

@@ -1,0 +1,112 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+
+	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+// checkDataKey panics unless key has the layout of the package comment.
+func checkDataKey(key dataKey) {
+	isValid := len(key) > versionLength && Keyspace(key[0]) == KeyspaceData && bytes.Count(key.getColumnPrefix(), []byte{0}) == 2 && key[len(key)-versionLength-1] == 0
+	if !isValid || key.getKind() > kindReference || key.getKind().isCounter() != (key.getFamily() == FamilyCounter) {
+		invariants.Fail("data key %q is malformed", []byte(key))
+	}
+}
+
+// checkDisjoint panics if the transaction of added already holds one of its rows.
+func (t LockTable) checkDisjoint(added *Lock) {
+	isHeld := map[string]bool{}
+	for _, lock := range t[added.StartTimestamp] {
+		if lock.Overlaps(added.FirstRow, GetSuccessor(added.LastRow)) {
+			for row := range lock.Rows.All() {
+				isHeld[string(row)] = true
+			}
+		}
+	}
+	for row := range added.Rows.All() {
+		if isHeld[string(row)] {
+			invariants.Fail("transaction %d locks row %q twice", added.StartTimestamp, row)
+		}
+	}
+}
+
+// newCheckedFilter returns a filter that panics if filter changes the result of a read at or
+// above safePoint.
+func newCheckedFilter(filter compaction.Filter, safePoint uint64) compaction.Filter {
+	return func(view *lsm.View, emit lsm.Visitor) error {
+		input, output := newReadableDigest(safePoint), newReadableDigest(safePoint)
+		err := filter(view, func(key, value []byte) error { return cmp.Or(output.visitEntry(key, value), emit(key, value)) })
+		uncounted := *view
+		uncounted.Visited = nil
+		if err == nil && uncounted.Visit(lsm.IteratorOptions{}, input.visitEntry) == nil {
+			invariants.Check(input.finishColumn() == output.finishColumn(), "a collection changes what is readable at its safe point %d", safePoint)
+		}
+		return err
+	}
+}
+
+// readableDigest hashes what reads at or above a safe point can find in a sequence of entries.
+type readableDigest struct {
+	safePoint uint64
+	digest    kv.Digest
+	// isReferenced has the keys to which readable references point.
+	isReferenced map[string]bool
+
+	// column is the prefix of the last key at or below the safe point. Its older keys are hidden
+	// once isComplete is set, and sum is its value if it is a counter.
+	column     []byte
+	isComplete bool
+	sum        Vector
+}
+
+func newReadableDigest(safePoint uint64) *readableDigest {
+	return &readableDigest{safePoint: safePoint, isReferenced: map[string]bool{}}
+}
+
+func (d *readableDigest) visitEntry(key, value []byte) error {
+	if d.recordVersion(key, value) {
+		d.digest.AddEntry(key, value)
+		if dataKey(key).getKind() == kindReference {
+			d.isReferenced[string(Reference(value).encodeKey(key))] = true
+		}
+	} else if d.isReferenced[string(key)] {
+		d.digest.AddEntry(key, value)
+	}
+	return nil
+}
+
+// recordVersion updates the column, and reports whether a read can return the version by itself.
+func (d *readableDigest) recordVersion(key dataKey, value []byte) (isReadable bool) {
+	if key.getTimestamp() > d.safePoint {
+		return true
+	} else if key.getFamily() == familyOutcome {
+		return key.getTimestamp() == d.safePoint || binary.BigEndian.Uint64(value) > d.safePoint
+	}
+	if !bytes.Equal(key.getColumnPrefix(), d.column) {
+		d.finishColumn()
+		d.column, d.isComplete = append(d.column[:0], key.getColumnPrefix()...), false
+	}
+	if d.isComplete {
+		return false
+	}
+	if d.isComplete = key.getKind() != kindDelta; key.getKind().isCounter() {
+		d.sum = d.sum.AddEncoded(value)
+		return false
+	}
+	return key.getKind() != kindTombstone
+}
+
+// finishColumn adds a counter's sum unless it is zero, and returns the digest so far.
+func (d *readableDigest) finishColumn() kv.Digest {
+	if encoded := d.sum.AppendEncoded(nil); len(encoded) > 0 {
+		d.digest.AddEntry(d.column, encoded)
+	}
+	d.sum = nil
+	return d.digest
+}
