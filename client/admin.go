@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -130,11 +130,11 @@ type ReplicaMismatch struct {
 // the shards whose replicas differ. It fails with ErrUnavailable if a replica cannot
 // be reached.
 func (c *Client) CompareReplicas(ctx context.Context) ([]ReplicaMismatch, error) {
-	boundaries, err := c.listBoundaries(ctx, nil, mvcc.MaxRow)
+	boundaries, err := c.listBoundaries(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
 		return nil, err
 	}
-	starts, ends := slices.Concat([][]byte{{}}, boundaries), append(boundaries, mvcc.MaxRow)
+	starts, ends := slices.Concat([][]byte{{}}, boundaries), append(boundaries, rowcodec.MaxRow)
 	mismatches := make([][]ReplicaMismatch, len(starts))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(c.CountStores()/storesPerChecksum + 1)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -60,7 +60,7 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 
 // ListStores returns the stores that may have notifications to claim.
 func (c *Client) ListStores(ctx context.Context) ([]StoreID, error) {
-	if err := c.router.Refresh(ctx, mvcc.MaxRow); err != nil {
+	if err := c.router.Refresh(ctx, rowcodec.MaxRow); err != nil {
 		return nil, err
 	}
 	var storeIDs []StoreID

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -20,13 +20,13 @@ var ErrMalformedBackup = errors.New("malformed backup data")
 
 // ListBackupCursors cuts all tables into ranges, at the present shard boundaries.
 func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
-	boundaries, err := c.listBoundaries(ctx, nil, mvcc.MaxRow)
+	boundaries, err := c.listBoundaries(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
 		return nil, err
 	}
 	var cursors [][]byte
 	var start []byte
-	for _, end := range append(boundaries, mvcc.MaxRow) {
+	for _, end := range append(boundaries, rowcodec.MaxRow) {
 		cursors, start = append(cursors, pb.MustMarshal(&pb.BackupCursor{Start: start, End: end})), end
 	}
 	return cursors, nil
@@ -35,7 +35,7 @@ func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
 // CutBackupRange is CutRange across tables: rows and the results have no Table, and their
 // bounds are opaque. The zero Range is all tables.
 func (c *Client) CutBackupRange(ctx context.Context, rows Range, maxPiecesPerShard int) ([]SizedRange, error) {
-	end := cmp.Or(rows.End, string(mvcc.MaxRow))
+	end := cmp.Or(rows.End, string(rowcodec.MaxRow))
 	pieces, err := c.cutSpan(ctx, []byte(rows.Start), []byte(end), maxPiecesPerShard)
 	ranges := make([]SizedRange, len(pieces))
 	for index, piece := range slices.Backward(pieces) {
@@ -60,7 +60,7 @@ func EncodeBackupCursor(rows Range) []byte {
 // Any other change was processed before the first pass ended, and so before the snapshot.
 func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snapshot Timestamp) (chunk, nextCursor []byte, err error) {
 	var remaining pb.BackupCursor
-	if err := remaining.UnmarshalVT(cursor); err != nil || bytes.Compare(remaining.Start, remaining.End) >= 0 || bytes.Compare(remaining.End, mvcc.MaxRow) > 0 {
+	if err := remaining.UnmarshalVT(cursor); err != nil || bytes.Compare(remaining.Start, remaining.End) >= 0 || bytes.Compare(remaining.End, rowcodec.MaxRow) > 0 {
 		return nil, nil, fmt.Errorf("%w: cursor %.100q is not a range of rows", ErrMalformedBackup, cursor)
 	}
 	if _, err := c.checkAllocated(ctx, max(since, snapshot)); err != nil {

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // writeBuffer holds a transaction's writes. Writing only appends; the writes are
@@ -91,16 +91,16 @@ type write struct {
 	valueLength  uint32
 	rowLength    uint16
 	columnLength uint8
-	operation    mvcc.Operation
+	operation    rowcodec.Operation
 }
 
 func (b *writeBuffer) getRow(w write) []byte {
 	return b.arena[w.offset : w.offset+uint32(w.rowLength)]
 }
 
-func (b *writeBuffer) getMutation(w write) mvcc.Mutation {
+func (b *writeBuffer) getMutation(w write) rowcodec.Mutation {
 	rest := b.arena[w.offset+uint32(w.rowLength):]
-	return mvcc.Mutation{Operation: w.operation, Column: rest[:w.columnLength], Value: rest[w.columnLength:][:w.valueLength]}
+	return rowcodec.Mutation{Operation: w.operation, Column: rest[:w.columnLength], Value: rest[w.columnLength:][:w.valueLength]}
 }
 
 func (b *writeBuffer) compareTargets(first, second write) int {
@@ -116,7 +116,7 @@ func (b *writeBuffer) hasSameTarget(first, second write) bool {
 	return first.rowLength == second.rowLength && b.compareTargets(first, second) == 0
 }
 
-func (b *writeBuffer) appendWrite(operation mvcc.Operation, key Key, value []byte) {
+func (b *writeBuffer) appendWrite(operation rowcodec.Operation, key Key, value []byte) {
 	if b.err == nil {
 		b.err = key.validate()
 	}
@@ -158,12 +158,12 @@ func (b *writeBuffer) hasRead(cell Cell) bool {
 	return len(cell.Value) > 0 && b.readVersions[&cell.Value[0]] == readVersion{cell.Key, cell.Timestamp, len(cell.Value)}
 }
 
-func (b *writeBuffer) appendCopy(key Key, reference mvcc.Reference, value []byte) {
+func (b *writeBuffer) appendCopy(key Key, reference rowcodec.Reference, value []byte) {
 	if b.copiedValues == nil {
 		b.copiedValues = map[uint32][]byte{}
 	}
 	b.copiedValues[uint32(len(b.arena))] = value
-	b.appendWrite(mvcc.OperationCopy, key, reference)
+	b.appendWrite(rowcodec.OperationCopy, key, reference)
 }
 
 // sortWrites keeps the last set or delete of each cell, and one sum for each counter.
@@ -172,7 +172,7 @@ func (b *writeBuffer) sortWrites(visit func(write)) {
 	combined := slices.Grow(b.spareWrites[:0], len(b.writes))
 	// last is the newest write of its target so far. sum has the older deltas.
 	var last write
-	var sum mvcc.Vector
+	var sum rowcodec.Vector
 	endTarget := func() {
 		if len(sum) > 0 {
 			address := b.arena[last.offset:][:int(last.rowLength)+int(last.columnLength)]
@@ -180,7 +180,7 @@ func (b *writeBuffer) sortWrites(visit func(write)) {
 			b.arena = sum.AppendEncoded(append(b.arena, address...))
 			sum, last.valueLength = sum[:0], uint32(len(b.arena)-len(address))-last.offset
 		}
-		if last.rowLength > 0 && (last.operation != mvcc.OperationAdd || last.valueLength > 0) {
+		if last.rowLength > 0 && (last.operation != rowcodec.OperationAdd || last.valueLength > 0) {
 			combined = append(combined, last)
 			visit(last)
 		}
@@ -188,7 +188,7 @@ func (b *writeBuffer) sortWrites(visit func(write)) {
 	b.visitSorted(func(w write) {
 		if !b.hasSameTarget(last, w) {
 			endTarget()
-		} else if w.operation == mvcc.OperationAdd {
+		} else if w.operation == rowcodec.OperationAdd {
 			sum = sum.AddEncoded(b.getMutation(last).Value)
 		}
 		last = w

@@ -11,12 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 func TestVisitSortedMatchesStableSort(t *testing.T) {
 	anyRow := rapid.StringMatching(`(a{12}|a{13}|a{14}|a{30})?[\x00ab]{0,3}`)
-	anyOperation := rapid.SampledFrom([]mvcc.Operation{mvcc.OperationSet, mvcc.OperationDelete, mvcc.OperationAdd})
+	anyOperation := rapid.SampledFrom([]rowcodec.Operation{rowcodec.OperationSet, rowcodec.OperationDelete, rowcodec.OperationAdd})
 	rapid.Check(t, func(t *rapid.T) {
 		var buffer writeBuffer
 		for _, row := range rapid.SliceOfN(anyRow, 1, 200).Draw(t, "rows") {
@@ -38,13 +38,13 @@ func TestVisitSortedMatchesStableSort(t *testing.T) {
 func TestWritesSurviveTheMoveToARecycledLargeBuffer(t *testing.T) {
 	for round := range 3 {
 		buffer, value := new(writeBuffer), bytes.Repeat([]byte{byte(round)}, 1000)
-		var expected mvcc.Batch
+		var expected rowcodec.Batch
 		var previousRow []byte
 		const rowCount = 1000
 		for index := range rowCount {
-			buffer.appendWrite(mvcc.OperationSet, Key{Table: "t", Row: fmt.Sprintf("%04d", rowCount-1-index), Column: "c"}, value)
+			buffer.appendWrite(rowcodec.OperationSet, Key{Table: "t", Row: fmt.Sprintf("%04d", rowCount-1-index), Column: "c"}, value)
 			row := fmt.Appendf(nil, "t:%04d", index)
-			mutations := mvcc.Mutations(nil).Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte("c"), Value: value})
+			mutations := rowcodec.Mutations(nil).Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("c"), Value: value})
 			expected, previousRow = expected.Append(previousRow, row, mutations), row
 		}
 		encoded, err := buffer.encode()
@@ -73,7 +73,7 @@ func BenchmarkEncode(b *testing.B) {
 			for b.Loop() {
 				buffer := writeBufferPool.Get().(*writeBuffer)
 				for _, key := range keys {
-					buffer.appendWrite(mvcc.OperationSet, key, value)
+					buffer.appendWrite(rowcodec.OperationSet, key, value)
 				}
 				encoded, err := buffer.encode()
 				require.NoError(b, err)
@@ -90,8 +90,8 @@ func TestPrimariesOfLargeTransactionsAreSpreadOverWrittenCells(t *testing.T) {
 	for range 20 {
 		buffer := new(writeBuffer)
 		for index := range 200 {
-			operation := []mvcc.Operation{mvcc.OperationAdd, mvcc.OperationSet}[index%2]
-			buffer.appendWrite(operation, Key{Table: "t", Row: fmt.Sprintf("%03d", index), Column: "c"}, mvcc.Vector{1}.AppendEncoded(nil))
+			operation := []rowcodec.Operation{rowcodec.OperationAdd, rowcodec.OperationSet}[index%2]
+			buffer.appendWrite(operation, Key{Table: "t", Row: fmt.Sprintf("%03d", index), Column: "c"}, rowcodec.Vector{1}.AppendEncoded(nil))
 		}
 		encoded, err := buffer.encode()
 		require.NoError(t, err)
@@ -104,7 +104,7 @@ func TestPrimariesOfLargeTransactionsAreSpreadOverWrittenCells(t *testing.T) {
 func TestLargeArenaHasLittleUnusedCapacity(t *testing.T) {
 	buffer, value := new(writeBuffer), make([]byte, 1<<20)
 	for len(buffer.arena) < 70<<20 {
-		buffer.appendWrite(mvcc.OperationSet, Key{Table: "t", Row: "r", Column: "c"}, value)
+		buffer.appendWrite(rowcodec.OperationSet, Key{Table: "t", Row: "r", Column: "c"}, value)
 		if len(buffer.arena) > 48<<20 {
 			require.Less(t, cap(buffer.arena), len(buffer.arena)/3*4)
 		}

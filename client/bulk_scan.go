@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -51,7 +51,7 @@ func (c *Client) cutSpan(ctx context.Context, start, end []byte, maxPiecesPerSha
 }
 
 // RowPage is some consecutive whole rows, not yet decoded.
-type RowPage struct{ rows mvcc.Batch }
+type RowPage struct{ rows rowcodec.Batch }
 
 // Entry is a cell or a counter of a RowPage.
 type Entry struct {
@@ -72,7 +72,7 @@ func (e *Entry) GetKey() Key {
 func (p RowPage) All() iter.Seq[*Entry] {
 	return func(yield func(*Entry) bool) {
 		var entry Entry
-		var sum mvcc.Vector
+		var sum rowcodec.Vector
 		for rowKey, mutations := range p.rows.All() {
 			tableLength := len(entry.Table)
 			if tableLength == 0 {
@@ -82,9 +82,9 @@ func (p RowPage) All() iter.Seq[*Entry] {
 			for mutation := range mutations.All() {
 				entry.Column, entry.Value, entry.Sum = mutation.Column, mutation.Value, nil
 				switch mutation.Operation {
-				case mvcc.OperationCopy:
+				case rowcodec.OperationCopy:
 					entry.Value = mutations.FindCopiedValue(mutation)
-				case mvcc.OperationAdd:
+				case rowcodec.OperationAdd:
 					sum = sum[:0].AddEncoded(mutation.Value)
 					entry.Value, entry.Sum = nil, sum
 				}

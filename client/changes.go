@@ -6,7 +6,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -55,7 +55,7 @@ func (s *Snapshot) ScanChanges(ctx context.Context, rows Range, since Timestamp)
 // of changes continues in the next one.
 type ChangePage struct {
 	table   string
-	changes mvcc.Batch
+	changes rowcodec.Batch
 }
 
 // ScanChangePages is ScanChanges in pages of up to about 512 KiB, which other goroutines
@@ -74,7 +74,7 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 		default:
 			request := &pb.ReadRequest{SinceTimestamp: uint64(since), Timestamp: uint64(s.Timestamp()), Column: []byte(rows.Column)}
 			request.PartitionIndex, request.PartitionCount = uint32(rows.ChangePartition.Index), uint32(rows.ChangePartition.Count)
-			err = s.visitChangePages(ctx, start, end, request, func(changes mvcc.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
+			err = s.visitChangePages(ctx, start, end, request, func(changes rowcodec.Batch) bool { return yield(ChangePage{rows.Table, changes}, nil) })
 		}
 		if err != nil {
 			yield(ChangePage{}, convertError(err))
@@ -86,12 +86,12 @@ func (s *Snapshot) ScanChangePages(ctx context.Context, rows Range, since Timest
 // Change has no Row, and it, its Delta and the row are valid only until the next.
 func (p ChangePage) All() iter.Seq2[[]byte, *Change] {
 	return func(yield func([]byte, *Change) bool) {
-		var delta mvcc.Vector
+		var delta rowcodec.Vector
 		change := &Change{Key: Key{Table: p.table}}
 		for rowKey, mutations := range p.changes.All() {
 			row, hasChange := rowKey[len(p.table)+1:], false
 			for mutation := range mutations.All() {
-				write, isSameColumn := Write{Value: mutation.Value, IsDelete: mutation.Operation == mvcc.OperationDelete}, change.Column == string(mutation.Column)
+				write, isSameColumn := Write{Value: mutation.Value, IsDelete: mutation.Operation == rowcodec.OperationDelete}, change.Column == string(mutation.Column)
 				if hasChange && isSameColumn && mutation.WritesCell() {
 					change.Last = write
 					continue

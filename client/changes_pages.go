@@ -6,8 +6,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -29,7 +28,7 @@ type changePiece struct {
 	isRequested, isDone bool
 
 	// The request's goroutine sets these.
-	changes mvcc.Batch
+	changes rowcodec.Batch
 	// remainingStarts cut the rows that the page lacks into pieces.
 	remainingStarts [][]byte
 	// resumeColumn is the startColumn of the first of them.
@@ -91,7 +90,7 @@ func selectPiecesToRequest(pieces []*changePiece, pageCount int) (selected []*ch
 
 // visitChangePages passes the pages of [start, end) that are not empty to visit, in
 // order, until it returns false. It requests the next pages in parallel, in one shard too.
-func (r *reader) visitChangePages(ctx context.Context, start, end []byte, request *pb.ReadRequest, visit func(mvcc.Batch) bool) error {
+func (r *reader) visitChangePages(ctx context.Context, start, end []byte, request *pb.ReadRequest, visit func(rowcodec.Batch) bool) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -105,7 +104,7 @@ func (r *reader) visitChangePages(ctx context.Context, start, end []byte, reques
 			if err != nil {
 				return err
 			}
-			piece := &changePiece{start: start, end: routing.MinRow(shardEnd, end), isUnbounded: true}
+			piece := &changePiece{start: start, end: rowcodec.GetLesserRow(shardEnd, end), isUnbounded: true}
 			pieces, start = append(pieces, piece), piece.end
 		}
 		if len(pieces) == 0 {

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -59,7 +59,7 @@ func (c *Client) waitForDecisions(ctx context.Context, timestamp uint64) error {
 	defer cancel()
 	// The interval is empty, so this scan of changes only waits.
 	read := &pb.ReadRequest{SinceTimestamp: timestamp, Timestamp: timestamp}
-	return c.router.CallSpan(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Read{Read: read}}, nil)
+	return c.router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Read{Read: read}}, nil)
 }
 
 // raiseCheckpoints has no effect if the timeline of request has ended, which the client then knows.

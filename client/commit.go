@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -94,7 +94,7 @@ func (c *commit) prewrite(ctx context.Context) error {
 	rowKeyBytes := len(c.rows[0])
 	for index, low := 1, 0; index < len(c.rows); index++ {
 		rowKeyBytes += len(c.rows[index])
-		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes || rowKeyBytes > mvcc.MaxBatchRowBytes {
+		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes || rowKeyBytes > rowcodec.MaxBatchRowBytes {
 			call.Cuts, low, rowKeyBytes = append(call.Cuts, index), index, len(c.rows[index])
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // encodedRows is the sorted writes of a buffer as one batch. It aliases the buffer,
@@ -14,14 +14,14 @@ import (
 type encodedRows struct {
 	buffer *writeBuffer
 	rows   [][]byte
-	batch  mvcc.Batch
+	batch  rowcodec.Batch
 	// bounds[i] locates rows[i] in batch.
 	bounds []rowBound
 	// primaryIndex is a row that sets or deletes a cell, or else the first that has more
 	// than read locks. It is negative if there is no such row.
 	primaryIndex int
 	// mutations are those of the row that is being encoded.
-	mutations mvcc.Mutations
+	mutations rowcodec.Mutations
 }
 
 type rowBound struct {
@@ -49,7 +49,7 @@ func (b *writeBuffer) encode() (_ *encodedRows, err error) {
 			e.appendRow(row, writesCell)
 			row, mutationBytes, writesCell = nextRow, 0, false
 		}
-		if e.primaryIndex < 0 && w.operation != mvcc.OperationReadLock {
+		if e.primaryIndex < 0 && w.operation != rowcodec.OperationReadLock {
 			e.primaryIndex = len(e.rows)
 		}
 		mutation := b.getMutation(w)
@@ -107,8 +107,8 @@ func (e *encodedRows) countBytes(low, high int) int {
 }
 
 // buildBatch returns the batch of rows[low:high], which does not alias the buffer.
-func (e *encodedRows) buildBatch(low, high int) mvcc.Batch {
+func (e *encodedRows) buildBatch(low, high int) rowcodec.Batch {
 	first := e.bounds[low]
-	batch := mvcc.Batch(nil).Append(nil, e.rows[low], mvcc.Mutations(e.batch[first.mutationsStart:first.end]))
+	batch := rowcodec.Batch(nil).Append(nil, e.rows[low], rowcodec.Mutations(e.batch[first.mutationsStart:first.end]))
 	return append(batch, e.batch[first.end:e.bounds[high-1].end]...)
 }

@@ -7,9 +7,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -23,9 +23,9 @@ type Lock struct {
 	Primary Key
 }
 
-var operationNames = map[mvcc.Operation]string{
-	mvcc.OperationSet: "set", mvcc.OperationDelete: "delete", mvcc.OperationCopy: "copy",
-	mvcc.OperationAdd: "add", mvcc.OperationNotify: "notify", mvcc.OperationReadLock: "read",
+var operationNames = map[rowcodec.Operation]string{
+	rowcodec.OperationSet: "set", rowcodec.OperationDelete: "delete", rowcodec.OperationCopy: "copy",
+	rowcodec.OperationAdd: "add", rowcodec.OperationNotify: "notify", rowcodec.OperationReadLock: "read",
 }
 
 // Notification is a change that an observer has yet to process.
@@ -41,7 +41,7 @@ type Notification struct {
 // snapshot: each part of the range is current when it is read.
 func (c *Client) ScanLocks(ctx context.Context, rows Range) iter.Seq2[Lock, error] {
 	return inspectRows(ctx, c.router, pb.InspectRequest_LOCKS, rows, func(key Key, entry *pb.InspectedEntry) Lock {
-		return Lock{key, operationNames[mvcc.Operation(entry.Operation)], Timestamp(entry.Timestamp), decodeKey(entry.PrimaryRow, nil)}
+		return Lock{key, operationNames[rowcodec.Operation(entry.Operation)], Timestamp(entry.Timestamp), decodeKey(entry.PrimaryRow, nil)}
 	})
 }
 
@@ -80,21 +80,21 @@ func inspectRows[T any](ctx context.Context, router *routing.Router, subject pb.
 // ListSubscriptions returns the subscriptions that any shard has, by observer. Passing
 // them to Subscribe recreates them, and starts each unfinished backfill again.
 func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) {
-	shards, joined, err := c.inspectRegistrations(ctx, nil, mvcc.MaxRow)
+	shards, joined, err := c.inspectRegistrations(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
 		return nil, err
 	}
-	var removed notification.Registrations
+	var removed registration.Registrations
 	for _, shard := range shards {
-		removed = removed.Join(notification.Registrations{Columns: slices.DeleteFunc(shard.Columns, func(column *pb.ObservedColumn) bool {
-			return notification.FindColumn(joined.Columns, column.Observer) != nil
+		removed = removed.Join(registration.Registrations{Columns: slices.DeleteFunc(shard.Columns, func(column *pb.ObservedColumn) bool {
+			return registration.FindColumn(joined.Columns, column.Observer) != nil
 		})})
 	}
 	var subscriptions []Subscription
 	for _, column := range slices.Concat(joined.Columns, removed.Columns) {
 		subscription := Subscription{
 			Observer: column.Observer, Table: decodeKey(column.TablePrefix, nil).Table, Column: string(column.Column),
-			BackfillTimestamp: Timestamp(notification.GetNotificationTimestamp(column)), BackfillColumn: string(column.BackfillColumn),
+			BackfillTimestamp: Timestamp(registration.GetNotificationTimestamp(column)), BackfillColumn: string(column.BackfillColumn),
 			ThrottlesWrites: column.ThrottlesWrites, IsRemoving: joined.IsRemoved(column),
 		}
 		if subscription.BackfillTimestamp == 0 {
@@ -112,22 +112,22 @@ func (c *Client) ListSubscriptions(ctx context.Context) ([]Subscription, error) 
 
 // inspectBackfill sets IsBackfilling if a shard of the table has yet to notify all its rows,
 // which includes one that the registration has not reached. joined has all registrations.
-func (c *Client) inspectBackfill(ctx context.Context, subscription *Subscription, joined notification.Registrations) error {
+func (c *Client) inspectBackfill(ctx context.Context, subscription *Subscription, joined registration.Registrations) error {
 	start, end, err := subscription.getSpan()
 	if err != nil {
 		return err
 	}
 	shards, _, err := c.inspectRegistrations(ctx, start, end)
 	for _, shard := range shards {
-		column := notification.FindColumn(shard.Remove(joined.Removals...).Columns, subscription.Observer)
+		column := registration.FindColumn(shard.Remove(joined.Removals...).Columns, subscription.Observer)
 		subscription.IsBackfilling = subscription.IsBackfilling || column.GetBackfillTimestamp() == 0 || len(column.BackfillRow) > 0
 		// In a data directory of version 4, each call has left a backfill timestamp of its own.
 		if column != nil {
-			timestamp := max(notification.GetRegistrationTimestamp(column), notification.UnknownRegistrationTimestamp)
+			timestamp := max(registration.GetRegistrationTimestamp(column), registration.UnknownRegistrationTimestamp)
 			subscription.BackfillTimestamp = min(subscription.BackfillTimestamp, Timestamp(timestamp))
 		}
 		// A removal from a data directory of version 4 has left only the absence of the column.
-		if column == nil && notification.FindColumn(joined.Columns, subscription.Observer).GetRegistrationTimestamp() == 0 {
+		if column == nil && registration.FindColumn(joined.Columns, subscription.Observer).GetRegistrationTimestamp() == 0 {
 			subscription.IsRemoving = true
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -35,12 +35,12 @@ func (b *writeBuffer) hasCellWrite(key Key) bool {
 // applyWrite changes a stored cell into what the transaction should see.
 func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 	mutation := b.getMutation(w)
-	exists := mutation.Operation != mvcc.OperationDelete
+	exists := mutation.Operation != rowcodec.OperationDelete
 	switch mutation.Operation {
-	case mvcc.OperationAdd:
-		cell.Value = mvcc.Vector(nil).AddEncoded(cell.Value).AddEncoded(mutation.Value).AppendEncoded(nil)
+	case rowcodec.OperationAdd:
+		cell.Value = rowcodec.Vector(nil).AddEncoded(cell.Value).AddEncoded(mutation.Value).AppendEncoded(nil)
 		exists = len(cell.Value) > 0
-	case mvcc.OperationCopy:
+	case rowcodec.OperationCopy:
 		cell.Value = bytes.Clone(b.copiedValues[w.offset])
 	default:
 		cell.Value = bytes.Clone(mutation.Value)
@@ -52,7 +52,7 @@ func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 }
 
 // overlayCell applies the buffered write at address, if any, to a stored cell.
-func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) *pb.Cell {
+func (b *writeBuffer) overlayCell(family rowcodec.Family, address, stored *pb.Cell) *pb.Cell {
 	for _, w := range b.listWritesFrom(address.Row, address.Column) {
 		mutation := b.getMutation(w)
 		if !bytes.Equal(b.getRow(w), address.Row) || !bytes.Equal(mutation.Column, address.Column) {
@@ -66,7 +66,7 @@ func (b *writeBuffer) overlayCell(family mvcc.Family, address, stored *pb.Cell) 
 }
 
 // overlayScan merges the buffered writes to the addresses [start, end) into a page.
-func (b *writeBuffer) overlayScan(family mvcc.Family, start, end *pb.Cell, rows Range, stored []*pb.Cell) []*pb.Cell {
+func (b *writeBuffer) overlayScan(family rowcodec.Family, start, end *pb.Cell, rows Range, stored []*pb.Cell) []*pb.Cell {
 	var merged []*pb.Cell
 	for _, w := range b.listWritesFrom(start.Row, start.Column) {
 		mutation := b.getMutation(w)
@@ -74,7 +74,7 @@ func (b *writeBuffer) overlayScan(family mvcc.Family, start, end *pb.Cell, rows 
 		if cell.CompareAddress(end) >= 0 {
 			break
 		}
-		isSelected := string(cell.Column) == rows.Column || (rows.Column == "" && (rows.IncludesReserved || cell.Column[0] != mvcc.ReservedColumnPrefix))
+		isSelected := string(cell.Column) == rows.Column || (rows.Column == "" && (rows.IncludesReserved || cell.Column[0] != rowcodec.ReservedColumnPrefix))
 		if !isSelected || !mutation.ChangesFamily(family) {
 			continue
 		}

@@ -4,7 +4,7 @@ import (
 	"context"
 	"math"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -56,7 +56,7 @@ func (c *Client) GetRowProgress(ctx context.Context, subscription Subscription, 
 		return Progress{}, err
 	}
 	start := encodeRowKey(subscription.Table, row)
-	return c.getSpanProgress(ctx, subscription.Observer, start, mvcc.GetSuccessor(start))
+	return c.getSpanProgress(ctx, subscription.Observer, start, rowcodec.GetSuccessor(start))
 }
 
 func (c *Client) getSpanProgress(ctx context.Context, observer string, start, end []byte) (Progress, error) {
@@ -84,7 +84,7 @@ func (c *Client) getSpanProgress(ctx context.Context, observer string, start, en
 // more can commit at or below it. No later View of this client is below it.
 func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
 	stable, initialTimeline := Timestamp(math.MaxUint64), c.router.GetTimeline()
-	err := c.visitProgress(ctx, nil, mvcc.MaxRow, "", func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
+	err := c.visitProgress(ctx, nil, rowcodec.MaxRow, "", func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
 	if err != nil {
 		return 0, err
 	}

@@ -7,8 +7,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,7 +42,7 @@ func (r *reader) Sum(ctx context.Context, key Key) (Counter, error) {
 
 // BatchGet returns a cell for each key, in the same order.
 func (r *reader) BatchGet(ctx context.Context, keys []Key) ([]Cell, error) {
-	return getAll(ctx, r, keys, mvcc.FamilyCell, 0, func(key Key, stored *pb.Cell) Cell {
+	return getAll(ctx, r, keys, rowcodec.FamilyCell, 0, func(key Key, stored *pb.Cell) Cell {
 		cell := newCell(key, stored)
 		if r.writes != nil && cell.Timestamp != 0 && cell.OriginalTimestamp == 0 {
 			r.writes.recordRead(cell)
@@ -56,7 +56,7 @@ func (r *reader) BatchGetPrefixes(ctx context.Context, keys []Key, maxValueBytes
 	if maxValueBytes <= 0 {
 		return nil, fmt.Errorf("maxValueBytes is %d, expected a positive number", maxValueBytes)
 	}
-	return getAll(ctx, r, keys, mvcc.FamilyCell, uint32(min(maxValueBytes, MaxRowWriteBytes)), func(key Key, stored *pb.Cell) Cell {
+	return getAll(ctx, r, keys, rowcodec.FamilyCell, uint32(min(maxValueBytes, MaxRowWriteBytes)), func(key Key, stored *pb.Cell) Cell {
 		// The store has not cut the transaction's own writes.
 		stored.Value = stored.Value[:min(len(stored.Value), maxValueBytes)]
 		return newCell(key, stored)
@@ -65,17 +65,17 @@ func (r *reader) BatchGetPrefixes(ctx context.Context, keys []Key, maxValueBytes
 
 // BatchSum returns a counter for each key, in the same order.
 func (r *reader) BatchSum(ctx context.Context, keys []Key) ([]Counter, error) {
-	return getAll(ctx, r, keys, mvcc.FamilyCounter, 0, newCounter)
+	return getAll(ctx, r, keys, rowcodec.FamilyCounter, 0, newCounter)
 }
 
 // Scan yields the existing cells of a range, by row and then by column.
 func (r *reader) Scan(ctx context.Context, rows Range) iter.Seq2[Cell, error] {
-	return scanAll(ctx, r, rows, mvcc.FamilyCell, nil, newCell)
+	return scanAll(ctx, r, rows, rowcodec.FamilyCell, nil, newCell)
 }
 
 // ScanCounters yields the counters of a range that are not all zero.
 func (r *reader) ScanCounters(ctx context.Context, rows Range) iter.Seq2[Counter, error] {
-	return scanAll(ctx, r, rows, mvcc.FamilyCounter, nil, newCounter)
+	return scanAll(ctx, r, rows, rowcodec.FamilyCounter, nil, newCounter)
 }
 
 // SumAndScan returns the counter in sumColumn of the row rows.Start, and the cells
@@ -87,7 +87,7 @@ func (r *reader) SumAndScan(ctx context.Context, sumColumn string, rows Range) (
 	}
 	sum := &pendingSum{column: []byte(sumColumn)}
 	var cells []Cell
-	for cell, err := range scanAll(ctx, r, rows, mvcc.FamilyCell, sum, newCell) {
+	for cell, err := range scanAll(ctx, r, rows, rowcodec.FamilyCell, sum, newCell) {
 		if err != nil {
 			return Counter{}, nil, err
 		}
@@ -124,7 +124,7 @@ func newCell(key Key, stored *pb.Cell) Cell {
 }
 
 func newCounter(key Key, stored *pb.Cell) Counter {
-	return Counter{Key: key, Values: mvcc.Vector(nil).AddEncoded(stored.Value)}
+	return Counter{Key: key, Values: rowcodec.Vector(nil).AddEncoded(stored.Value)}
 }
 
 func getFirst[T any](results []T, err error) (first T, _ error) {
@@ -134,10 +134,10 @@ func getFirst[T any](results []T, err error) (first T, _ error) {
 	return results[0], nil
 }
 
-func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Family, maxValueBytes uint32, convert func(Key, *pb.Cell) T) ([]T, error) {
+func getAll[T any](ctx context.Context, r *reader, keys []Key, family rowcodec.Family, maxValueBytes uint32, convert func(Key, *pb.Cell) T) ([]T, error) {
 	addresses := make([]pb.Cell, len(keys))
 	stored := make([]*pb.Cell, len(keys))
-	if r.round != nil && family == mvcc.FamilyCell {
+	if r.round != nil && family == rowcodec.FamilyCell {
 		r.round.takeCells(keys, stored)
 	}
 	// order has the indexes of the keys to request.
@@ -163,7 +163,7 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family mvcc.Famil
 	return results, nil
 }
 
-func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Family, sum *pendingSum, convert func(Key, *pb.Cell) T) iter.Seq2[T, error] {
+func scanAll[T any](ctx context.Context, r *reader, rows Range, family rowcodec.Family, sum *pendingSum, convert func(Key, *pb.Cell) T) iter.Seq2[T, error] {
 	return func(yield func(T, error) bool) {
 		startRow, end, err := rows.getSpan()
 		start, pageSize, resultCount := &pb.Cell{Row: startRow, Column: []byte(rows.StartColumn)}, firstScanPageSize, 0
@@ -191,11 +191,11 @@ func scanAll[T any](ctx context.Context, r *reader, rows Range, family mvcc.Fami
 }
 
 // scanPage returns the cells with addresses in [start, next), which lie in one shard.
-func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start *pb.Cell, end []byte, rows Range, limit int, sum *pendingSum) (cells []*pb.Cell, next *pb.Cell, err error) {
+func (r *reader) scanPage(ctx context.Context, family rowcodec.Family, start *pb.Cell, end []byte, rows Range, limit int, sum *pendingSum) (cells []*pb.Cell, next *pb.Cell, err error) {
 	needsSum := sum != nil && sum.result == nil
 	response, err := r.router.Call(ctx, start.Row, func(shardEnd []byte) *pb.Request {
-		next = &pb.Cell{Row: routing.MinRow(shardEnd, end)}
-		request := r.clock.newRequest(family == mvcc.FamilyCounter)
+		next = &pb.Cell{Row: rowcodec.GetLesserRow(shardEnd, end)}
+		request := r.clock.newRequest(family == rowcodec.FamilyCounter)
 		request.Column, request.IncludesReserved, request.Limit = []byte(rows.Column), rows.IncludesReserved, uint32(limit)
 		if needsSum {
 			request.SumColumn = sum.column
@@ -215,7 +215,7 @@ func (r *reader) scanPage(ctx context.Context, family mvcc.Family, start *pb.Cel
 		return nil, start, err
 	}
 	if needsSum {
-		sum.result = r.writes.overlayCell(mvcc.FamilyCounter, &pb.Cell{Row: start.Row, Column: sum.column}, response.Read.Sum)
+		sum.result = r.writes.overlayCell(rowcodec.FamilyCounter, &pb.Cell{Row: start.Row, Column: sum.column}, response.Read.Sum)
 		sum.firstPageLength = len(response.Read.Cells)
 	}
 	if len(response.Read.ResumeRow) > 0 {

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -23,7 +23,7 @@ const (
 // cellGet reads the cells at addresses into stored, up to a total of maxBytes.
 type cellGet struct {
 	*reader
-	family    mvcc.Family
+	family    rowcodec.Family
 	addresses []pb.Cell
 	stored    []*pb.Cell
 	maxBytes  int64
@@ -33,7 +33,7 @@ type cellGet struct {
 // readAll reads the cells at indexes, which are sorted by address. Unless maxValueBytes is zero,
 // each value is cut to it.
 func (g *cellGet) readAll(ctx context.Context, indexes []int, maxValueBytes uint32) error {
-	if g.family != mvcc.FamilyCell || len(indexes) <= maxParallelLargeValues || (maxValueBytes != 0 && maxValueBytes <= largeValueBytes) {
+	if g.family != rowcodec.FamilyCell || len(indexes) <= maxParallelLargeValues || (maxValueBytes != 0 && maxValueBytes <= largeValueBytes) {
 		return g.readInParallel(ctx, indexes, maxValueBytes)
 	}
 	if err := g.readInParallel(ctx, indexes, largeValueBytes); err != nil {
@@ -60,7 +60,7 @@ func (g *cellGet) readInParallel(ctx context.Context, indexes []int, maxValueByt
 		}
 	}
 	call.Build = func(low, high int) *pb.Request {
-		request := g.clock.newRequest(g.family == mvcc.FamilyCounter)
+		request := g.clock.newRequest(g.family == rowcodec.FamilyCounter)
 		request.Keys, request.MaxValueBytes = sorted[low:high], maxValueBytes
 		return &pb.Request{Body: &pb.Request_Read{Read: request}}
 	}

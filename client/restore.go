@@ -8,10 +8,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -117,7 +117,7 @@ func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (impo
 	var refusal error
 	var finishedTimestamp uint64
 	request := &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{MetadataPrefix: step.MetadataPrefix}}}
-	err = c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(response *pb.Response) {
+	err = c.router.CallSpan(ctx, nil, rowcodec.MaxRow, request, func(response *pb.Response) {
 		switch restore, row := response.Occupancy.Restore, response.Occupancy.OccupiedRow; {
 		case restore != nil && restore.Phase != pb.RestoreState_FINISHED && restore.BackupId != step.BackupId:
 			refusal = fmt.Errorf("%w: the cluster has an incomplete restore of backup %q; finish that, or start from empty data directories", ErrRestoreRefused, restore.BackupId)
@@ -141,7 +141,7 @@ func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (impo
 }
 
 func (c *Client) sendRestoreStep(ctx context.Context, step *pb.RestoreState) error {
-	return convertRestoreError(c.router.CallSpan(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil))
+	return convertRestoreError(c.router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil))
 }
 
 func convertRestoreError(err error) error {
@@ -156,16 +156,16 @@ func convertRestoreError(err error) error {
 // becomes the first of a shard.
 func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded []byte, startsShard bool) error {
 	chunk := &pb.BackupChunk{}
-	if err := cmp.Or(chunk.UnmarshalVTUnsafe(encoded), mvcc.ValidateChunk(chunk, nil, mvcc.MaxRow)); err != nil {
+	if err := cmp.Or(chunk.UnmarshalVTUnsafe(encoded), rowcodec.ValidateChunk(chunk, nil, rowcodec.MaxRow)); err != nil {
 		return fmt.Errorf("%w: %w", ErrMalformedBackup, err)
 	}
-	first, end := mvcc.GetChunkSpan(chunk)
+	first, end := rowcodec.GetChunkSpan(chunk)
 	for start := first; bytes.Compare(start, end) < 0; {
 		var next []byte
 		_, err := c.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
 			command := &pb.ImportCommand{BackupId: backupID, Chunk: chunk}
-			if next = routing.MinRow(shardEnd, end); !bytes.Equal(start, first) || !bytes.Equal(next, end) {
-				command.Chunk = mvcc.SelectChunkRows(chunk, start, next)
+			if next = rowcodec.GetLesserRow(shardEnd, end); !bytes.Equal(start, first) || !bytes.Equal(next, end) {
+				command.Chunk = rowcodec.SelectChunkRows(chunk, start, next)
 			}
 			return &pb.Request{Start: start, End: next, Body: &pb.Request_Import{Import: command}}
 		})
@@ -184,7 +184,7 @@ func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded
 // startRestoredHistory has no effect unless a shard is importing the backup.
 func (c *Client) startRestoredHistory(ctx context.Context, backupID string) error {
 	// No row has this prefix, so a shard that has finished answers after its first row.
-	timestamp, err := c.inspectShards(ctx, &pb.RestoreState{BackupId: backupID, MetadataPrefix: mvcc.MaxRow})
+	timestamp, err := c.inspectShards(ctx, &pb.RestoreState{BackupId: backupID, MetadataPrefix: rowcodec.MaxRow})
 	if errors.Is(err, ErrRestoreRefused) {
 		return nil
 	}
@@ -221,7 +221,7 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 		return err
 	}
 	for _, subscription := range subscriptions {
-		registrationTimestamp := min(max(subscription.RegistrationTimestamp, notification.UnknownRegistrationTimestamp), now)
+		registrationTimestamp := min(max(subscription.RegistrationTimestamp, registration.UnknownRegistrationTimestamp), now)
 		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn(registrationTimestamp, now))
 	}
 	return c.sendRestoreStep(ctx, step)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -22,8 +22,8 @@ func (o RestoreOptions) getReceiptRows() Range {
 
 // AddRestoreReceipt is allowed whenever ImportBackupChunk is. A name must always have the same value.
 func (c *Client) AddRestoreReceipt(ctx context.Context, options RestoreOptions, name, value string) error {
-	mutations := mvcc.Mutations(nil).Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(receiptColumn), Value: []byte(value)})
-	cells := mvcc.Batch(nil).Append(nil, encodeRowKey(options.MetadataTable, options.getReceiptRows().Start+name), mutations)
+	mutations := rowcodec.Mutations(nil).Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(receiptColumn), Value: []byte(value)})
+	cells := rowcodec.Batch(nil).Append(nil, encodeRowKey(options.MetadataTable, options.getReceiptRows().Start+name), mutations)
 	return c.ImportBackupChunk(ctx, options.BackupID, pb.MustMarshal(&pb.BackupChunk{Cells: cells}), false)
 }
 

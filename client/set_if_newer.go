@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -193,11 +193,11 @@ func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow
 		byteCount += s.countBytes(rows[index])
 	}
 	var key, previousKey []byte
-	var mutations mvcc.Mutations
-	batch, column := make(mvcc.Batch, 0, byteCount), []byte(s.column.Column)
+	var mutations rowcodec.Mutations
+	batch, column := make(rowcodec.Batch, 0, byteCount), []byte(s.column.Column)
 	for _, row := range rows {
 		key, previousKey = appendRowKey(previousKey[:0], s.column.Table, row.Row), key
-		mutations = mutations[:0].Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: column, Value: row.Value})
+		mutations = mutations[:0].Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: row.Value})
 		batch = batch.Append(previousKey, key, mutations)
 	}
 	return &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -43,7 +43,7 @@ type Subscription struct {
 // RegistrationTimestamp that the oracle allocated. A data directory of version 4 stores neither
 // for a subscription without a backfill.
 func (s Subscription) HasRegistrationTimestamp() bool {
-	return s.BackfillTimestamp != 0 || s.RegistrationTimestamp > notification.UnknownRegistrationTimestamp
+	return s.BackfillTimestamp != 0 || s.RegistrationTimestamp > registration.UnknownRegistrationTimestamp
 }
 
 func (s Subscription) getSpan() (start, end []byte, err error) {
@@ -82,10 +82,10 @@ func (c *Client) Subscribe(ctx context.Context, subscription Subscription) error
 func (c *Client) resolveConflicts(ctx context.Context, column *pb.ObservedColumn) (*pb.ObservedColumn, error) {
 	inspectionContext, cancel := context.WithTimeout(ctx, conflictInspectionTimeout)
 	defer cancel()
-	_, joined, err := c.inspectRegistrations(inspectionContext, nil, mvcc.MaxRow)
+	_, joined, err := c.inspectRegistrations(inspectionContext, nil, rowcodec.MaxRow)
 	if err != nil && joined.FindConflict(column) != nil {
 		// A shard that has not answered may have the column that takes precedence.
-		if _, joined, err = c.inspectRegistrations(ctx, nil, mvcc.MaxRow); err != nil {
+		if _, joined, err = c.inspectRegistrations(ctx, nil, rowcodec.MaxRow); err != nil {
 			return nil, err
 		}
 	}
@@ -93,20 +93,20 @@ func (c *Client) resolveConflicts(ctx context.Context, column *pb.ObservedColumn
 	return column, convertError(err)
 }
 
-func (c *Client) inspectRegistrations(ctx context.Context, start, end []byte) (shards []notification.Registrations, joined notification.Registrations, err error) {
+func (c *Client) inspectRegistrations(ctx context.Context, start, end []byte) (shards []registration.Registrations, joined registration.Registrations, err error) {
 	return c.collectRegistrations(ctx, start, end, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}})
 }
 
 // sendRegistration registers column in every shard. It returns nil if they then agree, and
 // otherwise the column that brings each what the others know.
 func (c *Client) sendRegistration(ctx context.Context, column *pb.ObservedColumn) (next *pb.ObservedColumn, _ error) {
-	shards, joined, err := c.collectRegistrations(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Observe{Observe: column}})
+	shards, joined, err := c.collectRegistrations(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Observe{Observe: column}})
 	if err != nil {
 		return nil, err
 	}
 	next = column.CloneVT()
 	next.RemovalTimestamp = joined.GetRemovalTimestamp(column.Observer)
-	registered := notification.FindColumn(joined.Columns, column.Observer)
+	registered := registration.FindColumn(joined.Columns, column.Observer)
 	if registered == nil {
 		// The removal is later than column.
 		next.RegistrationTimestamp, err = c.router.AllocateTimestamp(ctx)
@@ -127,9 +127,9 @@ func (c *Client) sendRegistration(ctx context.Context, column *pb.ObservedColumn
 
 // collectRegistrations returns the registrations with which each shard of [start, end)
 // answers request, and what they know together.
-func (c *Client) collectRegistrations(ctx context.Context, start, end []byte, request *pb.Request) (shards []notification.Registrations, joined notification.Registrations, err error) {
+func (c *Client) collectRegistrations(ctx context.Context, start, end []byte, request *pb.Request) (shards []registration.Registrations, joined registration.Registrations, err error) {
 	err = c.router.CallSpan(ctx, start, end, request, func(response *pb.Response) {
-		shard := notification.Registrations{Columns: response.Inspect.GetObservedColumns(), Removals: response.Inspect.GetObserverRemovals()}
+		shard := registration.Registrations{Columns: response.Inspect.GetObservedColumns(), Removals: response.Inspect.GetObserverRemovals()}
 		shards, joined = append(shards, shard), joined.Join(shard)
 	})
 	return shards, joined, convertError(err)
@@ -156,11 +156,11 @@ func (c *Client) Unsubscribe(ctx context.Context, observer string) error {
 		return err
 	}
 	request := &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: &pb.RemoveObserverCommand{Observer: observer, Timestamp: timestamp}}}
-	return convertError(c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, nil))
+	return convertError(c.router.CallSpan(ctx, nil, rowcodec.MaxRow, request, nil))
 }
 
 // HasUnsubscribed reports whether any shard has recorded a call of Unsubscribe for observer.
 func (c *Client) HasUnsubscribed(ctx context.Context, observer string) (bool, error) {
-	_, joined, err := c.inspectRegistrations(ctx, nil, mvcc.MaxRow)
+	_, joined, err := c.inspectRegistrations(ctx, nil, rowcodec.MaxRow)
 	return joined.GetRemovalTimestamp(observer) != 0, err
 }

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // ReadWriter is a transaction without the means to commit it. Its reads see its
@@ -66,7 +66,7 @@ func (t *Transaction) StartTimestamp() Timestamp { return Timestamp(t.clock.time
 // Set writes a cell.
 func (t *Transaction) Set(key Key, value []byte) {
 	t.hasSetValue = true
-	t.writes.appendWrite(mvcc.OperationSet, key, value)
+	t.writes.appendWrite(rowcodec.OperationSet, key, value)
 }
 
 // Copy writes the value of source, or its absence, to a column of the same row.
@@ -76,10 +76,10 @@ func (t *Transaction) Copy(source Cell, column string) {
 	case !source.Exists:
 		t.Delete(key)
 	case column < source.Column && t.writes.hasRead(source):
-		t.writes.appendCopy(key, mvcc.NewReference(source.Column, uint64(source.Timestamp)), source.Value)
+		t.writes.appendCopy(key, rowcodec.NewReference(source.Column, uint64(source.Timestamp)), source.Value)
 	case column == source.Column:
 		// The value replaces that of its own cell, so it adds no lasting data.
-		t.writes.appendWrite(mvcc.OperationSet, key, source.Value)
+		t.writes.appendWrite(rowcodec.OperationSet, key, source.Value)
 	default:
 		t.Set(key, source.Value)
 	}
@@ -90,19 +90,21 @@ func (t *Transaction) Copy(source Cell, column string) {
 func (t *Transaction) HasSetValue() bool { return t.hasSetValue }
 
 // Delete removes a cell.
-func (t *Transaction) Delete(key Key) { t.writes.appendWrite(mvcc.OperationDelete, key, nil) }
+func (t *Transaction) Delete(key Key) { t.writes.appendWrite(rowcodec.OperationDelete, key, nil) }
 
 // Add adds deltas to a counter, element by element. It never conflicts.
 func (t *Transaction) Add(key Key, deltas ...int64) {
 	var buffer [64]byte
-	t.writes.appendWrite(mvcc.OperationAdd, key, mvcc.Vector(deltas).AppendEncoded(buffer[:0]))
+	t.writes.appendWrite(rowcodec.OperationAdd, key, rowcodec.Vector(deltas).AppendEncoded(buffer[:0]))
 }
 
 // Notify makes the observers of a column run for a row, without writing to it.
-func (t *Transaction) Notify(key Key) { t.writes.appendWrite(mvcc.OperationNotify, key, nil) }
+func (t *Transaction) Notify(key Key) { t.writes.appendWrite(rowcodec.OperationNotify, key, nil) }
 
 // LockForRead makes this transaction conflict with overlapping writers of a cell.
-func (t *Transaction) LockForRead(key Key) { t.writes.appendWrite(mvcc.OperationReadLock, key, nil) }
+func (t *Transaction) LockForRead(key Key) {
+	t.writes.appendWrite(rowcodec.OperationReadLock, key, nil)
+}
 
 // Commit makes all the writes durable and visible at the timestamp that it
 // returns, or none of them. A transaction without writes returns its start

@@ -13,8 +13,8 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
@@ -33,7 +33,7 @@ func (w undecidedWriter) Set(key client.Key, value []byte) {
 	ctx, row := w.t.Context(), []byte(key.Table+":"+key.Row)
 	timestamp, err := w.router.AllocateTimestamp(ctx)
 	require.NoError(w.t, err)
-	rows := mvcc.Batch{}.Append(nil, row, mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(key.Column), Value: value}))
+	rows := rowcodec.Batch{}.Append(nil, row, rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(key.Column), Value: value}))
 	_, err = w.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: timestamp, PrimaryRow: row, Rows: rows}}})
 	require.NoError(w.t, err)
 	go rpc.Repeat(ctx, timing.RenewalInterval, func() {

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -101,18 +101,18 @@ func decodeChunk(content []byte) (*pb.BackupChunk, error) {
 		return nil, err
 	}
 	chunk := &pb.BackupChunk{}
-	return chunk, cmp.Or(chunk.UnmarshalVTUnsafe(encoded), mvcc.ValidateChunk(chunk, nil, mvcc.MaxRow))
+	return chunk, cmp.Or(chunk.UnmarshalVTUnsafe(encoded), rowcodec.ValidateChunk(chunk, nil, rowcodec.MaxRow))
 }
 
 func countChunk(chunk *pb.BackupChunk, rows *linkindex.RangeCounter) {
-	for rowKey, mutations := range mvcc.Batch(chunk.Cells).All() {
+	for rowKey, mutations := range rowcodec.Batch(chunk.Cells).All() {
 		table, row := splitRowKey(rowKey)
 		for mutation := range mutations.All() {
-			rows.AddCell(table, row, mutation.Column, mutation.Value, mutation.Operation == mvcc.OperationCopy)
+			rows.AddCell(table, row, mutation.Column, mutation.Value, mutation.Operation == rowcodec.OperationCopy)
 		}
 	}
-	var values mvcc.Vector
-	for rowKey, mutations := range mvcc.Batch(chunk.Counters).All() {
+	var values rowcodec.Vector
+	for rowKey, mutations := range rowcodec.Batch(chunk.Counters).All() {
 		table, _ := splitRowKey(rowKey)
 		for mutation := range mutations.All() {
 			values = values[:0].AddEncoded(mutation.Value)

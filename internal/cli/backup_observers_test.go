@@ -11,8 +11,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -66,7 +66,7 @@ func TestRestoreAfterUnfinishedRemovalProcessesEveryRow(t *testing.T) {
 			removal := &pb.RemoveObserverCommand{Observer: counter.Name, Timestamp: uint64(source.takeSnapshot(t).Timestamp())}
 			if !hasTimestamp {
 				removal.Timestamp = 0
-				require.NoError(t, source.newRouter(t).CallSpan(t.Context(), nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: removal}}, nil))
+				require.NoError(t, source.newRouter(t).CallSpan(t.Context(), nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_RemoveObserver{RemoveObserver: removal}}, nil))
 				for _, row := range []string{"events:a", "events:z"} {
 					source.callShard(t, row, &pb.Request{Body: &pb.Request_Observe{Observe: &pb.ObservedColumn{
 						Observer: counter.Name, TablePrefix: []byte("events:"), Column: []byte("e"), BackfillTimestamp: firstTimestamp,

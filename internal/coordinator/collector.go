@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -100,7 +100,7 @@ func (c *collector) runRound() {
 	ctx, cancel := context.WithTimeout(c.ctx, roundTimeout)
 	defer cancel()
 	request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: c.state.Fence, SafePoint: c.state.ClearedFence}}}
-	if err := c.router.CallSpan(ctx, nil, mvcc.MaxRow, request, nil); err != nil {
+	if err := c.router.CallSpan(ctx, nil, rowcodec.MaxRow, request, nil); err != nil {
 		if c.ctx.Err() == nil {
 			c.Logger.Warn("garbage collection is held back", "error", err)
 		}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -56,7 +56,7 @@ func (l *leader) confirmDrains() {
 	ctx, cancel := context.WithTimeout(l.ctx, operationTimeout)
 	defer cancel()
 	request := &pb.Request{Body: &pb.Request_AwaitMoves{AwaitMoves: &pb.AwaitMovesRequest{}}}
-	if err := l.router.CallSpan(ctx, nil, mvcc.MaxRow, request, func(response *pb.Response) {
+	if err := l.router.CallSpan(ctx, nil, rowcodec.MaxRow, request, func(response *pb.Response) {
 		stores = slices.DeleteFunc(stores, func(store *pb.StoreRecord) bool { return response.Shard.Membership.FindNode(store.NodeId) != nil })
 	}); err != nil {
 		if l.ctx.Err() == nil {

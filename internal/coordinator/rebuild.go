@@ -13,8 +13,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/nonce"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -208,7 +208,7 @@ func (l *leader) findUnreportedRow() (row []byte, exists bool) {
 		}
 		row = shard.Report.Shard.End
 	}
-	return row, !bytes.Equal(row, mvcc.MaxRow)
+	return row, !bytes.Equal(row, rowcodec.MaxRow)
 }
 
 // hasReportedQuorum reports whether a majority of the voters have heartbeats, and are not lost.

@@ -11,8 +11,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/health"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -130,7 +130,7 @@ func (l *leader) createFirstShard() error {
 	if nodeIDs == nil {
 		return nil
 	}
-	return l.propose(&pb.CoordinatorCommand{FirstShard: &pb.ShardDescriptor{Id: 1, End: mvcc.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}}, nil)
+	return l.propose(&pb.CoordinatorCommand{FirstShard: &pb.ShardDescriptor{Id: 1, End: rowcodec.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}}, nil)
 }
 
 // getSilence returns how long this leader has not heard from a store.

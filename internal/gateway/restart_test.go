@@ -12,8 +12,8 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -28,8 +28,8 @@ func holdUndecidedLock(ctx context.Context, t *testing.T, cluster *clustertest.C
 	t.Cleanup(func() { router.Close() })
 	lockTimestamp, err := router.AllocateTimestamp(ctx)
 	require.NoError(t, err)
-	mutations := mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(key.Column), Value: []byte("locked")})
-	prewrite := &pb.PrewriteRequest{StartTimestamp: lockTimestamp, PrimaryRow: row, Rows: mvcc.Batch{}.Append(nil, row, mutations)}
+	mutations := rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(key.Column), Value: []byte("locked")})
+	prewrite := &pb.PrewriteRequest{StartTimestamp: lockTimestamp, PrimaryRow: row, Rows: rowcodec.Batch{}.Append(nil, row, mutations)}
 	_, err = router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Prewrite{Prewrite: prewrite}})
 	require.NoError(t, err)
 	go rpc.Repeat(ctx, timing.RenewalInterval, func() {

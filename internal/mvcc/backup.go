@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -27,7 +27,7 @@ type BackupOptions struct {
 // ReadBackupChunk returns the cells and counters of the reader's rows, those in
 // reserved columns too. If it stops early, resume is where to continue.
 func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, resume *pb.BackupCursor) {
-	b := &chunkBuilder{reader: r, options: options, targets: NewReader(r.view, nil, MaxRow)}
+	b := &chunkBuilder{reader: r, options: options, targets: NewReader(r.view, nil, rowcodec.MaxRow)}
 	defer func() { r.err = cmp.Or(r.err, b.targets.Close()) }()
 	r.isScanning = true
 	r.seek(slices.Concat(r.span.Lower, options.ColumnKey))
@@ -45,7 +45,7 @@ func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, 
 			b.row = appendUnescaped(b.row[:0], rowPrefix[1:rowPrefixLength-1])
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
-		family := Family(key[rowPrefixLength])
+		family := rowcodec.Family(key[rowPrefixLength])
 		if family != familyOutcome && family != FamilyReadLock && family != familySpill && r.advanceToVersion(options.Timestamp) {
 			b.column = appendUnescaped(b.column[:0], r.columnPrefix[rowPrefixLength+1:len(r.columnPrefix)-1])
 			b.addColumn(family)
@@ -58,9 +58,9 @@ func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, 
 
 // batchBuilder appends rows to a batch.
 type batchBuilder struct {
-	batch Batch
+	batch rowcodec.Batch
 	// mutations belong to the row that is not yet in batch.
-	mutations   Mutations
+	mutations   rowcodec.Mutations
 	previousRow []byte
 }
 
@@ -95,29 +95,29 @@ func (b *chunkBuilder) finishRow() {
 	b.counters.finishRow(b.row)
 }
 
-func (b *chunkBuilder) addMutation(builder *batchBuilder, operation Operation, value []byte) {
-	builder.mutations = builder.mutations.Append(Mutation{Operation: operation, Column: b.column, Value: value})
+func (b *chunkBuilder) addMutation(builder *batchBuilder, operation rowcodec.Operation, value []byte) {
+	builder.mutations = builder.mutations.Append(rowcodec.Mutation{Operation: operation, Column: b.column, Value: value})
 	b.byteCount += len(b.row) + len(b.column) + len(value)
 }
 
-func (b *chunkBuilder) addColumn(family Family) {
+func (b *chunkBuilder) addColumn(family rowcodec.Family) {
 	r := b.reader
 	switch versionKind := r.getKey().getKind(); {
-	case family == FamilyCounter:
+	case family == rowcodec.FamilyCounter:
 		r.sumDeltas()
 		if b.encodedSum = r.sum.AppendEncoded(b.encodedSum[:0]); len(b.encodedSum) > 0 {
-			b.addMutation(&b.counters, OperationAdd, b.encodedSum)
+			b.addMutation(&b.counters, rowcodec.OperationAdd, b.encodedSum)
 		}
 		return
 	case versionKind == kindValue:
-		b.addMutation(&b.cells, OperationSet, r.getValue())
+		b.addMutation(&b.cells, rowcodec.OperationSet, r.getValue())
 	case versionKind == kindReference:
 		// A backup has only current versions, so a copy of an older one becomes a value.
-		reference := Reference(r.getValue())
-		if b.targets.seekVersion(FamilyCell, b.row, reference.getColumn(), b.options.Timestamp) && b.targets.getKey().getTimestamp() == reference.getTimestamp() {
-			b.addMutation(&b.cells, OperationCopy, NewReference(string(reference.getColumn()), 0))
+		reference := rowcodec.Reference(r.getValue())
+		if b.targets.seekVersion(rowcodec.FamilyCell, b.row, reference.GetColumn(), b.options.Timestamp) && b.targets.getKey().getTimestamp() == reference.GetTimestamp() {
+			b.addMutation(&b.cells, rowcodec.OperationCopy, rowcodec.NewReference(string(reference.GetColumn()), 0))
 		} else {
-			b.addMutation(&b.cells, OperationSet, r.followReference())
+			b.addMutation(&b.cells, rowcodec.OperationSet, r.followReference())
 		}
 	}
 	if r.getKey().getTimestamp() > b.options.Since {
@@ -134,7 +134,7 @@ func (b *chunkBuilder) addNotifications() {
 		timestamps = append(timestamps[:1], r.getKey().getTimestamp())
 	}
 	for _, observed := range b.options.Observed {
-		if IsObserved(observed, b.row, Mutation{Operation: OperationNotify, Column: b.column}) {
+		if IsObserved(observed, b.row, rowcodec.Mutation{Operation: rowcodec.OperationNotify, Column: b.column}) {
 			for _, timestamp := range timestamps {
 				b.notifications = append(b.notifications, &pb.BackupNotification{Observer: observed.Observer, Row: bytes.Clone(b.row), Timestamp: timestamp})
 				b.byteCount += len(b.row)
@@ -143,76 +143,24 @@ func (b *chunkBuilder) addNotifications() {
 	}
 }
 
-// GetChunkSpan returns the least range [start, end) with all rows of chunk, or nil
-// for an empty chunk. It accepts a malformed chunk.
-func GetChunkSpan(chunk *pb.BackupChunk) (start, end []byte) {
-	var last []byte
-	includeRows := func(firstRow, lastRow []byte) {
-		if start == nil || bytes.Compare(firstRow, start) < 0 {
-			start = firstRow
-		}
-		if bytes.Compare(lastRow, last) > 0 {
-			last = lastRow
-		}
-	}
-	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
-		if span := batch.measureRows(); span.RowCount > 0 {
-			includeRows(span.FirstRow, span.LastRow)
-		}
-	}
-	for _, notification := range chunk.GetNotifications() {
-		includeRows(notification.Row, notification.Row)
-	}
-	if start == nil {
-		return nil, nil
-	}
-	return start, GetSuccessor(last)
-}
-
-// SelectChunkRows returns the part of chunk in the rows [start, end).
-func SelectChunkRows(chunk *pb.BackupChunk, start, end []byte) *pb.BackupChunk {
-	isSelected := func(row []byte) bool { return bytes.Compare(row, start) >= 0 && bytes.Compare(row, end) < 0 }
-	return &pb.BackupChunk{
-		Cells: Batch(chunk.Cells).Select(isSelected), Counters: Batch(chunk.Counters).Select(isSelected),
-		Notifications: slices.DeleteFunc(slices.Clone(chunk.Notifications), func(notification *pb.BackupNotification) bool { return !isSelected(notification.Row) }),
-	}
-}
-
-// ValidateChunk checks a chunk that came from a client, as Batch.Validate does.
-func ValidateChunk(chunk *pb.BackupChunk, start, end []byte) error {
-	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
-		if len(batch) > 0 {
-			if _, err := batch.Validate(start, end); err != nil {
-				return err
-			}
-		}
-	}
-	for _, notification := range chunk.GetNotifications() {
-		if row := notification.Row; len(row) == 0 || bytes.Compare(row, start) < 0 || bytes.Compare(row, end) >= 0 || notification.Timestamp == 0 {
-			return fmt.Errorf("notification of row %q is outside the request's range or has no timestamp", row)
-		}
-	}
-	return nil
-}
-
 // Import writes the cells and counters of chunk at timestamp, and returns those of its
 // notifications that are new. A repeated call writes the same keys and values. A
 // counter becomes a rollup, so that no earlier delta adds to it.
 func (w *Writer) Import(chunk *pb.BackupChunk, timestamp uint64) (added []Notification) {
-	var reference Reference
-	for _, batch := range []Batch{chunk.GetCells(), chunk.GetCounters()} {
+	var reference rowcodec.Reference
+	for _, batch := range []rowcodec.Batch{chunk.GetCells(), chunk.GetCounters()} {
 		for row, mutations := range batch.All() {
 			w.key = KeyspaceData.appendRow(w.key[:0], row)
 			rowPrefixLength := len(w.key)
 			for mutation := range mutations.All() {
 				switch w.key = w.key[:rowPrefixLength]; mutation.Operation {
-				case OperationSet:
-					w.setVersion(FamilyCell, mutation, timestamp, kindValue)
-				case OperationCopy:
-					reference = append(binary.BigEndian.AppendUint64(reference[:0], timestamp), Reference(mutation.Value).getColumn()...)
-					w.setVersion(FamilyCell, Mutation{Column: mutation.Column, Value: reference}, timestamp, kindReference)
-				case OperationAdd:
-					w.setVersion(FamilyCounter, mutation, timestamp, kindRollup)
+				case rowcodec.OperationSet:
+					w.setVersion(rowcodec.FamilyCell, mutation, timestamp, kindValue)
+				case rowcodec.OperationCopy:
+					reference = append(binary.BigEndian.AppendUint64(reference[:0], timestamp), rowcodec.Reference(mutation.Value).GetColumn()...)
+					w.setVersion(rowcodec.FamilyCell, rowcodec.Mutation{Column: mutation.Column, Value: reference}, timestamp, kindReference)
+				case rowcodec.OperationAdd:
+					w.setVersion(rowcodec.FamilyCounter, mutation, timestamp, kindRollup)
 				}
 			}
 		}

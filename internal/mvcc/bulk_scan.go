@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -20,7 +21,7 @@ type RowScanOptions struct {
 
 // RowScanResult is the result of AppendRows.
 type RowScanResult struct {
-	Rows Batch
+	Rows rowcodec.Batch
 	// ResumeRow is the first row that was not read, or nil.
 	ResumeRow []byte
 	// ByteCount is the size of the engine's keys and values from which Rows was built.
@@ -30,7 +31,7 @@ type RowScanResult struct {
 // AppendRows appends the reader's first rows to an empty batch, without their reserved
 // columns. A cell is a set, and a counter that is not zero an add. References come last
 // in their row: a copy if the version that they refer to is in the row, else a set.
-func (r *Reader) AppendRows(batch Batch, options RowScanOptions) (RowScanResult, error) {
+func (r *Reader) AppendRows(batch rowcodec.Batch, options RowScanOptions) (RowScanResult, error) {
 	scan := rowScan{reader: r, RowScanResult: RowScanResult{Rows: batch}}
 	r.startScan(nil)
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
@@ -44,9 +45,9 @@ func (r *Reader) AppendRows(batch Batch, options RowScanOptions) (RowScanResult,
 			scan.row = appendUnescaped(scan.row[:0], key[1:rowPrefixLength-1])
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
-		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
-		isSelected := (family == FamilyCell && !options.OmitsCells) || (family == FamilyCounter && !options.OmitsCounters)
-		if isSelected && escapedColumn[0] != ReservedColumnPrefix && (key.getTimestamp() <= options.Timestamp || r.advanceToVersion(options.Timestamp)) {
+		family, escapedColumn := rowcodec.Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
+		isSelected := (family == rowcodec.FamilyCell && !options.OmitsCells) || (family == rowcodec.FamilyCounter && !options.OmitsCounters)
+		if isSelected && escapedColumn[0] != rowcodec.ReservedColumnPrefix && (key.getTimestamp() <= options.Timestamp || r.advanceToVersion(options.Timestamp)) {
 			if scan.addColumn(family, escapedColumn[:len(escapedColumn)-1]); len(scan.mutations) > options.MaxRowBytes {
 				return RowScanResult{}, fmt.Errorf("row %.200q exceeds the limit of %d bytes", scan.row, options.MaxRowBytes)
 			}
@@ -65,7 +66,7 @@ type rowScan struct {
 	RowScanResult
 	reader           *Reader
 	row, previousRow []byte
-	mutations        Mutations
+	mutations        rowcodec.Mutations
 	// values and references are the row's cells. names holds their slices.
 	values     []cellVersion
 	references []referenceCell
@@ -80,22 +81,22 @@ type cellVersion struct {
 
 type referenceCell struct {
 	column []byte
-	target Reference
+	target rowcodec.Reference
 }
 
-func (s *rowScan) addColumn(family Family, escapedColumn []byte) {
+func (s *rowScan) addColumn(family rowcodec.Family, escapedColumn []byte) {
 	r, start := s.reader, len(s.names)
 	s.names = appendUnescaped(s.names, escapedColumn)
 	key, column := r.getKey(), s.names[start:]
 	s.ByteCount += int64(len(key) + len(r.getValue()))
 	switch {
-	case family == FamilyCounter:
+	case family == rowcodec.FamilyCounter:
 		r.sumDeltas()
 		if s.encodedSum = r.sum.AppendEncoded(s.encodedSum[:0]); len(s.encodedSum) > 0 {
-			s.mutations = s.mutations.Append(Mutation{Operation: OperationAdd, Column: column, Value: s.encodedSum})
+			s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: column, Value: s.encodedSum})
 		}
 	case key.getKind() == kindValue:
-		s.mutations = s.mutations.Append(Mutation{Operation: OperationSet, Column: column, Value: r.getValue()})
+		s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: r.getValue()})
 		s.values = append(s.values, cellVersion{column, key.getTimestamp()})
 	case key.getKind() == kindReference:
 		s.names = append(s.names, r.getValue()...)
@@ -115,27 +116,17 @@ func (s *rowScan) finishRow() {
 }
 
 // resolveReference seeks only for a version that has been overwritten.
-func (s *rowScan) resolveReference(reference referenceCell) Mutation {
-	column, timestamp := reference.target.getColumn(), reference.target.getTimestamp()
+func (s *rowScan) resolveReference(reference referenceCell) rowcodec.Mutation {
+	column, timestamp := reference.target.GetColumn(), reference.target.GetTimestamp()
 	if slices.ContainsFunc(s.values, func(value cellVersion) bool { return value.timestamp == timestamp && bytes.Equal(value.column, column) }) {
-		return Mutation{Operation: OperationCopy, Column: reference.column, Value: reference.target}
+		return rowcodec.Mutation{Operation: rowcodec.OperationCopy, Column: reference.column, Value: reference.target}
 	}
-	targets := NewReader(s.reader.view, nil, MaxRow)
-	target := targets.Get(FamilyCell, s.row, column, timestamp)
+	targets := NewReader(s.reader.view, nil, rowcodec.MaxRow)
+	target := targets.Get(rowcodec.FamilyCell, s.row, column, timestamp)
 	if s.reader.err = cmp.Or(s.reader.err, targets.Close()); target.Timestamp != timestamp {
 		s.reader.err = cmp.Or(s.reader.err, fmt.Errorf("%w: row %q, column %q", ErrDanglingReference, s.row, reference.column))
 	}
-	return Mutation{Operation: OperationSet, Column: reference.column, Value: target.Value}
-}
-
-// FindCopiedValue returns the value of a copy in a row of AppendRows.
-func (m Mutations) FindCopiedValue(copied Mutation) []byte {
-	for mutation := range m.All() {
-		if mutation.Operation == OperationSet && bytes.Equal(mutation.Column, Reference(copied.Value).getColumn()) {
-			return mutation.Value
-		}
-	}
-	return nil
+	return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: reference.column, Value: target.Value}
 }
 
 // CutRange cuts the reader's rows as lsm.Partitions.CutPieces does. It ignores the rows

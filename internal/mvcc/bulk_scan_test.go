@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 func TestRowPagesMatchModel(t *testing.T) {
@@ -16,7 +18,7 @@ func TestRowPagesMatchModel(t *testing.T) {
 		options := RowScanOptions{Timestamp: rapid.Uint64Range(0, m.lastTimestamp+1).Draw(t, "timestamp"), MaxBytes: rapid.IntRange(1, 100).Draw(t, "maxBytes"), MaxRowBytes: math.MaxInt}
 		var expected, actual []string
 		for target := range m.versions {
-			if cell := m.getExpected(target, options.Timestamp); cell != "" && target.column[0] != ReservedColumnPrefix {
+			if cell := m.getExpected(target, options.Timestamp); cell != "" && target.column[0] != rowcodec.ReservedColumnPrefix {
 				expected = append(expected, cell)
 			}
 		}
@@ -27,9 +29,9 @@ func TestRowPagesMatchModel(t *testing.T) {
 				start = result.ResumeRow
 				for row, mutations := range result.Rows.All() {
 					for mutation := range mutations.All() {
-						target := address{string(row), string(mutation.Column), FamilyCell}
-						if mutation.Operation == OperationAdd {
-							target.family = FamilyCounter
+						target := address{string(row), string(mutation.Column), rowcodec.FamilyCell}
+						if mutation.Operation == rowcodec.OperationAdd {
+							target.family = rowcodec.FamilyCounter
 						}
 						actual = append(actual, formatCell(target, mutation.Value, reader.Get(target.family, row, mutation.Column, options.Timestamp).Timestamp))
 					}
@@ -49,7 +51,7 @@ func TestRangeIsCutIntoAscendingPiecesOfSimilarSize(t *testing.T) {
 		return []byte{'t', byte(index >> 8), byte(index >> 4 & 15), byte(index >> 2 & 3), byte(index & 3)}
 	}
 	for index := range rowCount {
-		m.commitMutation(string(encodeRow(index)), Mutation{Operation: OperationSet, Column: []byte("c"), Value: make([]byte, 50)})
+		m.commitMutation(string(encodeRow(index)), rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("c"), Value: make([]byte, 50)})
 	}
 	m.flush()
 	m.read(encodeRow(firstRow), func(reader *Reader) {

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -19,7 +20,7 @@ const (
 )
 
 // changeBufferPool lets a scan allocate its result once, at its final size.
-var changeBufferPool = sync.Pool{New: func() any { return new(Batch) }}
+var changeBufferPool = sync.Pool{New: func() any { return new(rowcodec.Batch) }}
 
 // ChangeOptions selects the versions that ScanChanges reads.
 type ChangeOptions struct {
@@ -52,11 +53,11 @@ func (o *ChangeOptions) isInPartition(key []byte) bool {
 //
 // Except to follow a reference, it reads only the runs that have a key above
 // options.Since. It must be the last read of r.
-func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resume Position, splitRows [][]byte) {
+func (r *Reader) ScanChanges(options ChangeOptions) (changes rowcodec.Batch, resume Position, splitRows [][]byte) {
 	if options.Since == options.Until {
 		return nil, Position{}, nil
 	}
-	buffer := changeBufferPool.Get().(*Batch)
+	buffer := changeBufferPool.Get().(*rowcodec.Batch)
 	*buffer, resume, splitRows = r.appendChanges((*buffer)[:0], options)
 	changes = slices.Clone(*buffer)
 	if cap(*buffer) <= maxPooledChangeBytes {
@@ -65,7 +66,7 @@ func (r *Reader) ScanChanges(options ChangeOptions) (changes Batch, resume Posit
 	return changes, resume, splitRows
 }
 
-func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, resume Position, splitRows [][]byte) {
+func (r *Reader) appendChanges(changes rowcodec.Batch, options ChangeOptions) (_ rowcodec.Batch, resume Position, splitRows [][]byte) {
 	var column, rowPrefix, row, previousRow []byte
 	if len(options.Column) > 0 {
 		column = appendEscaped(nil, options.Column)
@@ -91,15 +92,15 @@ func (r *Reader) appendChanges(changes Batch, options ChangeOptions) (_ Batch, r
 			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
-		family, escapedColumn := Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
-		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != ReservedColumnPrefix)
-		if isSelected && (family == FamilyCell || family == FamilyCounter) && options.isInPartition(key) {
+		family, escapedColumn := rowcodec.Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
+		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != rowcodec.ReservedColumnPrefix)
+		if isSelected && (family == rowcodec.FamilyCell || family == rowcodec.FamilyCounter) && options.isInPartition(key) {
 			if len(scan.mutations) >= options.MaxBytes {
 				finishRow()
 				return changes, decodePosition(key), nil
 			}
 			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
-			if family == FamilyCell {
+			if family == rowcodec.FamilyCell {
 				scan.addCell(r)
 			} else {
 				scan.addCounter(r)
@@ -129,14 +130,14 @@ func (r *Reader) advanceInColumn() bool {
 
 // changeScan collects the mutations of one row.
 type changeScan struct {
-	mutations Mutations
+	mutations rowcodec.Mutations
 	column    []byte
 	// These are reused buffers.
 	first, last []byte
 }
 
 func (s *changeScan) addCell(r *Reader) {
-	first, last := Mutation{}, s.readVersion(r, s.last[:0])
+	first, last := rowcodec.Mutation{}, s.readVersion(r, s.last[:0])
 	for r.advanceInColumn() {
 		first = s.readVersion(r, s.first[:0])
 		s.first = first.Value
@@ -148,14 +149,14 @@ func (s *changeScan) addCell(r *Reader) {
 }
 
 // readVersion returns the current version of a cell, with its value appended to buffer.
-func (s *changeScan) readVersion(r *Reader, buffer []byte) Mutation {
+func (s *changeScan) readVersion(r *Reader, buffer []byte) rowcodec.Mutation {
 	switch r.getKey().getKind() {
 	case kindTombstone:
-		return Mutation{Operation: OperationDelete, Column: s.column, Value: buffer}
+		return rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: s.column, Value: buffer}
 	case kindReference:
-		return Mutation{Operation: OperationSet, Column: s.column, Value: r.followReference()}
+		return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: r.followReference()}
 	default:
-		return Mutation{Operation: OperationSet, Column: s.column, Value: append(buffer, r.getValue()...)}
+		return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: append(buffer, r.getValue()...)}
 	}
 }
 
@@ -169,6 +170,6 @@ func (s *changeScan) addCounter(r *Reader) {
 		}
 	}
 	if s.last = r.sum.AppendEncoded(s.last[:0]); len(s.last) > 0 {
-		s.mutations = s.mutations.Append(Mutation{Operation: OperationAdd, Column: s.column, Value: s.last})
+		s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: s.column, Value: s.last})
 	}
 }

@@ -12,9 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
-func formatChange(row string, mutation Mutation) string {
+func formatChange(row string, mutation rowcodec.Mutation) string {
 	return fmt.Sprintf("%q/%q %d %q", row, mutation.Column, mutation.Operation, mutation.Value)
 }
 
@@ -37,20 +39,20 @@ func (m *modelledEngine) listExpectedChanges(options ChangeOptions) (changes []s
 	for _, target := range slices.SortedFunc(maps.Keys(m.versions), func(a, b address) int {
 		return cmp.Or(cmp.Compare(a.row, b.row), cmp.Compare(a.family, b.family), cmp.Compare(a.column, b.column))
 	}) {
-		if target.column != string(options.Column) && (options.Column != nil || target.column[0] == ReservedColumnPrefix) {
+		if target.column != string(options.Column) && (options.Column != nil || target.column[0] == rowcodec.ReservedColumnPrefix) {
 			continue
 		}
 		versions := slices.DeleteFunc(slices.Clone(m.versions[target]), func(v version) bool { return v.timestamp <= options.Since || v.timestamp > options.Until })
-		var sum Vector
+		var sum rowcodec.Vector
 		for index, v := range versions {
-			if target.family == FamilyCounter {
+			if target.family == rowcodec.FamilyCounter {
 				sum = sum.AddEncoded(v.Value)
 			} else if index == 0 || index == len(versions)-1 {
 				changes = append(changes, formatChange(target.row, v.Mutation))
 			}
 		}
 		if encoded := sum.AppendEncoded(nil); len(encoded) > 0 {
-			changes = append(changes, formatChange(target.row, Mutation{Operation: OperationAdd, Column: []byte(target.column), Value: encoded}))
+			changes = append(changes, formatChange(target.row, rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: []byte(target.column), Value: encoded}))
 		}
 	}
 	return changes
@@ -77,12 +79,12 @@ func TestChangesMatchModelBeforeAndAfterCollection(t *testing.T) {
 func TestReferenceIsChangeWithValueFromBeforeInterval(t *testing.T) {
 	t.Parallel()
 	m := newModelledEngine(t)
-	m.commitMutation("row", Mutation{Operation: OperationSet, Column: []byte("source"), Value: []byte("old")})
-	reference := NewReference("source", m.lastTimestamp)
+	m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("source"), Value: []byte("old")})
+	reference := rowcodec.NewReference("source", m.lastTimestamp)
 	m.collectGarbage(m.lastTimestamp)
 	since := m.lastTimestamp
-	m.commitMutation("row", Mutation{Operation: OperationCopy, Column: []byte("copy"), Value: reference})
-	expected := []string{formatChange("row", Mutation{Operation: OperationSet, Column: []byte("copy"), Value: []byte("old")})}
+	m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationCopy, Column: []byte("copy"), Value: reference})
+	expected := []string{formatChange("row", rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("copy"), Value: []byte("old")})}
 	require.Equal(t, expected, m.scanChangesInPages(ChangeOptions{Since: since, Until: m.lastTimestamp, MaxBytes: math.MaxInt}))
 }
 
@@ -92,7 +94,7 @@ func TestSplitRowsAreDecodedFromKeyPrefixes(t *testing.T) {
 	m := newModelledEngine(t)
 	for index := range 1 << 10 {
 		row := fmt.Sprintf("%03d", index/7) + strings.Repeat("\x00", index%7)
-		m.commitMutation(row, Mutation{Operation: OperationSet, Column: []byte("c"), Value: make([]byte, index%53)})
+		m.commitMutation(row, rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("c"), Value: make([]byte, index%53)})
 	}
 	m.collectGarbage(0)
 	m.read(nil, func(reader *Reader) {

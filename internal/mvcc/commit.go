@@ -5,20 +5,21 @@ import (
 	"encoding/binary"
 
 	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // versionTypes has the key that each operation commits.
 var versionTypes = [...]struct {
-	family Family
+	family rowcodec.Family
 	kind   kind
 }{
-	OperationSet:      {FamilyCell, kindValue},
-	OperationDelete:   {FamilyCell, kindTombstone},
-	OperationCopy:     {FamilyCell, kindReference},
-	OperationAdd:      {FamilyCounter, kindDelta},
-	OperationReadLock: {FamilyReadLock, kindTombstone},
-	OperationNotify:   {familyNotify, kindTombstone},
+	rowcodec.OperationSet:      {rowcodec.FamilyCell, kindValue},
+	rowcodec.OperationDelete:   {rowcodec.FamilyCell, kindTombstone},
+	rowcodec.OperationCopy:     {rowcodec.FamilyCell, kindReference},
+	rowcodec.OperationAdd:      {rowcodec.FamilyCounter, kindDelta},
+	rowcodec.OperationReadLock: {FamilyReadLock, kindTombstone},
+	rowcodec.OperationNotify:   {familyNotify, kindTombstone},
 }
 
 // commitRows writes the versions of release.Released. Every replica does this for every row,
@@ -29,11 +30,11 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 	for rest := []byte(release.Released.Rows); len(rest) > 0; {
 		sharedRowLength, width := binary.Uvarint(rest)
 		var rowSuffix, mutations []byte
-		rowSuffix, rest = cutField(rest[width:])
-		mutations, rest = cutField(rest)
+		rowSuffix, rest = rowcodec.CutField(rest[width:])
+		mutations, rest = rowcodec.CutField(rest)
 		sharedLength := w.setRowPrefix(int(sharedRowLength), rowSuffix)
-		rowPrefixLength, lastFamily := len(w.key), Family(0)
-		for mutation := range Mutations(mutations).All() {
+		rowPrefixLength, lastFamily := len(w.key), rowcodec.Family(0)
+		for mutation := range rowcodec.Mutations(mutations).All() {
 			versionType := versionTypes[mutation.Operation]
 			w.key = appendVersion(appendColumn(w.key[:rowPrefixLength], versionType.family, mutation.Column), timestamp, versionType.kind)
 			if invariants.Enabled {
@@ -46,8 +47,8 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 				w.Tree.AddNext(w.key, sharedLength, mutation.Value)
 			}
 			isFirstKey, sharedLength, lastFamily = false, rowPrefixLength, versionType.family
-			release.HasReadLocks = release.HasReadLocks || mutation.Operation == OperationReadLock
-			if mutation.Operation == OperationDelete {
+			release.HasReadLocks = release.HasReadLocks || mutation.Operation == rowcodec.OperationReadLock
+			if mutation.Operation == rowcodec.OperationDelete {
 				w.sampleDeletion(release, timestamp)
 			}
 			for _, column := range observed {

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -20,13 +21,13 @@ func TestCommitOfBatchesWritesTheKeyOfEachMutation(t *testing.T) {
 		m := newModelledEngine(t)
 		var expected, actual [][]byte
 		for timestamp := uint64(1); timestamp <= 3; timestamp++ {
-			var batch Batch
+			var batch rowcodec.Batch
 			var previousRow []byte
 			rows := rapid.SliceOfN(rowGenerator, 1, 60).Draw(t, "rows")
 			for _, row := range slices.CompactFunc(slices.SortedFunc(slices.Values(rows), bytes.Compare), bytes.Equal) {
-				var mutations Mutations
+				var mutations rowcodec.Mutations
 				for column := range rapid.ByteRange(1, 3).Draw(t, "column count") {
-					mutation := Mutation{Operation: Operation(rapid.ByteRange(byte(OperationSet), byte(OperationReadLock)).Draw(t, "operation")), Column: []byte{column}}
+					mutation := rowcodec.Mutation{Operation: rowcodec.Operation(rapid.ByteRange(byte(rowcodec.OperationSet), byte(rowcodec.OperationReadLock)).Draw(t, "operation")), Column: []byte{column}}
 					versionType := versionTypes[mutation.Operation]
 					mutations = mutations.Append(mutation)
 					expected = append(expected, appendVersion(appendColumnPrefix(nil, row, versionType.family, mutation.Column), timestamp, versionType.kind))

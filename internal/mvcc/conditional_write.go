@@ -3,6 +3,7 @@ package mvcc
 import (
 	"encoding/binary"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -11,11 +12,11 @@ import (
 // deletion. It sets MaxValueBytes.
 func (r *Reader) GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool) {
 	r.MaxValueBytes = maxBytes
-	if !r.seekVersion(FamilyCell, row, column, maxTimestamp) {
+	if !r.seekVersion(rowcodec.FamilyCell, row, column, maxTimestamp) {
 		return nil, 0, false
 	}
 	timestamp = r.getKey().getTimestamp()
-	cell := r.readColumn(FamilyCell)
+	cell := r.readColumn(rowcodec.FamilyCell)
 	return cell.GetValue(), timestamp, cell != nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	maxGapCount  = 128
 
 	// allCellsSelector is that of a scan of all columns that are not reserved.
-	allCellsSelector = string(rune(FamilyCell))
+	allCellsSelector = string(rune(rowcodec.FamilyCell))
 )
 
 // gap is a span of whole rows in which a scan found nothing. Whatever exists there at
@@ -37,7 +38,7 @@ func (g *gap) overlaps(selector string, lower, upper []byte) bool {
 
 // covers reports whether the scan that found the gap has read all that selector reads.
 func (g *gap) covers(selector []byte) bool {
-	return g.selector == string(selector) || (g.selector == string(selector[:1]) && selector[1] != ReservedColumnPrefix)
+	return g.selector == string(selector) || (g.selector == string(selector[:1]) && selector[1] != rowcodec.ReservedColumnPrefix)
 }
 
 func (g *gap) clip(lower, upper []byte) {

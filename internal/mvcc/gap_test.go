@@ -9,21 +9,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
-func (m *modelledEngine) setRow(index int, operation Operation) {
-	m.commitMutation(fmt.Sprintf("group\x00%05d", index), Mutation{Operation: operation, Column: []byte("c"), Value: []byte{}})
+func (m *modelledEngine) setRow(index int, operation rowcodec.Operation) {
+	m.commitMutation(fmt.Sprintf("group\x00%05d", index), rowcodec.Mutation{Operation: operation, Column: []byte("c"), Value: []byte{}})
 }
 
 func newEngineWithDeletedRows(t *testing.T, rowCount int) *modelledEngine {
 	m := newModelledEngine(t)
-	for _, operation := range []Operation{OperationSet, OperationDelete} {
+	for _, operation := range []rowcodec.Operation{rowcodec.OperationSet, rowcodec.OperationDelete} {
 		for index := range rowCount {
 			m.setRow(index, operation)
 		}
 		m.flush()
 	}
-	m.setRow(rowCount, OperationSet)
+	m.setRow(rowCount, rowcodec.OperationSet)
 	return m
 }
 
@@ -35,7 +37,7 @@ func TestGapsChangeNoScan(t *testing.T) {
 	timestamps := []uint64{m.lastTimestamp - 20, m.lastTimestamp}
 	for round := range 40 {
 		for _, timestamp := range []uint64{m.lastTimestamp, timestamps[random.IntN(len(timestamps))]} {
-			options := ScanOptions{Family: FamilyCell, Timestamp: timestamp, MaxCells: 1 + random.IntN(3), MaxBytes: math.MaxInt}
+			options := ScanOptions{Family: rowcodec.FamilyCell, Timestamp: timestamp, MaxCells: 1 + random.IntN(3), MaxBytes: math.MaxInt}
 			if round%5 == 4 {
 				options.Column = []byte("other")
 			}
@@ -44,7 +46,7 @@ func TestGapsChangeNoScan(t *testing.T) {
 			options.Gaps, options.StableTimestamp = gaps, m.lastTimestamp-uint64(random.IntN(2)*random.IntN(50))
 			require.Equal(t, expected, m.scanInPages(options), "round %d at %d", round, timestamp)
 		}
-		m.setRow(random.IntN(8)*rowCount/8+random.IntN(2), []Operation{OperationSet, OperationDelete, OperationDelete}[random.IntN(3)])
+		m.setRow(random.IntN(8)*rowCount/8+random.IntN(2), []rowcodec.Operation{rowcodec.OperationSet, rowcodec.OperationDelete, rowcodec.OperationDelete}[random.IntN(3)])
 		if timestamps = append(timestamps, m.lastTimestamp); round%7 == 0 {
 			m.flush()
 		}
@@ -59,7 +61,7 @@ func TestScanSkipsGapThatStableScanFound(t *testing.T) {
 	countPages := func(stableTimestamp uint64) (pageCount int) {
 		for start := []byte{}; start != nil; pageCount++ {
 			m.read(start, func(reader *Reader) {
-				_, resume := reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: stableTimestamp})
+				_, resume := reader.Scan(ScanOptions{Family: rowcodec.FamilyCell, Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: stableTimestamp})
 				start = resume.Row
 			})
 		}
@@ -87,7 +89,7 @@ func TestPagesOfAnySpanBecomeOneGap(t *testing.T) {
 
 func (m *modelledEngine) countCells(gaps *Gaps, timestamp uint64) (cellCount int) {
 	m.read(nil, func(reader *Reader) {
-		cells, _ := reader.Scan(ScanOptions{Family: FamilyCell, Timestamp: timestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: m.lastTimestamp})
+		cells, _ := reader.Scan(ScanOptions{Family: rowcodec.FamilyCell, Timestamp: timestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: m.lastTimestamp})
 		cellCount = len(cells)
 	})
 	return cellCount
@@ -99,7 +101,7 @@ func TestGapHidesNoCommitAboveStableTimestamp(t *testing.T) {
 	timestamp := m.lastTimestamp + 100
 	require.Equal(t, 1, m.countCells(gaps, timestamp))
 	require.Len(t, gaps.gaps, 1)
-	m.setRow(minGapSteps, OperationSet)
+	m.setRow(minGapSteps, rowcodec.OperationSet)
 	require.Equal(t, 2, m.countCells(gaps, timestamp))
 }
 
@@ -109,7 +111,7 @@ func TestRenewedGapKeepsTimestampOfItsDeletions(t *testing.T) {
 	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
 	deletionTimestamp := m.lastTimestamp - 2
 	for range 2 {
-		m.setRow(2*minGapSteps, OperationSet)
+		m.setRow(2*minGapSteps, rowcodec.OperationSet)
 		require.Equal(t, 1, m.countCells(gaps, m.lastTimestamp))
 		require.Len(t, gaps.gaps, 1)
 		require.Equal(t, []uint64{deletionTimestamp, m.lastTimestamp}, []uint64{gaps.gaps[0].firstTimestamp, gaps.gaps[0].lastTimestamp})
@@ -121,8 +123,8 @@ func TestRenewedGapKeepsTimestampOfItsDeletions(t *testing.T) {
 func (m *modelledEngine) tryScan(gaps *Gaps, column string) (cellCount int, err error) {
 	view := m.tree.OpenView()
 	defer view.Close()
-	reader := NewReader(view, nil, MaxRow)
-	cells, _ := reader.Scan(ScanOptions{Family: FamilyCell, Column: []byte(column), Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: m.lastTimestamp})
+	reader := NewReader(view, nil, rowcodec.MaxRow)
+	cells, _ := reader.Scan(ScanOptions{Family: rowcodec.FamilyCell, Column: []byte(column), Timestamp: m.lastTimestamp, MaxCells: 10, MaxBytes: 1000, Gaps: gaps, StableTimestamp: m.lastTimestamp})
 	return len(cells), reader.Close()
 }
 
@@ -157,7 +159,7 @@ func TestFailedReadIsReportedAndRecordsNoGap(t *testing.T) {
 	require.Empty(t, gaps.gaps)
 
 	countReads(gaps)
-	m.setRow(minGapSteps, OperationSet)
+	m.setRow(minGapSteps, rowcodec.OperationSet)
 	m.flush()
 	for readIndex := range countReads(&Gaps{gaps: slices.Clone(gaps.gaps)}) {
 		requireFailure(1 + readIndex)
@@ -181,7 +183,7 @@ func TestGapOfAllColumnsHidesNoReservedColumn(t *testing.T) {
 	t.Parallel()
 	const column = "\xffreserved"
 	m, gaps := newEngineWithDeletedRows(t, 2*minGapSteps), &Gaps{}
-	m.commitMutation("group\x0000100", Mutation{Operation: OperationSet, Column: []byte(column), Value: []byte{}})
+	m.commitMutation("group\x0000100", rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(column), Value: []byte{}})
 	for _, scannedColumn := range []string{"", column} {
 		cellCount, err := m.tryScan(gaps, scannedColumn)
 		require.NoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // NewGarbageFilter returns a filter that keeps what reads at or above safePoint
@@ -56,7 +57,7 @@ type collector struct {
 	// isTombstonePending is set while newest is a tombstone that hides nothing kept.
 	isTombstonePending bool
 	// For a counter: its sum at the safe point, and whether a rollup has completed it.
-	sum           Vector
+	sum           rowcodec.Vector
 	isSumComplete bool
 	encodedSum    []byte
 
@@ -96,7 +97,7 @@ func (c *collector) visitEntry(rawKey, value []byte) error {
 		}
 	}
 	if key.getKind() == kindReference {
-		c.referenced[string(Reference(value).encodeKey(key))] = struct{}{}
+		c.referenced[string(encodeReferencedKey(value, key))] = struct{}{}
 	}
 	return c.emit(key, value)
 }

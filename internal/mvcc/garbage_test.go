@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // collectGarbage checks the answers afterwards.
@@ -101,15 +102,15 @@ func TestKeptEntriesDoNotDependOnEarlierCollections(t *testing.T) {
 }
 
 func (m *modelledEngine) applyAction(action string, step int) {
-	switch versions := m.versions[address{"row", "source", FamilyCell}]; {
+	switch versions := m.versions[address{"row", "source", rowcodec.FamilyCell}]; {
 	case action == "set":
-		m.commitMutation("row", Mutation{Operation: OperationSet, Column: []byte("source"), Value: []byte{byte(step)}})
+		m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("source"), Value: []byte{byte(step)}})
 	case action == "delete":
-		m.commitMutation("row", Mutation{Operation: OperationDelete, Column: []byte("source")})
-	case action == "copy" && len(versions) > 0 && versions[len(versions)-1].Operation == OperationSet:
+		m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte("source")})
+	case action == "copy" && len(versions) > 0 && versions[len(versions)-1].Operation == rowcodec.OperationSet:
 		latest := versions[len(versions)-1]
-		m.commitMutation("row", Mutation{Operation: OperationCopy, Column: []byte("copy"), Value: NewReference("source", latest.timestamp)})
-		copies := m.versions[address{"row", "copy", FamilyCell}]
+		m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationCopy, Column: []byte("copy"), Value: rowcodec.NewReference("source", latest.timestamp)})
+		copies := m.versions[address{"row", "copy", rowcodec.FamilyCell}]
 		copies[len(copies)-1].Mutation = latest.Mutation
 	case action == "add":
 		m.addDelta("row", "sum", 1)

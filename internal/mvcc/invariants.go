@@ -9,12 +9,13 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // checkDataKey panics unless key has the layout of the package comment.
 func checkDataKey(key dataKey) {
 	isValid := len(key) > versionLength && Keyspace(key[0]) == KeyspaceData && bytes.Count(key.getColumnPrefix(), []byte{0}) == 2 && key[len(key)-versionLength-1] == 0
-	if !isValid || key.getKind() > kindReference || key.getKind().isCounter() != (key.getFamily() == FamilyCounter) {
+	if !isValid || key.getKind() > kindReference || key.getKind().isCounter() != (key.getFamily() == rowcodec.FamilyCounter) {
 		invariants.Fail("data key %q is malformed", []byte(key))
 	}
 }
@@ -23,7 +24,7 @@ func checkDataKey(key dataKey) {
 func (t LockTable) checkDisjoint(added *Lock) {
 	isHeld := map[string]bool{}
 	for _, lock := range t[added.StartTimestamp] {
-		if lock.Overlaps(added.FirstRow, GetSuccessor(added.LastRow)) {
+		if lock.Overlaps(added.FirstRow, rowcodec.GetSuccessor(added.LastRow)) {
 			for row := range lock.Rows.All() {
 				isHeld[string(row)] = true
 			}
@@ -62,7 +63,7 @@ type readableDigest struct {
 	// once isComplete is set, and sum is its value if it is a counter.
 	column     []byte
 	isComplete bool
-	sum        Vector
+	sum        rowcodec.Vector
 }
 
 func newReadableDigest(safePoint uint64) *readableDigest {
@@ -73,7 +74,7 @@ func (d *readableDigest) visitEntry(key, value []byte) error {
 	if d.recordVersion(key, value) {
 		d.digest.AddEntry(key, value)
 		if dataKey(key).getKind() == kindReference {
-			d.isReferenced[string(Reference(value).encodeKey(key))] = true
+			d.isReferenced[string(encodeReferencedKey(value, key))] = true
 		}
 	} else if d.isReferenced[string(key)] {
 		d.digest.AddEntry(key, value)

@@ -23,13 +23,8 @@ import (
 	"math/bits"
 
 	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
-
-// MaxRow is above every row key, because table names are ASCII.
-var MaxRow = []byte{0xff}
-
-// ReservedColumnPrefix starts the columns that a scan of all columns omits.
-const ReservedColumnPrefix = 0xff
 
 // Keyspace is the first byte of an engine key.
 type Keyspace byte
@@ -40,19 +35,14 @@ const (
 	KeyspaceNotifications Keyspace = 'n'
 )
 
-// Family separates the cells, counters, transaction outcomes and other records of a row.
-type Family byte
-
-// The families.
+// The families that only the stores know.
 const (
-	FamilyCell    Family = 'c'
-	FamilyCounter Family = 'n'
-	familyOutcome Family = 'o'
+	familyOutcome rowcodec.Family = 'o'
 	// FamilyReadLock has only tombstones, which garbage collection drops at the safe point.
-	FamilyReadLock Family = 'r'
-	familySpill    Family = 's'
+	FamilyReadLock rowcodec.Family = 'r'
+	familySpill    rowcodec.Family = 's'
 	// familyNotify has only tombstones, from which a backup recovers notifications.
-	familyNotify Family = 'w'
+	familyNotify rowcodec.Family = 'w'
 )
 
 // kind is the last byte of a data key. A rollup sorts before a delta with the
@@ -97,11 +87,6 @@ func getRowPrefixLength(key []byte) int {
 		return index + 1
 	}
 	return len(key)
-}
-
-// GetSuccessor returns the least row key above row.
-func GetSuccessor(row []byte) []byte {
-	return append(row[:len(row):len(row)], 0)
 }
 
 // GetBound returns the least engine key of row in the keyspace.
@@ -171,11 +156,11 @@ func DecodeRow(key []byte) []byte {
 	return row
 }
 
-func appendColumn(rowPrefix []byte, family Family, column []byte) []byte {
+func appendColumn(rowPrefix []byte, family rowcodec.Family, column []byte) []byte {
 	return appendEscaped(append(rowPrefix, byte(family)), column)
 }
 
-func appendColumnPrefix(key, row []byte, family Family, column []byte) []byte {
+func appendColumnPrefix(key, row []byte, family rowcodec.Family, column []byte) []byte {
 	return appendColumn(KeyspaceData.appendRow(key, row), family, column)
 }
 
@@ -186,10 +171,10 @@ func appendVersion(columnPrefix []byte, timestamp uint64, versionKind kind) []by
 // dataKey is an engine key in KeyspaceData.
 type dataKey []byte
 
-func (k dataKey) getColumnPrefix() []byte { return k[:len(k)-versionLength] }
-func (k dataKey) getFamily() Family       { return Family(k[getRowPrefixLength(k)]) }
-func (k dataKey) getKind() kind           { return kind(k[len(k)-1]) }
-func (k dataKey) getTimestamp() uint64    { return ^binary.BigEndian.Uint64(k[len(k)-versionLength:]) }
+func (k dataKey) getColumnPrefix() []byte    { return k[:len(k)-versionLength] }
+func (k dataKey) getFamily() rowcodec.Family { return rowcodec.Family(k[getRowPrefixLength(k)]) }
+func (k dataKey) getKind() kind              { return kind(k[len(k)-1]) }
+func (k dataKey) getTimestamp() uint64       { return ^binary.BigEndian.Uint64(k[len(k)-versionLength:]) }
 
 func encodeOutcomeKey(primaryRow []byte, startTimestamp uint64) []byte {
 	return appendVersion(appendColumnPrefix(nil, primaryRow, familyOutcome, nil), startTimestamp, kindValue)
@@ -205,4 +190,10 @@ func decodeNotificationKey(key []byte) Notification {
 	row, rest := cutEscaped(key[1:])
 	observer, rest := cutEscaped(rest)
 	return Notification{Observer: string(observer), Row: row, Timestamp: binary.BigEndian.Uint64(rest)}
+}
+
+// encodeReferencedKey returns the engine key of the version, given one of its row's keys.
+func encodeReferencedKey(r rowcodec.Reference, rowKey []byte) []byte {
+	rowPrefix := append(make([]byte, 0, len(rowKey)+len(r)), rowKey[:getRowPrefixLength(rowKey)]...)
+	return appendVersion(appendColumn(rowPrefix, rowcodec.FamilyCell, r.GetColumn()), r.GetTimestamp(), kindValue)
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // generateText yields short strings of the terminator, the escape, the bytes next
@@ -21,7 +23,7 @@ var timestampGenerator = rapid.SampledFrom([]uint64{0, 1, 2, 0xff, 0x100, 1 << 5
 
 type keyParts struct {
 	row, column []byte
-	family      Family
+	family      rowcodec.Family
 	timestamp   uint64
 	kind        kind
 }
@@ -29,7 +31,7 @@ type keyParts struct {
 var keyPartsGenerator = rapid.Custom(func(t *rapid.T) keyParts {
 	return keyParts{
 		row: generateText(0).Draw(t, "row"), column: generateText(0).Draw(t, "column"),
-		family:    rapid.SampledFrom([]Family{FamilyCell, FamilyCounter, familyOutcome}).Draw(t, "family"),
+		family:    rapid.SampledFrom([]rowcodec.Family{rowcodec.FamilyCell, rowcodec.FamilyCounter, familyOutcome}).Draw(t, "family"),
 		timestamp: timestampGenerator.Draw(t, "timestamp"), kind: kind(rapid.IntRange(0, int(kindTombstone)).Draw(t, "kind")),
 	}
 })
@@ -77,6 +79,6 @@ func TestKeysRoundTrip(t *testing.T) {
 
 func TestGetSuccessorLeavesItsArgumentIntact(t *testing.T) {
 	buffer := []byte("ab")
-	require.Equal(t, []byte("a\x00"), GetSuccessor(buffer[:1]))
+	require.Equal(t, []byte("a\x00"), rowcodec.GetSuccessor(buffer[:1]))
 	require.Equal(t, []byte("ab"), buffer)
 }

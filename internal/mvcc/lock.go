@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -14,9 +15,9 @@ type Lock struct {
 	// Bound is below the commit timestamp, should the transaction commit.
 	Bound      uint64
 	PrimaryRow []byte
-	Rows       Batch
+	Rows       rowcodec.Batch
 
-	RowSpan
+	rowcodec.RowSpan
 }
 
 // NewLock returns the lock of a record, which must have at least one row.
@@ -26,11 +27,11 @@ func NewLock(record *pb.LockRecord) *Lock {
 }
 
 // WithRows returns a lock of the same transaction, or nil if rows is empty.
-func (l *Lock) WithRows(rows Batch) *Lock {
+func (l *Lock) WithRows(rows rowcodec.Batch) *Lock {
 	if len(rows) == 0 {
 		return nil
 	}
-	return &Lock{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, Rows: rows, RowSpan: rows.measureRows()}
+	return &Lock{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, Rows: rows, RowSpan: rows.MeasureRows()}
 }
 
 // GetRecord returns the stored form of the lock.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -26,12 +27,12 @@ type testingT interface {
 
 type address struct {
 	row, column string
-	family      Family
+	family      rowcodec.Family
 }
 
 type version struct {
 	timestamp uint64
-	Mutation
+	rowcodec.Mutation
 }
 
 // modelledEngine applies each commit to an engine and to a list of all versions.
@@ -72,35 +73,35 @@ func (m *modelledEngine) write(write func(*Writer)) {
 func commitNothing(lsm.Partitions) error { return nil }
 
 func (m *modelledEngine) flush() {
-	lower, upper := KeyspaceData.GetSpan(nil, MaxRow)
+	lower, upper := KeyspaceData.GetSpan(nil, rowcodec.MaxRow)
 	require.NoError(m.t, m.tree.Flush(context.Background(), m.tree.Freeze(), lower, upper, commitNothing))
 }
 
 // commitMutation runs a transaction of one mutation.
-func (m *modelledEngine) commitMutation(row string, mutation Mutation) {
+func (m *modelledEngine) commitMutation(row string, mutation rowcodec.Mutation) {
 	m.lastTimestamp += 2
 	m.write(func(writer *Writer) {
-		rows := Batch(nil).Append(nil, []byte(row), Mutations(nil).Append(mutation))
+		rows := rowcodec.Batch(nil).Append(nil, []byte(row), rowcodec.Mutations(nil).Append(mutation))
 		writer.Locks.Add(NewLock(&pb.LockRecord{StartTimestamp: m.lastTimestamp - 1, PrimaryRow: []byte(row), Rows: rows}))
 		writer.ReleaseLocks(&pb.ReleaseCommand{
-			StartTimestamp: m.lastTimestamp - 1, CommitTimestamp: m.lastTimestamp, Start: []byte(row), End: GetSuccessor([]byte(row)), IsDecision: true,
+			StartTimestamp: m.lastTimestamp - 1, CommitTimestamp: m.lastTimestamp, Start: []byte(row), End: rowcodec.GetSuccessor([]byte(row)), IsDecision: true,
 		}, nil)
 	})
-	target := address{row, string(mutation.Column), FamilyCell}
-	if mutation.Operation == OperationAdd {
-		target.family = FamilyCounter
+	target := address{row, string(mutation.Column), rowcodec.FamilyCell}
+	if mutation.Operation == rowcodec.OperationAdd {
+		target.family = rowcodec.FamilyCounter
 	}
 	m.versions[target] = append(m.versions[target], version{m.lastTimestamp, mutation})
 }
 
 func (m *modelledEngine) addDelta(row, column string, delta ...int64) {
-	m.commitMutation(row, Mutation{Operation: OperationAdd, Column: []byte(column), Value: Vector(delta).AppendEncoded(nil)})
+	m.commitMutation(row, rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: []byte(column), Value: rowcodec.Vector(delta).AppendEncoded(nil)})
 }
 
 func (m *modelledEngine) read(start []byte, read func(*Reader)) {
 	view := m.tree.OpenView()
 	defer view.Close()
-	reader := NewReader(view, start, MaxRow)
+	reader := NewReader(view, start, rowcodec.MaxRow)
 	defer func() { require.NoError(m.t, reader.Close()) }()
 	read(reader)
 }
@@ -127,10 +128,10 @@ func (m *modelledEngine) commitRandomHistory(t *rapid.T) {
 		switch rapid.SampledFrom([]string{"set", "delete", "add", "add", "rollup", "flush"}).Draw(t, "step") {
 		case "set":
 			for range rapid.SampledFrom([]int{1, 1, stepsBeforeSeek + 2}).Draw(t, "version count") {
-				m.commitMutation(row, Mutation{Operation: OperationSet, Column: []byte(column), Value: generateText(0).Draw(t, "value")})
+				m.commitMutation(row, rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(column), Value: generateText(0).Draw(t, "value")})
 			}
 		case "delete":
-			m.commitMutation(row, Mutation{Operation: OperationDelete, Column: []byte(column)})
+			m.commitMutation(row, rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte(column)})
 		case "add":
 			m.addDelta(row, column, rapid.SliceOfN(rapid.Int64Range(-1, 1), 1, 2).Draw(t, "delta")...)
 		case "rollup":
@@ -149,7 +150,7 @@ func (m *modelledEngine) commitRandomHistory(t *rapid.T) {
 func formatCell(target address, value []byte, timestamp uint64) string {
 	if timestamp == 0 {
 		return ""
-	} else if target.family == FamilyCounter {
+	} else if target.family == rowcodec.FamilyCounter {
 		timestamp = 0
 	}
 	return fmt.Sprintf("%.8q/%q=%q@%d ", target.row, target.column, value, timestamp)
@@ -157,13 +158,13 @@ func formatCell(target address, value []byte, timestamp uint64) string {
 
 func (m *modelledEngine) getExpected(target address, timestamp uint64) string {
 	var expected string
-	var sum Vector
+	var sum rowcodec.Vector
 	for _, v := range m.versions[target] {
 		switch {
 		case v.timestamp > timestamp:
-		case v.Operation == OperationSet:
+		case v.Operation == rowcodec.OperationSet:
 			expected = formatCell(target, v.Value, v.timestamp)
-		case v.Operation == OperationAdd:
+		case v.Operation == rowcodec.OperationAdd:
 			sum = sum.AddEncoded(v.Value)
 		default:
 			expected = ""
@@ -200,7 +201,7 @@ func (m *modelledEngine) requireModelAt(timestamp uint64) {
 			require.Equal(m.t, expected[target], formatCell(target, cell.Value, cell.Timestamp), "get at %d", timestamp)
 		}
 	})
-	for _, family := range []Family{FamilyCell, FamilyCounter} {
+	for _, family := range []rowcodec.Family{rowcodec.FamilyCell, rowcodec.FamilyCounter} {
 		for _, options := range []ScanOptions{
 			{MaxCells: 1, MaxBytes: math.MaxInt}, {MaxCells: math.MaxInt, MaxBytes: 10},
 			{Column: []byte("c"), MaxCells: math.MaxInt, MaxBytes: math.MaxInt}, {Column: []byte("\xffreserved"), MaxCells: 2, MaxBytes: math.MaxInt},
@@ -208,7 +209,7 @@ func (m *modelledEngine) requireModelAt(timestamp uint64) {
 			options.Family, options.Timestamp = family, timestamp
 			var expectedScan bytes.Buffer
 			for _, target := range targets {
-				if target.family == family && (target.column == string(options.Column) || (options.Column == nil && target.column[0] != ReservedColumnPrefix)) {
+				if target.family == family && (target.column == string(options.Column) || (options.Column == nil && target.column[0] != rowcodec.ReservedColumnPrefix)) {
 					expectedScan.WriteString(expected[target])
 				}
 			}

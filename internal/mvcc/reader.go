@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -48,7 +49,7 @@ type Reader struct {
 	foundGaps    []foundGap
 	columnPrefix []byte
 	seekKey      []byte
-	sum          Vector
+	sum          rowcodec.Vector
 	results      resultArena
 }
 
@@ -80,7 +81,7 @@ func (r *Reader) Close() error {
 
 // Get returns the value of a cell or the encoded sum of a counter at timestamp.
 // The result has no address, and a zero Timestamp if there is nothing to return.
-func (r *Reader) Get(family Family, row, column []byte, timestamp uint64) *pb.Cell {
+func (r *Reader) Get(family rowcodec.Family, row, column []byte, timestamp uint64) *pb.Cell {
 	if r.seekVersion(family, row, column, timestamp) {
 		if cell := r.readColumn(family); cell != nil {
 			return cell
@@ -91,7 +92,7 @@ func (r *Reader) Get(family Family, row, column []byte, timestamp uint64) *pb.Ce
 
 // GetLatestCommit returns the commit timestamp of the newest version or read lock of
 // a cell, a deletion included, or zero.
-func (r *Reader) GetLatestCommit(family Family, row, column []byte) uint64 {
+func (r *Reader) GetLatestCommit(family rowcodec.Family, row, column []byte) uint64 {
 	if !r.seekVersion(family, row, column, math.MaxUint64) {
 		return 0
 	}
@@ -111,7 +112,7 @@ func (r *Reader) GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTim
 // timestamp, or nil if that is not a long sum. Nothing may
 // commit to the counter at or below timestamp any more.
 func (r *Reader) ComputeRollup(row, column []byte, timestamp uint64) *pb.KeyValue {
-	if !r.seekVersion(FamilyCounter, row, column, timestamp) {
+	if !r.seekVersion(rowcodec.FamilyCounter, row, column, timestamp) {
 		return nil
 	}
 	newest := r.getKey().getTimestamp()
@@ -132,12 +133,12 @@ type Position struct {
 func decodePosition(key dataKey) Position {
 	row, rest := cutEscaped(key[1:])
 	column, _ := cutEscaped(rest[1:])
-	return Position{row, &pb.ColumnAddress{IsCounter: key.getFamily() == FamilyCounter, Column: column}}
+	return Position{row, &pb.ColumnAddress{IsCounter: key.getFamily() == rowcodec.FamilyCounter, Column: column}}
 }
 
 // ScanOptions selects what a scan returns.
 type ScanOptions struct {
-	Family Family
+	Family rowcodec.Family
 	// Column is empty for all columns: the reserved ones only with IncludesReserved.
 	Column           []byte
 	IncludesReserved bool
@@ -185,7 +186,7 @@ func (r *Reader) Scan(options ScanOptions) (cells []*pb.Cell, resume Position) {
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		suffix := r.columnPrefix[rowPrefixLength:]
-		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || options.IncludesReserved || suffix[1] != ReservedColumnPrefix)
+		isSelected := bytes.HasPrefix(suffix, selector) && (len(options.Column) > 0 || options.IncludesReserved || suffix[1] != rowcodec.ReservedColumnPrefix)
 		if isSelected && rowByteCount >= options.MaxBytes {
 			return cells, decodePosition(key)
 		}
@@ -213,9 +214,9 @@ func (r *Reader) startScan(startColumn *pb.ColumnAddress) {
 	case startColumn == nil:
 		r.seek(r.span.Lower)
 	case startColumn.IsCounter:
-		r.seek(appendColumn(slices.Clip(r.span.Lower), FamilyCounter, startColumn.Column))
+		r.seek(appendColumn(slices.Clip(r.span.Lower), rowcodec.FamilyCounter, startColumn.Column))
 	default:
-		r.seek(appendColumn(slices.Clip(r.span.Lower), FamilyCell, startColumn.Column))
+		r.seek(appendColumn(slices.Clip(r.span.Lower), rowcodec.FamilyCell, startColumn.Column))
 	}
 }
 
@@ -256,7 +257,7 @@ func (r *Reader) seek(target []byte) {
 }
 
 // seekVersion moves to the newest version of a column at or below timestamp.
-func (r *Reader) seekVersion(family Family, row, column []byte, timestamp uint64) bool {
+func (r *Reader) seekVersion(family rowcodec.Family, row, column []byte, timestamp uint64) bool {
 	r.isScanning, r.columnPrefix = false, appendColumnPrefix(r.columnPrefix[:0], row, family, column)
 	r.seekKey = appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
 	return r.iterator.SeekVersion(r.seekKey, len(r.columnPrefix))
@@ -268,15 +269,15 @@ func (r *Reader) isInColumn() bool {
 
 // readColumn reads from the current version. It returns nil for a deleted cell or
 // a zero sum.
-func (r *Reader) readColumn(family Family) *pb.Cell {
+func (r *Reader) readColumn(family rowcodec.Family) *pb.Cell {
 	key := r.getKey()
 	timestamp := key.getTimestamp()
-	if family == FamilyCell {
+	if family == rowcodec.FamilyCell {
 		switch key.getKind() {
 		case kindTombstone:
 			return nil
 		case kindReference:
-			originalTimestamp := Reference(r.getValue()).getTimestamp()
+			originalTimestamp := rowcodec.Reference(r.getValue()).GetTimestamp()
 			cell := r.results.newCell(r.followReference(), timestamp)
 			cell.OriginalTimestamp = originalTimestamp
 			return cell
@@ -298,7 +299,7 @@ func (r *Reader) readColumn(family Family) *pb.Cell {
 
 // followReference returns a copy of the value that the current version refers to.
 func (r *Reader) followReference() []byte {
-	key, iterator := Reference(r.getValue()).encodeKey(r.getKey()), r.iterator
+	key, iterator := encodeReferencedKey(r.getValue(), r.getKey()), r.iterator
 	if r.isScanning {
 		if r.referenceIterator == nil {
 			r.referenceIterator = r.view.NewIterator(r.span)

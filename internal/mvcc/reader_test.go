@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 func TestReaderMatchesModel(t *testing.T) {
@@ -19,8 +21,8 @@ func TestReaderMatchesModel(t *testing.T) {
 		m.read(nil, func(reader *Reader) {
 			for target, versions := range m.versions {
 				last := versions[len(versions)-1].timestamp
-				if target.family == FamilyCell {
-					require.Equal(t, last, reader.GetLatestCommit(FamilyCell, []byte(target.row), []byte(target.column)))
+				if target.family == rowcodec.FamilyCell {
+					require.Equal(t, last, reader.GetLatestCommit(rowcodec.FamilyCell, []byte(target.row), []byte(target.column)))
 				}
 				commitTimestamp, isFound := reader.GetOutcome([]byte(target.row), last-1)
 				require.True(t, isFound)
@@ -39,7 +41,7 @@ func TestLongSumIsReportedUntilItIsRolledUp(t *testing.T) {
 	listLongSums := func() (reported []string) {
 		m.read(nil, func(reader *Reader) {
 			reader.OnLongSum = func(row, column []byte) { reported = append(reported, string(row), string(column)) }
-			reader.Get(FamilyCounter, []byte("a\x00"), []byte("c\x01"), m.lastTimestamp)
+			reader.Get(rowcodec.FamilyCounter, []byte("a\x00"), []byte("c\x01"), m.lastTimestamp)
 		})
 		return reported
 	}

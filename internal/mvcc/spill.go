@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -22,13 +23,13 @@ func (w *Writer) SpillRow(observer string, row *pb.SpilledRow, version uint64) {
 	}
 	value := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, row.OldestTimestamp), row.NewestTimestamp)
 	w.key = KeyspaceData.appendRow(w.key[:0], row.Row)
-	w.setVersion(familySpill, Mutation{Column: []byte(observer), Value: value}, version, kindValue)
+	w.setVersion(familySpill, rowcodec.Mutation{Column: []byte(observer), Value: value}, version, kindValue)
 }
 
 // DeleteSpilledRow deletes the record of a row. version is as for SpillRow.
 func (w *Writer) DeleteSpilledRow(observer string, row []byte, version uint64) {
 	w.key = KeyspaceData.appendRow(w.key[:0], row)
-	w.setVersion(familySpill, Mutation{Column: []byte(observer)}, version, kindTombstone)
+	w.setVersion(familySpill, rowcodec.Mutation{Column: []byte(observer)}, version, kindTombstone)
 }
 
 // GetSpilledRow returns the record of a row, or nil.

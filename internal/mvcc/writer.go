@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -148,7 +149,7 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 	return releases
 }
 
-func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, versionKind kind) {
+func (w *Writer) setVersion(family rowcodec.Family, mutation rowcodec.Mutation, timestamp uint64, versionKind kind) {
 	w.key = appendVersion(appendColumn(w.key, family, mutation.Column), timestamp, versionKind)
 	if invariants.Enabled {
 		checkDataKey(w.key)
@@ -157,6 +158,6 @@ func (w *Writer) setVersion(family Family, mutation Mutation, timestamp uint64, 
 }
 
 // IsObserved reports whether committing the mutation notifies column's observer.
-func IsObserved(column *pb.ObservedColumn, row []byte, mutation Mutation) bool {
-	return (mutation.WritesCell() || mutation.Operation == OperationNotify) && bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
+func IsObserved(column *pb.ObservedColumn, row []byte, mutation rowcodec.Mutation) bool {
+	return (mutation.WritesCell() || mutation.Operation == rowcodec.OperationNotify) && bytes.Equal(mutation.Column, column.Column) && bytes.HasPrefix(row, column.TablePrefix)
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/rowtest"
 )
 
 func listLockedRows(table LockTable) []string {
@@ -32,15 +34,15 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 	end := []byte("\xff\xff\xff\xff")
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModelledEngine(t)
-		rows := rowsGenerator.Filter(func(rows []string) bool { return len(rows) > 0 }).Draw(t, "rows")
+		rows := rowtest.RowsGenerator.Filter(func(rows []string) bool { return len(rows) > 0 }).Draw(t, "rows")
 		m.write(func(writer *Writer) {
-			writer.Locks.Add(NewLock(&pb.LockRecord{StartTimestamp: 1, PrimaryRow: []byte("primary"), Rows: newBatch(rows...)}))
+			writer.Locks.Add(NewLock(&pb.LockRecord{StartTimestamp: 1, PrimaryRow: []byte("primary"), Rows: rowtest.NewBatch(rows...)}))
 		})
 		locked := rows
 		for range rapid.IntRange(0, 3).Draw(t, "release count") {
 			command := &pb.ReleaseCommand{StartTimestamp: 1, CommitTimestamp: 2, Start: generateText(0).Draw(t, "start"), End: generateText(0).Draw(t, "end")}
 			m.write(func(writer *Writer) { writer.ReleaseLocks(command, observed) })
-			locked = filterRows(locked, func(row string) bool { return row < string(command.Start) || row >= string(command.End) })
+			locked = rowtest.FilterRows(locked, func(row string) bool { return row < string(command.Start) || row >= string(command.End) })
 		}
 		boundary := generateText(0).Draw(t, "boundary")
 		left := NewWriter(m.tree, m.writer.GetCheckpoint(&pb.ShardState{Shard: &pb.ShardDescriptor{End: boundary}}))
@@ -59,7 +61,7 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 				expected = &pb.Cell{Value: []byte(row), Timestamp: 2}
 				expectedNotifications = append(expectedNotifications, Notification{Observer: "o", Row: []byte(row), Timestamp: 2})
 			}
-			require.True(t, expected.EqualVT(reader.Get(FamilyCell, []byte(row), []byte("c"), 2)), "row %q", row)
+			require.True(t, expected.EqualVT(reader.Get(rowcodec.FamilyCell, []byte(row), []byte("c"), 2)), "row %q", row)
 		}
 		require.NoError(t, reader.Close())
 		index, _ = slices.BinarySearchFunc(expectedNotifications, boundary, func(n Notification, row []byte) int { return bytes.Compare(n.Row, row) })
@@ -70,9 +72,9 @@ func TestLockRecordsFollowPartialReleasesAndSplit(t *testing.T) {
 
 func TestOnlyWritesToObservedCellsNotify(t *testing.T) {
 	column := &pb.ObservedColumn{TablePrefix: []byte("t:"), Column: []byte("c")}
-	for operation, expected := range map[Operation]bool{OperationSet: true, OperationDelete: true, OperationNotify: true, OperationAdd: false, OperationReadLock: false} {
-		require.Equal(t, expected, IsObserved(column, []byte("t:a"), Mutation{Operation: operation, Column: []byte("c")}))
+	for operation, expected := range map[rowcodec.Operation]bool{rowcodec.OperationSet: true, rowcodec.OperationDelete: true, rowcodec.OperationNotify: true, rowcodec.OperationAdd: false, rowcodec.OperationReadLock: false} {
+		require.Equal(t, expected, IsObserved(column, []byte("t:a"), rowcodec.Mutation{Operation: operation, Column: []byte("c")}))
 	}
-	require.False(t, IsObserved(column, []byte("tt:a"), Mutation{Operation: OperationSet, Column: []byte("c")}))
-	require.False(t, IsObserved(column, []byte("t:a"), Mutation{Operation: OperationSet, Column: []byte("cc")}))
+	require.False(t, IsObserved(column, []byte("tt:a"), rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("c")}))
+	require.False(t, IsObserved(column, []byte("t:a"), rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("cc")}))
 }

@@ -10,7 +10,7 @@ import (
 	"sync"
 )
 
-// Function computes a result from pages, each an encoded mvcc.Batch that is valid until
+// Function computes a result from pages, each an encoded rowcodec.Batch that is valid until
 // the next. It may stop after any page, and must be safe for concurrent use.
 type Function func(pages iter.Seq[[]byte]) ([]byte, error)
 

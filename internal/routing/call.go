@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -92,7 +92,7 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 
 // CallRow sends a request about one row.
 func (r *Router) CallRow(ctx context.Context, row []byte, request *pb.Request) (*pb.Response, error) {
-	request.Start, request.End = row, mvcc.GetSuccessor(row)
+	request.Start, request.End = row, rowcodec.GetSuccessor(row)
 	return r.Call(ctx, row, func([]byte) *pb.Request { return request })
 }
 
@@ -100,7 +100,7 @@ func (r *Router) CallRow(ctx context.Context, row []byte, request *pb.Request) (
 // rows [start, coveredEnd) that this shard has of [start, end).
 func (r *Router) CallFirstShard(ctx context.Context, start, end []byte, request *pb.Request) (response *pb.Response, coveredEnd []byte, err error) {
 	response, err = r.Call(ctx, start, func(shardEnd []byte) *pb.Request {
-		coveredEnd = MinRow(shardEnd, end)
+		coveredEnd = rowcodec.GetLesserRow(shardEnd, end)
 		return &pb.Request{Start: start, End: coveredEnd, Body: request.Body}
 	})
 	return response, coveredEnd, err
@@ -117,7 +117,7 @@ func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Re
 		if err != nil {
 			return err
 		}
-		pieceStart, pieceEnd := start, MinRow(route.shard.End, end)
+		pieceStart, pieceEnd := start, rowcodec.GetLesserRow(route.shard.End, end)
 		start = pieceEnd
 		pieces = append(pieces, func() error {
 			for bytes.Compare(pieceStart, pieceEnd) < 0 {
@@ -136,14 +136,6 @@ func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Re
 		})
 	}
 	return runAll(pieces)
-}
-
-// MinRow returns the lesser of two row keys.
-func MinRow(first, second []byte) []byte {
-	if bytes.Compare(first, second) < 0 {
-		return first
-	}
-	return second
 }
 
 func runAll(tasks []func() error) error {

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -39,7 +39,7 @@ type rowRange struct {
 
 func (c *RowsCall) buildRequest(low, high int) *pb.Request {
 	request := c.Build(low, high)
-	request.Start, request.End = bytes.Clone(c.Rows[low]), mvcc.GetSuccessor(c.Rows[high-1])
+	request.Start, request.End = bytes.Clone(c.Rows[low]), rowcodec.GetSuccessor(c.Rows[high-1])
 	return request
 }
 

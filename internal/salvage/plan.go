@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
-	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -35,22 +35,22 @@ func (r *replica) isNewerThan(other *replica) bool {
 
 // hasCurrentReplica reports whether a store has the first row of p in one of replicas that has
 // missed none of registrations.
-func (p *piece) hasCurrentReplica(replicas []*replica, nodeID uint64, registrations notification.Registrations) bool {
+func (p *piece) hasCurrentReplica(replicas []*replica, nodeID uint64, registrations registration.Registrations) bool {
 	return slices.ContainsFunc(replicas, func(r *replica) bool {
 		return r.nodeID == nodeID && r.State.Shard.ContainsRow(p.start) && !r.hasMissedRegistration(registrations)
 	})
 }
 
 // hasMissedRegistration reports whether r notifies other observers than it would with all, a join.
-func (r *replica) hasMissedRegistration(all notification.Registrations) bool {
+func (r *replica) hasMissedRegistration(all registration.Registrations) bool {
 	return slices.ContainsFunc(r.State.ObservedColumns, all.IsRemoved) || slices.ContainsFunc(all.Columns, func(column *pb.ObservedColumn) bool {
-		return notification.HasTableRows(r.State.Shard, column) && notification.FindColumn(r.State.ObservedColumns, column.Observer) == nil
+		return registration.HasTableRows(r.State.Shard, column) && registration.FindColumn(r.State.ObservedColumns, column.Observer) == nil
 	})
 }
 
-func joinRegistrations(replicas []*replica) (registrations notification.Registrations) {
+func joinRegistrations(replicas []*replica) (registrations registration.Registrations) {
 	for _, r := range replicas {
-		registrations = registrations.Join(notification.GetRegistrations(r.State))
+		registrations = registrations.Join(registration.GetRegistrations(r.State))
 	}
 	return registrations
 }
@@ -63,7 +63,7 @@ func planPieces(shardMap []*pb.ShardDescriptor, replicas []*replica, isLost func
 	for _, r := range replicas {
 		shards = append(shards, r.State.Shard)
 	}
-	boundaries := [][]byte{nil, mvcc.MaxRow}
+	boundaries := [][]byte{nil, rowcodec.MaxRow}
 	for _, shard := range shards {
 		boundaries = append(boundaries, shard.Start, shard.End)
 	}

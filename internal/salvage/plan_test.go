@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -15,7 +15,7 @@ import (
 func newShard(id, epoch uint64, start, end string, nodeIDs ...uint64) *pb.ShardDescriptor {
 	shard := &pb.ShardDescriptor{Id: id, Epoch: epoch, Start: []byte(start), End: []byte(end), Membership: pb.NewMembership(nodeIDs)}
 	if end == "" {
-		shard.End = mvcc.MaxRow
+		shard.End = rowcodec.MaxRow
 	}
 	return shard
 }

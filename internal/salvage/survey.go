@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -28,7 +28,7 @@ type survey struct {
 
 // surveyCluster fails unless some range has lost its quorum for good.
 func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error) {
-	shardMap, err := router.ListShards(ctx, nil, mvcc.MaxRow)
+	shardMap, err := router.ListShards(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
 		return nil, fmt.Errorf("read the shard map: %w", err)
 	}

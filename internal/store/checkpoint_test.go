@@ -12,7 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -80,7 +80,7 @@ func TestCheckpointIsNotStoredAfterReplicaStops(t *testing.T) {
 func TestPartlyAppliedBatchIsNeitherStoredNorSent(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
-	require.Error(t, r.Apply([]multiraft.Entry{newEntry(r, f.newCommit("a", mvcc.OperationSet, "x")), {Command: []byte{0xff}}}))
+	require.Error(t, r.Apply([]multiraft.Entry{newEntry(r, f.newCommit("a", rowcodec.OperationSet, "x")), {Command: []byte{0xff}}}))
 	require.ErrorIs(t, r.WriteCheckpoint(), multiraft.ErrStopped)
 	_, err := r.OpenSnapshot()
 	require.ErrorIs(t, err, multiraft.ErrStopped)

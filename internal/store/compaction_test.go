@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/storage"
 )
@@ -88,7 +88,7 @@ func TestApplyWaitsUntilMemtablesAreFlushed(t *testing.T) {
 	f := startFixture(t)
 	r := f.getReplica("a")
 	f.setCells(strings.Repeat("x", testMemoryBytes*2/3), "a")
-	entries := []multiraft.Entry{newEntry(r, f.newCommit("b", mvcc.OperationSet, "x"))}
+	entries := []multiraft.Entry{newEntry(r, f.newCommit("b", rowcodec.OperationSet, "x"))}
 	applied := startCall(func() error {
 		if err := r.Apply(entries); err != nil || r.Storage.Tree.GetStatus().RunCount > 0 {
 			return err
@@ -120,7 +120,7 @@ func checkStorageJobs(t *testing.T, expectsReads bool, runCount int) {
 	require.Len(t, f.listVersions("a"), runCount)
 	f.advanceSafePoint("a")
 	f.waitUntil("one version remains", func() bool { return r.Storage.Tree.GetStatus().Total.KeyCount == 1 })
-	f.applyCommand("a", f.newCommit("a", mvcc.OperationDelete, ""))
+	f.applyCommand("a", f.newCommit("a", rowcodec.OperationDelete, ""))
 	f.advanceSafePoint("a")
 	f.waitForFileCount(0)
 }
@@ -135,7 +135,7 @@ func TestFewDeletionsOfLargeValuesAreCollected(t *testing.T) {
 	f.setCells(newIncompressibleValue(1<<20), "large")
 	f.advanceSafePoint("a")
 	require.NoError(t, collectGarbage(r))
-	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
+	f.applyCommand("a", f.newCommit("large", rowcodec.OperationDelete, ""))
 	f.finishStorageJobs()
 	require.EqualValues(t, 102, r.Storage.Tree.GetStatus().Total.KeyCount)
 	f.advanceSafePoint("a")

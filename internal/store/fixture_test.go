@@ -21,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/storage"
@@ -64,7 +65,7 @@ func startFixture(t *testing.T) *fixture {
 	f.startStore()
 	t.Cleanup(func() { f.stopStore() })
 	members := []*pb.Member{{NodeId: f.node.GetID(), ReplicaId: 1}, {NodeId: f.node.GetID() + 1, ReplicaId: 2}}
-	f.replicas.CreateFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: &pb.Membership{Version: 1, Members: members}})
+	f.replicas.CreateFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: rowcodec.MaxRow, Membership: &pb.Membership{Version: 1, Members: members}})
 	return f
 }
 
@@ -160,12 +161,12 @@ func (f *fixture) applyCommand(row string, command *pb.Command) {
 
 // newCommit returns a command that locks and commits one mutation as a secondary,
 // which adds exactly one key.
-func (f *fixture) newCommit(row string, operation mvcc.Operation, value string) *pb.Command {
+func (f *fixture) newCommit(row string, operation rowcodec.Operation, value string) *pb.Command {
 	f.lastTimestamp += 2
-	rows := mvcc.Batch{}.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: operation, Column: []byte(testColumn), Value: []byte(value)}))
+	rows := rowcodec.Batch{}.Append(nil, []byte(row), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: operation, Column: []byte(testColumn), Value: []byte(value)}))
 	return &pb.Command{Effect: &pb.Command_Locking{Locking: &pb.LockCommand{
 		Locks:    []*pb.LockRecord{{StartTimestamp: f.lastTimestamp - 1, PrimaryRow: []byte("primary"), Rows: rows}},
-		Releases: []*pb.ReleaseCommand{{StartTimestamp: f.lastTimestamp - 1, CommitTimestamp: f.lastTimestamp, End: mvcc.MaxRow}},
+		Releases: []*pb.ReleaseCommand{{StartTimestamp: f.lastTimestamp - 1, CommitTimestamp: f.lastTimestamp, End: rowcodec.MaxRow}},
 	}}}
 }
 
@@ -178,7 +179,7 @@ func newIncompressibleValue(byteCount int) string {
 
 func (f *fixture) setCells(value string, rows ...string) {
 	for _, row := range rows {
-		f.applyCommand(row, f.newCommit(row, mvcc.OperationSet, value))
+		f.applyCommand(row, f.newCommit(row, rowcodec.OperationSet, value))
 	}
 }
 
@@ -233,7 +234,7 @@ func (f *fixture) waitForFileCount(expected int) {
 func (f *fixture) writeUnnamedRun() lsm.Partitions {
 	writer := f.engine.Directory.CreateFile(f.ctx, 0)
 	require.NoError(f.t, writer.Add([]byte("key of an unnamed run"), nil))
-	runs, err := writer.Finish(nil, mvcc.MaxRow)
+	runs, err := writer.Finish(nil, rowcodec.MaxRow)
 	require.NoError(f.t, err)
 	return lsm.Partitions{{Runs: runs}}
 }
@@ -243,7 +244,7 @@ func (f *fixture) createPendingState(rows ...string) {
 	for _, row := range rows {
 		f.applyCommand(row, &pb.Command{Effect: &pb.Command_Observe{Observe: &pb.ObservedColumn{Observer: "observer", Column: []byte(testColumn)}}})
 		f.setCells("notified", row)
-		command := f.newCommit(row, mvcc.OperationSet, "locked")
+		command := f.newCommit(row, rowcodec.OperationSet, "locked")
 		command.GetLocking().Releases = nil
 		f.applyCommand(row, command)
 	}

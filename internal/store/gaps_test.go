@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -14,10 +14,10 @@ import (
 func formatGroupRow(index int) string { return fmt.Sprintf("group\x00%06d", index) }
 
 // commitGroupRows commits one mutation in each of the rows [first, end), and flushes them.
-func (f *fixture) commitGroupRows(first, end int, operation mvcc.Operation) {
-	var rows mvcc.Batch
+func (f *fixture) commitGroupRows(first, end int, operation rowcodec.Operation) {
+	var rows rowcodec.Batch
 	for index := first; index < end; index++ {
-		rows = rows.Append(nil, []byte(formatGroupRow(index)), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: operation, Column: []byte(testColumn)}))
+		rows = rows.Append(nil, []byte(formatGroupRow(index)), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: operation, Column: []byte(testColumn)}))
 	}
 	command := f.newCommit(formatGroupRow(first), operation, "")
 	command.GetLocking().Locks[0].Rows = rows
@@ -49,12 +49,12 @@ func TestFirstScanOfEachLeaderSkipsMassDeletion(t *testing.T) {
 	const batchRowCount, deletedRowCount = 40_000, 120_000
 	f := startFixture(t)
 	lastRow, returnedRow := formatGroupRow(deletedRowCount), formatGroupRow(batchRowCount)
-	f.commitGroupRows(0, deletedRowCount+1, mvcc.OperationSet)
+	f.commitGroupRows(0, deletedRowCount+1, rowcodec.OperationSet)
 	for first := 0; first < deletedRowCount; first += batchRowCount {
 		// The first row of each batch is deleted only with the last batch.
-		f.commitGroupRows(first+1, first+batchRowCount, mvcc.OperationDelete)
+		f.commitGroupRows(first+1, first+batchRowCount, rowcodec.OperationDelete)
 		for lateIndex := 0; first+batchRowCount == deletedRowCount && lateIndex <= first; lateIndex += batchRowCount {
-			f.commitGroupRows(lateIndex, lateIndex+1, mvcc.OperationDelete)
+			f.commitGroupRows(lateIndex, lateIndex+1, rowcodec.OperationDelete)
 		}
 		l := f.startStableLeader(lastRow)
 		f.applyCommand(lastRow, &pb.Command{Effect: &pb.Command_Maintenance{Maintenance: &pb.MaintenanceCommand{Gaps: l.FindUnsavedGaps()}}})
@@ -63,7 +63,7 @@ func TestFirstScanOfEachLeaderSkipsMassDeletion(t *testing.T) {
 	require.Equal(t, []string{lastRow}, f.scanFirstPage(lastRow))
 
 	f.splitShard(formatGroupRow(10), 2)
-	f.commitGroupRows(batchRowCount, batchRowCount+1, mvcc.OperationSet)
+	f.commitGroupRows(batchRowCount, batchRowCount+1, rowcodec.OperationSet)
 	f.cyclePower()
 	require.Equal(t, []string{returnedRow, lastRow}, f.scanFirstPage(lastRow))
 

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -23,7 +23,7 @@ func startSingleVoterFixture(t *testing.T) (*fixture, *replica.Replica) {
 	f := &fixture{t: t, disk: vfs.NewCrashableMem()}
 	f.startStore()
 	t.Cleanup(f.stopStore)
-	f.replicas.CreateFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: mvcc.MaxRow, Membership: pb.NewMembership([]uint64{f.node.GetID()})})
+	f.replicas.CreateFirstReplica(&pb.ShardDescriptor{Id: 1, Epoch: 1, End: rowcodec.MaxRow, Membership: pb.NewMembership([]uint64{f.node.GetID()})})
 	r := f.getReplica("a")
 	f.waitUntil("the replica leads", func() bool { return leader.FindByReplica(r) != nil })
 	return f, r

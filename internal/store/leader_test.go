@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -18,7 +19,7 @@ func TestLeaderOfEarlierRangeReadsNothingAfterSplit(t *testing.T) {
 	require.NoError(t, r.BecomeLeader(1))
 	earlier := leader.FindByReplica(r)
 	f.splitShard("m", 2)
-	require.Equal(t, pb.ErrWrongStore, earlier.ReadEngine([]byte("n"), mvcc.MaxRow, f.lastTimestamp, func(*mvcc.Reader) {}))
+	require.Equal(t, pb.ErrWrongStore, earlier.ReadEngine([]byte("n"), rowcodec.MaxRow, f.lastTimestamp, func(*mvcc.Reader) {}))
 }
 
 // A request checks the safe point before it waits for locks, so a collection can follow that check.
@@ -31,7 +32,7 @@ func TestViewThatOpensAfterCollectionRefusesCollectedTimestamp(t *testing.T) {
 	require.NoError(t, r.BecomeLeader(1))
 	readCount := 0
 	readOldVersion := func() error {
-		return leader.FindByReplica(r).ReadEngine([]byte("a"), mvcc.MaxRow, oldTimestamp, func(*mvcc.Reader) { readCount++ })
+		return leader.FindByReplica(r).ReadEngine([]byte("a"), rowcodec.MaxRow, oldTimestamp, func(*mvcc.Reader) { readCount++ })
 	}
 	require.NoError(t, readOldVersion())
 	f.advanceSafePoint("a")

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -23,7 +23,7 @@ const (
 
 // listVotedShards returns the shards of the coordinators' map in which this store is a voter.
 func (s *store) listVotedShards() ([]*pb.ShardDescriptor, error) {
-	shards, err := s.router.ListShards(s.ctx, nil, mvcc.MaxRow)
+	shards, err := s.router.ListShards(s.ctx, nil, rowcodec.MaxRow)
 	return slices.DeleteFunc(shards, func(shard *pb.ShardDescriptor) bool {
 		member := shard.Membership.FindNode(s.node.GetID())
 		return member == nil || member.IsLearner

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -46,7 +46,7 @@ func (f *fixture) writeGarbageToSharedFiles(t *testing.T) (expectedVersions []st
 	for rowIndex := range rowsPerFile {
 		for fileIndex := range fileCount {
 			if row := formatRow(rowIndex, fileIndex); (rowIndex+fileIndex)%5 < 2 {
-				f.applyCommand("a", f.newCommit(row, mvcc.OperationDelete, ""))
+				f.applyCommand("a", f.newCommit(row, rowcodec.OperationDelete, ""))
 			} else {
 				expectedVersions = append(expectedVersions, row+"="+value)
 			}
@@ -92,7 +92,7 @@ func TestTombstonesAreCollectedBelowSixthOfReserve(t *testing.T) {
 	f := startFixture(t)
 	f.setCells("x", "a")
 	for index := range 1000 {
-		f.applyCommand("a", f.newCommit(fmt.Sprint("deleted", index), mvcc.OperationDelete, ""))
+		f.applyCommand("a", f.newCommit(fmt.Sprint("deleted", index), rowcodec.OperationDelete, ""))
 	}
 	f.advanceSafePoint("a")
 	require.NoError(t, f.getReplica("a").WriteCheckpoint())
@@ -162,7 +162,7 @@ func requireCollectionBesideSmallWrites(t *testing.T, secondTimestamps uint64) {
 	f.advanceSafePoint("a")
 	r := f.getReplica("a")
 	require.NoError(t, collectGarbage(r))
-	f.applyCommand("a", f.newCommit("large", mvcc.OperationDelete, ""))
+	f.applyCommand("a", f.newCommit("large", rowcodec.OperationDelete, ""))
 	for index := range 4 * retentionSeconds {
 		f.lastTimestamp += secondTimestamps
 		f.setCells("x", fmt.Sprint("later", index))

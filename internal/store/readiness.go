@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 )
 
@@ -21,7 +21,7 @@ func (s *store) checkCaughtUp() error {
 		return fmt.Errorf("%d of %d replicas are catching up or have no leader", laggingCount, len(replicas))
 	}
 	// A shard that was split off while the store was down may have no replica here yet.
-	shards, err := s.router.ListShards(s.ctx, nil, mvcc.MaxRow)
+	shards, err := s.router.ListShards(s.ctx, nil, rowcodec.MaxRow)
 	for _, shard := range shards {
 		if member := shard.Membership.FindNode(s.node.GetID()); member != nil && !member.IsLearner {
 			if r := s.replicas.FindShardReplica(shard); r == nil || !r.Group.HasKeptUp() {

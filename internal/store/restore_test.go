@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -18,16 +19,16 @@ func TestScanAfterRestoreFindsImportedRowAmongDeletedOnes(t *testing.T) {
 	r := f.getReplica("a")
 	scanCells := func(pause func()) (cells []*pb.Cell) {
 		stable, generation := f.lastTimestamp+2, r.Gaps.GetGeneration()
-		require.NoError(t, f.newLeader(r).ReadEngine(nil, mvcc.MaxRow, stable, func(reader *mvcc.Reader) {
+		require.NoError(t, f.newLeader(r).ReadEngine(nil, rowcodec.MaxRow, stable, func(reader *mvcc.Reader) {
 			cells, _ = reader.Scan(mvcc.ScanOptions{
-				Family: mvcc.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: leader.MaxResponseBytes, Gaps: &r.Gaps, GapGeneration: generation, StableTimestamp: stable,
+				Family: rowcodec.FamilyCell, Timestamp: stable, MaxCells: 10, MaxBytes: leader.MaxResponseBytes, Gaps: &r.Gaps, GapGeneration: generation, StableTimestamp: stable,
 			})
 			pause()
 		}))
 		return cells
 	}
 	for index := range deletedRowCount {
-		f.applyCommand("a", f.newCommit(fmt.Sprintf("%04d", index), mvcc.OperationDelete, ""))
+		f.applyCommand("a", f.newCommit(fmt.Sprintf("%04d", index), rowcodec.OperationDelete, ""))
 	}
 	f.applyRestorePhases(pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING)
 	require.Empty(t, scanCells(func() {
@@ -46,7 +47,7 @@ func TestReadAdmittedBeforeRestoreIsRepeated(t *testing.T) {
 	l.AdvanceStableTimestamp(f.lastTimestamp+2, true)
 	f.applyRestorePhases(pb.RestoreState_CLOSED, pb.RestoreState_IMPORTING)
 	f.importRow("a")
-	_, err := l.ServeRead(leader.Call{Request: &pb.Request{End: mvcc.MaxRow}, AdmittedRestore: admitted}, &pb.ReadRequest{})
+	_, err := l.ServeRead(leader.Call{Request: &pb.Request{End: rowcodec.MaxRow}, AdmittedRestore: admitted}, &pb.ReadRequest{})
 	require.Equal(t, pb.ErrPending, err)
 }
 
@@ -57,6 +58,6 @@ func (f *fixture) applyRestorePhases(phases ...pb.RestoreState_Phase) {
 }
 
 func (f *fixture) importRow(row string) {
-	cells := mvcc.Batch{}.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn), Value: []byte("x")}))
+	cells := rowcodec.Batch{}.Append(nil, []byte(row), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(testColumn), Value: []byte("x")}))
 	f.applyCommand(row, &pb.Command{Effect: &pb.Command_Import{Import: &pb.ImportCommand{BackupId: "backup", Chunk: &pb.BackupChunk{Cells: cells}}}})
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -146,16 +146,16 @@ func TestPowerLossAtEachStepOfTransferLeavesOldOrNewReplica(t *testing.T) {
 func TestCollectionBetweenPassesOfTransferRevivesNothing(t *testing.T) {
 	f := startFixture(t)
 	addToCounter := func(delta int64) {
-		f.applyCommand("b", f.newCommit("b", mvcc.OperationAdd, string(mvcc.Vector{delta}.AppendEncoded(nil))))
+		f.applyCommand("b", f.newCommit("b", rowcodec.OperationAdd, string(rowcodec.Vector{delta}.AppendEncoded(nil))))
 	}
 	addToCounter(5)
 	f.writeFiles(10, "a")
 	collect := sync.OnceFunc(func() {
 		addToCounter(-5)
-		f.applyCommand("a", f.newCommit("a", mvcc.OperationDelete, ""))
+		f.applyCommand("a", f.newCommit("a", rowcodec.OperationDelete, ""))
 		f.setCells("collected", "c")
 		f.advanceSafePoint("a")
-		lateCommit := f.newCommit("d", mvcc.OperationSet, "late")
+		lateCommit := f.newCommit("d", rowcodec.OperationSet, "late")
 		f.setCells("flushed", "e")
 		require.NoError(t, collectGarbage(f.getReplica("a")))
 		f.applyCommand("d", lateCommit)

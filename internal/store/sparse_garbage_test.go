@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/admission"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // writeSparseGarbage writes one file of 1.5 MB, and deletes each 32nd of its rows. It returns
@@ -20,7 +20,7 @@ func (f *fixture) writeSparseGarbage() (collectedBytes int64) {
 	}
 	require.NoError(f.t, f.getReplica("a").WriteCheckpoint())
 	for index := 0; index < rowCount; index += deletionInterval {
-		f.applyCommand("a", f.newCommit(fmt.Sprintf("row%04d", index), mvcc.OperationDelete, ""))
+		f.applyCommand("a", f.newCommit(fmt.Sprintf("row%04d", index), rowcodec.OperationDelete, ""))
 	}
 	f.advanceSafePoint("a")
 	require.NoError(f.t, f.getReplica("a").WriteCheckpoint())

@@ -16,8 +16,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -143,8 +143,8 @@ func (s *system) copyStoreDisksWithLocks(router *routing.Router) map[string]*vfs
 		return timestamp
 	}
 	lockRow := func(startTimestamp uint64, primaryRow, row string) {
-		mutations := mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte("c"), Value: []byte("locked")})
-		prewrite := &pb.PrewriteRequest{StartTimestamp: startTimestamp, PrimaryRow: []byte("app:" + primaryRow), Rows: mvcc.Batch{}.Append(nil, []byte("app:"+row), mutations)}
+		mutations := rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("c"), Value: []byte("locked")})
+		prewrite := &pb.PrewriteRequest{StartTimestamp: startTimestamp, PrimaryRow: []byte("app:" + primaryRow), Rows: rowcodec.Batch{}.Append(nil, []byte("app:"+row), mutations)}
 		_, err := router.CallRow(ctx, []byte("app:"+row), &pb.Request{Body: &pb.Request_Prewrite{Prewrite: prewrite}})
 		require.NoError(t, err)
 	}

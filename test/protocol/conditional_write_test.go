@@ -13,7 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -69,7 +69,7 @@ func TestConditionalWriteIsDelayedOnlyForALockedRowOrAnUnavailableShard(t *testi
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.splitAt("t:m")
-		rows := mvcc.Batch{}.Append(nil, []byte("t:a"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationDelete, Column: []byte(column)}))
+		rows := rowcodec.Batch{}.Append(nil, []byte("t:a"), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte(column)}))
 		f.callRow("t:a", &pb.Request{Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: f.allocateTimestamp(), PrimaryRow: []byte("t:a"), Rows: rows}}})
 		var isAvailable atomic.Bool
 		writer := f.cluster.NewClient(interceptRequests(func(request *pb.Request) responseInterceptor {
@@ -212,7 +212,7 @@ func TestInvalidConditionalWriteFailsAlone(t *testing.T) {
 		require.ErrorIs(t, (<-results).Err, client.ErrInvalidKey)
 		f.requireSetOutcome(client.SetWritten, results)
 
-		rows := mvcc.Batch{}.Append(nil, []byte("t:a"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(column)}))
+		rows := rowcodec.Batch{}.Append(nil, []byte("t:a"), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(column)}))
 		_, err := f.router.CallRow(f.ctx, []byte("t:a"), &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{Rows: rows}}})
 		requireFailure(t, pb.Failure_INVALID, err)
 	})

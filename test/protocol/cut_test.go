@@ -14,7 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -36,7 +36,7 @@ type batchCutter struct {
 func (c *batchCutter) listRows(request *pb.Request) (kind string, rows [][]byte) {
 	switch body := request.Body.(type) {
 	case *pb.Request_Prewrite:
-		for row := range mvcc.Batch(body.Prewrite.Rows).All() {
+		for row := range rowcodec.Batch(body.Prewrite.Rows).All() {
 			rows = append(rows, bytes.Clone(row))
 		}
 		return "prewrite", rows
@@ -56,9 +56,9 @@ func (c *batchCutter) listRows(request *pb.Request) (kind string, rows [][]byte)
 
 // restrictRequest replaces the body, which the sender will use again.
 func restrictRequest(request *pb.Request, rows [][]byte, low, high int) {
-	request.Start, request.End = rows[low], mvcc.GetSuccessor(rows[high-1])
+	request.Start, request.End = rows[low], rowcodec.GetSuccessor(rows[high-1])
 	if prewrite := request.GetPrewrite().CloneVT(); prewrite != nil {
-		prewrite.Rows = mvcc.Batch(prewrite.Rows).Select(func(row []byte) bool {
+		prewrite.Rows = rowcodec.Batch(prewrite.Rows).Select(func(row []byte) bool {
 			return bytes.Compare(row, request.Start) >= 0 && bytes.Compare(row, request.End) < 0
 		})
 		request.Body = &pb.Request_Prewrite{Prewrite: prewrite}
@@ -135,7 +135,7 @@ func (f *fixture) runTransfer(c *client.Client, accounts []int) error {
 			if err != nil {
 				return err
 			}
-			transaction.Set(key, mvcc.Vector{amount}.AddEncoded(cell.Value).AppendEncoded(nil))
+			transaction.Set(key, rowcodec.Vector{amount}.AddEncoded(cell.Value).AppendEncoded(nil))
 			transaction.Add(key, amount)
 		}
 		return nil
@@ -149,7 +149,7 @@ func (f *fixture) requireBalances(accountCount int) (balances []int64) {
 	timestamp, total := f.allocateTimestamp(), int64(0)
 	for account := range accountCount {
 		row := fmt.Sprintf("t:%d", account)
-		balance := mvcc.Vector{0}.AddEncoded([]byte(f.getValueAt(row, timestamp)))[0]
+		balance := rowcodec.Vector{0}.AddEncoded([]byte(f.getValueAt(row, timestamp)))[0]
 		require.Equal(f.t, balance, f.getSumAt(row, timestamp), "row %s", row)
 		balances, total = append(balances, balance), total+balance
 	}

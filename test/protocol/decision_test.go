@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -90,7 +90,7 @@ func TestResolveLeavesPrimaryLocked(t *testing.T) {
 		x := f.beginRaw("t:m")
 		x.prewriteEach(newSet("t:a", "x"), newSet("t:m", "x"), newSet("t:z", "x"))
 		resolve := &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{StartTimestamp: x.startTimestamp}}}
-		require.NoError(t, f.router.CallSpan(f.ctx, nil, mvcc.MaxRow, resolve, nil))
+		require.NoError(t, f.router.CallSpan(f.ctx, nil, rowcodec.MaxRow, resolve, nil))
 		require.EqualValues(t, 1, f.getProgress("t:m").LockedRowCount)
 		x.requireOutcome(pb.DecideRequest_ROLL_BACK, pb.DecideResponse_ROLLED_BACK)
 		require.Zero(t, f.getProgress("t:m").LockedRowCount)
@@ -209,7 +209,7 @@ func TestStoreRefusesMalformedRequests(t *testing.T) {
 		}
 		for name, request := range map[string]*pb.Request{
 			"no body":         {},
-			"truncated batch": {Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: x.startTimestamp, Rows: mvcc.Batch{9, 't'}}}},
+			"truncated batch": {Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: x.startTimestamp, Rows: rowcodec.Batch{9, 't'}}}},
 			"key below range": newRead("t:a"),
 			"key above range": newRead("t:z"),
 			"unsorted keys":   newRead("t:m", "t:z", "t:m"),

@@ -14,8 +14,8 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -235,7 +235,7 @@ func (f *fixture) getEventCount(name string) uint64 {
 func (f *fixture) advanceSafePoint(timestamp uint64) {
 	f.t.Helper()
 	for _, command := range []*pb.SafePointCommand{{Fence: timestamp}, {Fence: timestamp, SafePoint: timestamp}} {
-		require.NoError(f.t, f.router.CallSpan(f.ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: command}}, nil))
+		require.NoError(f.t, f.router.CallSpan(f.ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: command}}, nil))
 	}
 }
 

@@ -11,13 +11,13 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 func newReadLock(row string) rowWrite {
-	return rowWrite{row, mvcc.Mutation{Operation: mvcc.OperationReadLock, Column: []byte(column)}}
+	return rowWrite{row, rowcodec.Mutation{Operation: rowcodec.OperationReadLock, Column: []byte(column)}}
 }
 
 // lockForRead returns a transaction that has locked its primary, and row for reading.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -162,7 +162,7 @@ func TestBackfillFindsCellWhoseNotificationPrecededRegistration(t *testing.T) {
 	counter.Column, counter.BackfillColumn = "notified", column
 	commitChange := func(f *fixture) *rawTransaction {
 		x := f.beginRaw("s:primary")
-		x.prewriteEach(newSet("s:primary", "x"), rowWrite{"t:a", mvcc.Mutation{Operation: mvcc.OperationNotify, Column: []byte(counter.Column)}}, newSet("t:m", "x"))
+		x.prewriteEach(newSet("s:primary", "x"), rowWrite{"t:a", rowcodec.Mutation{Operation: rowcodec.OperationNotify, Column: []byte(counter.Column)}}, newSet("t:m", "x"))
 		x.commitPrimary()
 		x.resolveRows("t:a")
 		return x

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -25,7 +25,7 @@ func (f *fixture) newRecordingRestorer(steps *[]*pb.RestoreState, onStep func())
 // deliverAgain ignores the responses, as the sender of a late request does.
 func (f *fixture) deliverAgain(steps ...*pb.RestoreState) {
 	for _, step := range steps {
-		_ = f.router.CallSpan(f.ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil)
+		_ = f.router.CallSpan(f.ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -17,9 +17,9 @@ var restoreOptions = client.RestoreOptions{BackupID: "backup", Snapshot: 1, Meta
 
 // importCounters imports a chunk in which the counter of each of rows is 7.
 func (f *fixture) importCounters(rows ...string) error {
-	var counters mvcc.Batch
+	var counters rowcodec.Batch
 	for _, row := range rows {
-		counters = counters.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationAdd, Column: []byte(column), Value: mvcc.Vector{7}.AppendEncoded(nil)}))
+		counters = counters.Append(nil, []byte(row), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: []byte(column), Value: rowcodec.Vector{7}.AppendEncoded(nil)}))
 	}
 	return f.client.ImportBackupChunk(f.ctx, restoreOptions.BackupID, pb.MustMarshal(&pb.BackupChunk{Counters: counters}), false)
 }
@@ -121,7 +121,7 @@ func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) 
 				}
 			}
 		}))
-		chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: mvcc.MaxRow}), timestamp, timestamp)
+		chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: rowcodec.MaxRow}), timestamp, timestamp)
 		require.NoError(t, err)
 		require.Contains(t, string(chunk), "t:secondary")
 	})

@@ -3,7 +3,7 @@ package protocol_test
 import (
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -16,15 +16,15 @@ type rawTransaction struct {
 
 type rowWrite struct {
 	row      string
-	mutation mvcc.Mutation
+	mutation rowcodec.Mutation
 }
 
 func newSet(row, value string) rowWrite {
-	return rowWrite{row, mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(column), Value: []byte(value)}}
+	return rowWrite{row, rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(column), Value: []byte(value)}}
 }
 
 func newAdd(row string, delta int64) rowWrite {
-	return rowWrite{row, mvcc.Mutation{Operation: mvcc.OperationAdd, Column: []byte(column), Value: mvcc.Vector{delta}.AppendEncoded(nil)}}
+	return rowWrite{row, rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: []byte(column), Value: rowcodec.Vector{delta}.AppendEncoded(nil)}}
 }
 
 func (f *fixture) beginRaw(primaryRow string) *rawTransaction {
@@ -34,12 +34,12 @@ func (f *fixture) beginRaw(primaryRow string) *rawTransaction {
 
 // tryPrewrite sends one request. The writes are to ascending rows of one shard.
 func (x *rawTransaction) tryPrewrite(writes ...rowWrite) error {
-	var batch mvcc.Batch
+	var batch rowcodec.Batch
 	for _, write := range writes {
-		batch = batch.Append(nil, []byte(write.row), mvcc.Mutations(nil).Append(write.mutation))
+		batch = batch.Append(nil, []byte(write.row), rowcodec.Mutations(nil).Append(write.mutation))
 	}
 	request := &pb.Request{
-		Start: []byte(writes[0].row), End: mvcc.GetSuccessor([]byte(writes[len(writes)-1].row)),
+		Start: []byte(writes[0].row), End: rowcodec.GetSuccessor([]byte(writes[len(writes)-1].row)),
 		Body: &pb.Request_Prewrite{Prewrite: &pb.PrewriteRequest{StartTimestamp: x.startTimestamp, PrimaryRow: []byte(x.primaryRow), Rows: batch}},
 	}
 	_, err := x.router.Call(x.ctx, request.Start, func([]byte) *pb.Request { return request })

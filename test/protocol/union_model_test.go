@@ -12,7 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -233,7 +233,7 @@ func (m *modelTest) mergeRandomShard() {
 func (m *modelTest) raiseSafePoints() {
 	m.versions = m.versions[m.random.IntN(len(m.versions)):]
 	fence := m.versions[0].timestamp
-	require.NoError(m.t, m.router.CallSpan(m.ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: fence}}}, nil))
+	require.NoError(m.t, m.router.CallSpan(m.ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: fence}}}, nil))
 	for range 3 {
 		m.callRow("t:"+m.drawHotRow(), &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: fence, SafePoint: fence}}})
 	}

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // cellHash stands for a cell in a leader's memory. The seed is secret and new in
@@ -27,11 +28,11 @@ type lockedCells struct{ writtenCells, readCells []cellHash }
 
 // listLockedCells yields the mutations of lockedCells with their rows. A row is valid
 // only until the next.
-func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, mvcc.Mutation] {
-	return func(yield func([]byte, mvcc.Mutation) bool) {
+func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, rowcodec.Mutation] {
+	return func(yield func([]byte, rowcodec.Mutation) bool) {
 		for row, mutations := range lock.Rows.All() {
 			for mutation := range mutations.All() {
-				if (mutation.WritesCell() || mutation.Operation == mvcc.OperationReadLock) && !yield(row, mutation) {
+				if (mutation.WritesCell() || mutation.Operation == rowcodec.OperationReadLock) && !yield(row, mutation) {
 					return
 				}
 			}
@@ -42,7 +43,7 @@ func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, mvcc.Mutation] {
 func hashLockedCells(lock *mvcc.Lock) (cells lockedCells) {
 	for row, mutation := range listLockedCells(lock) {
 		list := &cells.writtenCells
-		if mutation.Operation == mvcc.OperationReadLock {
+		if mutation.Operation == rowcodec.OperationReadLock {
 			list = &cells.readCells
 		}
 		if *list == nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -45,17 +46,17 @@ type Write struct {
 
 // NewConditionalWrite returns the operation for request, whose rows must be a valid batch
 // with the given span. It hashes every cell, and needs no manager.
-func NewConditionalWrite(request *pb.ConditionalWriteRequest, span mvcc.RowSpan) (*ConditionalWrite, error) {
+func NewConditionalWrite(request *pb.ConditionalWriteRequest, span rowcodec.RowSpan) (*ConditionalWrite, error) {
 	if request.FormatLength > request.VersionOffset {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: format length %d exceeds version offset %d", request.FormatLength, request.VersionOffset)
 	}
 	w := &ConditionalWrite{request: request, Response: &pb.ConditionalWriteResponse{
 		Outcomes: make([]pb.ConditionalWriteResponse_Outcome, span.RowCount), CellTimestamps: make([]uint64, span.RowCount),
 	}}
-	for row, mutations := range mvcc.Batch(request.Rows).All() {
+	for row, mutations := range rowcodec.Batch(request.Rows).All() {
 		mutationCount := 0
 		for mutation := range mutations.All() {
-			if mutationCount++; mutationCount > 1 || mutation.Operation != mvcc.OperationSet || len(mutation.Value) < w.getHeaderLength() {
+			if mutationCount++; mutationCount > 1 || mutation.Operation != rowcodec.OperationSet || len(mutation.Value) < w.getHeaderLength() {
 				return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: row %q must set one cell to at least %d bytes", row, w.getHeaderLength())
 			}
 		}
@@ -116,7 +117,7 @@ func (w *ConditionalWrite) admit(m *Manager, inputs Inputs) Step {
 	w.admitted.Bound = max(m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(w.admitted)
 	return Step{
-		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: mvcc.GetSuccessor(w.admitted.LastRow),
+		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: rowcodec.GetSuccessor(w.admitted.LastRow),
 		Read: w.compareRows, Timestamp: &w.Response.CommitTimestamp,
 	}
 }
@@ -139,7 +140,7 @@ func (w *ConditionalWrite) compareRows(versions Versions) {
 // A request can arrive twice, and after its call has returned. So the value is written only
 // if the cell has been absent or older ever since the call began. Any other state in that
 // time gives an outcome that was true during the call.
-func (w *ConditionalWrite) compareCell(versions Versions, row []byte, mutation mvcc.Mutation) (pb.ConditionalWriteResponse_Outcome, uint64) {
+func (w *ConditionalWrite) compareCell(versions Versions, row []byte, mutation rowcodec.Mutation) (pb.ConditionalWriteResponse_Outcome, uint64) {
 	for maxTimestamp := uint64(math.MaxUint64); ; {
 		outcome, timestamp := w.compareVersion(versions, row, mutation, maxTimestamp)
 		if outcome != pb.ConditionalWriteResponse_WRITTEN {
@@ -154,7 +155,7 @@ func (w *ConditionalWrite) compareCell(versions Versions, row []byte, mutation m
 
 // compareVersion compares with the newest version at or below maxTimestamp, and returns its
 // timestamp. It reads past the value's header only for an equal version number.
-func (w *ConditionalWrite) compareVersion(versions Versions, row []byte, mutation mvcc.Mutation, maxTimestamp uint64) (pb.ConditionalWriteResponse_Outcome, uint64) {
+func (w *ConditionalWrite) compareVersion(versions Versions, row []byte, mutation rowcodec.Mutation, maxTimestamp uint64) (pb.ConditionalWriteResponse_Outcome, uint64) {
 	getVersionNumber := func(value []byte) uint64 {
 		// Inverting the sign bit makes the unsigned order that of int64.
 		return binary.BigEndian.Uint64(value[w.request.VersionOffset:]) ^ (math.MaxInt64 + 1)

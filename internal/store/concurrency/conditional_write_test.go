@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -21,11 +21,11 @@ func encodeValue(versionNumber int64, content string) []byte {
 }
 
 func (f *fixture) writeConditionally(values valuesByRow) *request {
-	var batch mvcc.Batch
+	var batch rowcodec.Batch
 	for _, row := range slices.Sorted(maps.Keys(values)) {
-		batch = batch.Append(nil, []byte(row), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationSet, Column: []byte(testColumn), Value: values[row]}))
+		batch = batch.Append(nil, []byte(row), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(testColumn), Value: values[row]}))
 	}
-	span, err := batch.Validate(nil, mvcc.MaxRow)
+	span, err := batch.Validate(nil, rowcodec.MaxRow)
 	require.NoError(f.t, err)
 	operation, err := NewConditionalWrite(&pb.ConditionalWriteRequest{Rows: batch, VersionOffset: 1, FormatLength: 1}, span)
 	require.NoError(f.t, err)
@@ -45,7 +45,7 @@ func (r *request) describeOutcomes() string {
 }
 
 func (f *fixture) isCellBlocked(row string, timestamp uint64) bool {
-	read := Read{Request: &pb.ReadRequest{Keys: []*pb.Cell{{Row: []byte(row), Column: []byte(testColumn)}}}, End: mvcc.MaxRow, Timestamp: timestamp}
+	read := Read{Request: &pb.ReadRequest{Keys: []*pb.Cell{{Row: []byte(row), Column: []byte(testColumn)}}}, End: rowcodec.MaxRow, Timestamp: timestamp}
 	return slices.ContainsFunc(f.ListCandidateLocks(read), func(lock *Lock) bool { return read.FindBlocker(lock) != nil })
 }
 

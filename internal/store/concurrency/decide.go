@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -84,7 +84,7 @@ func (d *decide) evaluateLocked(m *Manager, primary *Lock, now time.Time) Step {
 // proposeOutcome commits at commitTimestamp, or rolls back if that is zero.
 func (d *decide) proposeOutcome(m *Manager, commitTimestamp uint64, now time.Time) Step {
 	command := &pb.ReleaseCommand{
-		StartTimestamp: d.startTimestamp, CommitTimestamp: commitTimestamp, Start: d.primaryRow, End: mvcc.GetSuccessor(d.primaryRow), IsDecision: true,
+		StartTimestamp: d.startTimestamp, CommitTimestamp: commitTimestamp, Start: d.primaryRow, End: rowcodec.GetSuccessor(d.primaryRow), IsDecision: true,
 	}
 	m.markDecided(command, now)
 	return Step{Action: ActionPropose, Change: Change{Release: command}, Outcome: newOutcome(commitTimestamp)}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -47,12 +48,12 @@ func (f *fixture) GetOutcome(_ []byte, startTimestamp uint64) (commitTimestamp u
 	return commitTimestamp, found
 }
 
-func (f *fixture) GetLatestCommit(family mvcc.Family, row, _ []byte) uint64 {
+func (f *fixture) GetLatestCommit(family rowcodec.Family, row, _ []byte) uint64 {
 	return f.latestCommits[fmt.Sprintf("%c%s", family, row)]
 }
 
 func (f *fixture) GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool) {
-	if timestamp = f.GetLatestCommit(mvcc.FamilyCell, row, column); timestamp == 0 || timestamp > maxTimestamp {
+	if timestamp = f.GetLatestCommit(rowcodec.FamilyCell, row, column); timestamp == 0 || timestamp > maxTimestamp {
 		return nil, 0, false
 	}
 	value = f.latestValues[string(row)]
@@ -81,7 +82,7 @@ func (f *fixture) releaseLocks(command *pb.ReleaseCommand) (releases []mvcc.Rele
 
 func (f *fixture) writeVersions(lock *mvcc.Lock, timestamp uint64) {
 	for row, mutation := range listLockedCells(lock) {
-		family := mvcc.FamilyCell
+		family := rowcodec.FamilyCell
 		if !mutation.WritesCell() {
 			family, f.state.MaxReadLockTimestamp = mvcc.FamilyReadLock, max(f.state.MaxReadLockTimestamp, timestamp)
 		} else {
@@ -100,10 +101,10 @@ type request struct {
 
 // prewrite takes each row as its name after "=" to set it, "+" to add or "?" to read-lock.
 func (f *fixture) prewrite(startTimestamp uint64, primaryRow string, rows ...string) *request {
-	operations := map[byte]mvcc.Operation{'=': mvcc.OperationSet, '+': mvcc.OperationAdd, '?': mvcc.OperationReadLock}
-	var batch mvcc.Batch
+	operations := map[byte]rowcodec.Operation{'=': rowcodec.OperationSet, '+': rowcodec.OperationAdd, '?': rowcodec.OperationReadLock}
+	var batch rowcodec.Batch
 	for _, row := range rows {
-		batch = batch.Append(nil, []byte(row[1:]), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: operations[row[0]], Column: []byte(testColumn)}))
+		batch = batch.Append(nil, []byte(row[1:]), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: operations[row[0]], Column: []byte(testColumn)}))
 	}
 	return &request{fixture: f, operation: NewPrewrite(mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte(primaryRow), Rows: batch}), 0)}
 }

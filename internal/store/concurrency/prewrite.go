@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -87,7 +88,7 @@ func (p *prewrite) evaluate(m *Manager, inputs Inputs) Step {
 func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 	lock := p.requested
 	for _, own := range m.locks.byTransaction[p.startTimestamp] {
-		if !own.Overlaps(lock.FirstRow, mvcc.GetSuccessor(lock.LastRow)) {
+		if !own.Overlaps(lock.FirstRow, rowcodec.GetSuccessor(lock.LastRow)) {
 			continue
 		}
 		switch rest, hasCommonRow := lock.Rows.Exclude(own.Rows); {
@@ -147,12 +148,12 @@ func (p *prewrite) yieldToHolder(m *Manager, holder *Lock) Step {
 // index, so no commit to its cells can be in flight.
 func (p *prewrite) newConflictRead(mayMeetReadLocks bool) Step {
 	lock := p.admitted
-	return Step{Action: ActionRead, Start: lock.FirstRow, End: mvcc.GetSuccessor(lock.LastRow), Read: func(versions Versions) {
+	return Step{Action: ActionRead, Start: lock.FirstRow, End: rowcodec.GetSuccessor(lock.LastRow), Read: func(versions Versions) {
 		for row, mutation := range listLockedCells(lock.Lock) {
-			isCommitted := func(family mvcc.Family) bool {
+			isCommitted := func(family rowcodec.Family) bool {
 				return versions.GetLatestCommit(family, row, mutation.Column) > lock.StartTimestamp
 			}
-			if isCommitted(mvcc.FamilyCell) || (mayMeetReadLocks && mutation.WritesCell() && isCommitted(mvcc.FamilyReadLock)) {
+			if isCommitted(rowcodec.FamilyCell) || (mayMeetReadLocks && mutation.WritesCell() && isCommitted(mvcc.FamilyReadLock)) {
 				conflicting := hashCell(row, mutation.Column)
 				p.engineConflict = newConflict(laterCommitReason, lock, func(cell cellHash, _ bool) bool { return cell == conflicting })
 				return

@@ -1,7 +1,7 @@
 package concurrency
 
 import (
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -56,7 +56,7 @@ func (p *primaryAccess) mustReadOutcome(m *Manager, inputs Inputs) bool {
 }
 
 func (p *primaryAccess) newOutcomeRead() Step {
-	return Step{Action: ActionRead, Start: p.primaryRow, End: mvcc.GetSuccessor(p.primaryRow), Read: func(versions Versions) {
+	return Step{Action: ActionRead, Start: p.primaryRow, End: rowcodec.GetSuccessor(p.primaryRow), Read: func(versions Versions) {
 		p.hasReadOutcome = true
 		if commitTimestamp, found := versions.GetOutcome(p.primaryRow, p.startTimestamp); found {
 			if p.outcome = newOutcome(commitTimestamp); commitTimestamp == p.startTimestamp {

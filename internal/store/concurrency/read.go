@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -63,8 +63,8 @@ func (r Read) FindBlocker(candidate *Lock) *Lock {
 	return nil
 }
 
-func (r Read) includesFamilyOf(mutation mvcc.Mutation) bool {
-	isCell, isCounter := mutation.ChangesFamily(mvcc.FamilyCell), mutation.ChangesFamily(mvcc.FamilyCounter)
+func (r Read) includesFamilyOf(mutation rowcodec.Mutation) bool {
+	isCell, isCounter := mutation.ChangesFamily(rowcodec.FamilyCell), mutation.ChangesFamily(rowcodec.FamilyCounter)
 	switch {
 	case r.Request.SinceTimestamp != 0:
 		return isCell || isCounter

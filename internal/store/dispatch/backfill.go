@@ -8,6 +8,8 @@ import (
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -31,7 +33,7 @@ func (d *Dispatcher) startBackfill(l *leader.Leader, queues *notification.Queues
 func (d *Dispatcher) backfillRows(l *leader.Leader, step notification.BackfillStep) {
 	column := step.Column
 	command := &pb.BackfillCommand{Column: column}
-	if start, end := notification.GetBackfillSpan(l.Shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
+	if start, end := registration.GetBackfillSpan(l.Shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
 		var cells []*pb.Cell
 		// The store has learned of its history with the timestamp of its first stable round.
 		scannedColumn, minStableTimestamp, maxChangeTimestamp := column.Column, uint64(1), uint64(math.MaxUint64)
@@ -52,7 +54,7 @@ func (d *Dispatcher) backfillRows(l *leader.Leader, step notification.BackfillSt
 			// A scan of one column never stops inside a row.
 			var resume mvcc.Position
 			cells, resume = reader.Scan(mvcc.ScanOptions{
-				Family: mvcc.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: step.MaxRowCount, MaxBytes: leader.MaxResponseBytes,
+				Family: rowcodec.FamilyCell, Column: scannedColumn, Timestamp: math.MaxUint64, MaxCells: step.MaxRowCount, MaxBytes: leader.MaxResponseBytes,
 			})
 			command.NextRow = resume.Row
 		})
@@ -64,7 +66,7 @@ func (d *Dispatcher) backfillRows(l *leader.Leader, step notification.BackfillSt
 		}
 		// A cell that is newer than the backfill's notification gets one of its own, so that its run
 		// reads a snapshot that has it. A restored cell has the timestamp of its import, not of a change.
-		coveredTimestamp := max(notification.GetNotificationTimestamp(column), d.Router.GetHistoryStart())
+		coveredTimestamp := max(registration.GetNotificationTimestamp(column), d.Router.GetHistoryStart())
 		for _, cell := range cells {
 			changeTimestamp := min(cell.Timestamp, maxChangeTimestamp)
 			if changeTimestamp <= coveredTimestamp {
@@ -98,7 +100,7 @@ func (d *Dispatcher) getRegistrationTimestamp(ctx context.Context, column *pb.Ob
 		return timestamp, nil
 	}
 	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: column.Observer}}}
-	if err := d.Router.CallSpan(ctx, column.TablePrefix, notification.GetTableEnd(column.TablePrefix), request, nil); err != nil {
+	if err := d.Router.CallSpan(ctx, column.TablePrefix, registration.GetTableEnd(column.TablePrefix), request, nil); err != nil {
 		return 0, err
 	}
 	timestamp, err := d.Router.AllocateTimestamp(ctx)

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
@@ -72,7 +72,7 @@ func readShardCells(l *leader.Leader, c leader.Call, request *pb.ClaimRequest, r
 		keys[index].Row, keys[index].Column = rows[index/columnCount].Row, request.Columns[index%columnCount]
 		read.Keys[index] = &keys[index]
 	}
-	c.Request = &pb.Request{Start: rows[0].Row, End: mvcc.GetSuccessor(rows[len(rows)-1].Row)}
+	c.Request = &pb.Request{Start: rows[0].Row, End: rowcodec.GetSuccessor(rows[len(rows)-1].Row)}
 	state := l.Replica.GetState()
 	c.Batch, c.AdmittedRestore = claimReads{}, state.Restore
 	if !l.IsReady() || replica.IsRestoring(state) {

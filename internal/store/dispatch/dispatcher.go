@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -101,7 +102,7 @@ func (d *Dispatcher) getQueueMemoryLimit() int64 {
 	for _, r := range d.Replicas.ListReplicas() {
 		state := r.GetState()
 		for _, column := range state.GetObservedColumns() {
-			if notification.HasTableRows(state.Shard, column) {
+			if registration.HasTableRows(state.Shard, column) {
 				queueCount++
 			}
 		}

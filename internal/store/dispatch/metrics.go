@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/leader"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -21,7 +21,7 @@ func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.
 	indexes := l.LockIndexes()
 	defer l.UnlockIndexes()
 	for _, column := range indexes.Notifications.Columns {
-		if !notification.HasTableRows(l.Shard, column) {
+		if !registration.HasTableRows(l.Shard, column) {
 			continue
 		}
 		total, progress := totals[column.Observer], computeProgress(l, indexes, column, l.Shard.Start, l.Shard.End)
@@ -56,7 +56,7 @@ func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, leaderles
 	for r, since := range leaderlessSince {
 		state := r.GetState()
 		for _, column := range state.ObservedColumns {
-			if !notification.HasTableRows(state.Shard, column) {
+			if !registration.HasTableRows(state.Shard, column) {
 				continue
 			}
 			total := totals[column.Observer]

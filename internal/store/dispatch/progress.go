@@ -1,8 +1,8 @@
 package dispatch
 
 import (
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/leader"
-	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -11,7 +11,7 @@ import (
 // been deposed.
 func GetProgress(l *leader.Leader, c leader.Call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
 	indexes := l.LockIndexes()
-	column := notification.FindColumn(indexes.Notifications.Columns, request.Observer)
+	column := registration.FindColumn(indexes.Notifications.Columns, request.Observer)
 	if request.Observer != "" && column == nil {
 		l.UnlockIndexes()
 		if err := l.ConfirmLeadership(); err != nil {

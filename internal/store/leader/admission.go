@@ -6,6 +6,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -13,7 +15,7 @@ import (
 
 // admitWrite sets the reservation of a prewrite or a conditional write, whose rows are valid.
 // The caller does not hold the mutex.
-func (l *Leader) admitWrite(c *Call, rows mvcc.Batch, rowCount int) (err error) {
+func (l *Leader) admitWrite(c *Call, rows rowcodec.Batch, rowCount int) (err error) {
 	request := admission.Request{Class: getWriteClass(c.Request), ByteCount: int64(len(rows)), Notifications: l.measureNotifications(rows)}
 	if prewrite := c.GetPrewrite(); prewrite != nil {
 		request.Transaction = admission.Transaction{
@@ -52,12 +54,12 @@ func getWriteClass(request *pb.Request) admission.Class {
 	}
 }
 
-func (l *Leader) measureNotifications(rows mvcc.Batch) (total admission.Notifications) {
+func (l *Leader) measureNotifications(rows rowcodec.Batch) (total admission.Notifications) {
 	for _, column := range l.Replica.GetState().ObservedColumns {
-		if !notification.HasTableRows(l.Shard, column) {
+		if !registration.HasTableRows(l.Shard, column) {
 			continue
 		}
-		hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool {
+		hasMutation(rows, func(row []byte, mutation rowcodec.Mutation) bool {
 			if mvcc.IsObserved(column, row, mutation) {
 				memoryBytes, diskBytes := notification.EstimateSize(column.Observer, row)
 				total.MemoryBytes, total.DiskBytes = total.MemoryBytes+memoryBytes, total.DiskBytes+diskBytes
@@ -74,13 +76,13 @@ func (l *Leader) measureNotifications(rows mvcc.Batch) (total admission.Notifica
 // checkBacklogs rejects writes that notify an observer that throttles writes, while its backlog is
 // full. An observer's own writes end its lag, so its backlog never rejects them, even if they notify
 // it. Nor does it reject a correction of the rows on which it has failed.
-func (l *Leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error {
+func (l *Leader) checkBacklogs(rows rowcodec.Batch, drainedObservers []string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queues := l.indexes.Notifications
 	for _, column := range l.Replica.GetState().ObservedColumns {
 		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && queues.IsFull(column.Observer) &&
-			hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool {
+			hasMutation(rows, func(row []byte, mutation rowcodec.Mutation) bool {
 				return mvcc.IsObserved(column, row, mutation) && !queues.HasFailedRow(column.Observer, row)
 			})
 		if isFull {
@@ -91,15 +93,15 @@ func (l *Leader) checkBacklogs(rows mvcc.Batch, drainedObservers []string) error
 	return nil
 }
 
-func notifiesObserver(rows mvcc.Batch, column *pb.ObservedColumn) bool {
-	return hasMutation(rows, func(row []byte, mutation mvcc.Mutation) bool { return mvcc.IsObserved(column, row, mutation) })
+func notifiesObserver(rows rowcodec.Batch, column *pb.ObservedColumn) bool {
+	return hasMutation(rows, func(row []byte, mutation rowcodec.Mutation) bool { return mvcc.IsObserved(column, row, mutation) })
 }
 
-func addsData(_ []byte, mutation mvcc.Mutation) bool {
-	return mutation.Operation != mvcc.OperationDelete && mutation.Operation != mvcc.OperationReadLock
+func addsData(_ []byte, mutation rowcodec.Mutation) bool {
+	return mutation.Operation != rowcodec.OperationDelete && mutation.Operation != rowcodec.OperationReadLock
 }
 
-func hasMutation(rows mvcc.Batch, matches func(row []byte, mutation mvcc.Mutation) bool) bool {
+func hasMutation(rows rowcodec.Batch, matches func(row []byte, mutation rowcodec.Mutation) bool) bool {
 	for row, mutations := range rows.All() {
 		for mutation := range mutations.All() {
 			if matches(row, mutation) {

@@ -3,8 +3,8 @@ package leader
 import (
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -17,7 +17,7 @@ const bulkQueueDelay = 500 * time.Millisecond
 
 // admitBulkWrite waits for room in the window of each observer that throttles writes to
 // rows. The caller does not hold the mutex.
-func (l *Leader) admitBulkWrite(deadline time.Time, rows mvcc.Batch, rowCount int) error {
+func (l *Leader) admitBulkWrite(deadline time.Time, rows rowcodec.Batch, rowCount int) error {
 	schedule := l.set.Router.GetSchedule()
 	for _, column := range l.Replica.GetState().ObservedColumns {
 		if !column.ThrottlesWrites || !notifiesObserver(rows, column) {

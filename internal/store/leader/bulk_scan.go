@@ -14,6 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/reduce"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/timing"
@@ -33,7 +34,7 @@ const (
 	writeRecency = 2 * time.Second
 )
 
-var scanBufferPool = sync.Pool{New: func() any { return new(mvcc.Batch) }}
+var scanBufferPool = sync.Pool{New: func() any { return new(rowcodec.Batch) }}
 
 // Scanner is what the scans for whole-table work share. They run on three quarters of
 // the cores, and on one quarter while the store commits writes.
@@ -86,7 +87,7 @@ func (b *Scanner) ScanRows(l *Leader, c Call, request *pb.BulkScanRequest) (*pb.
 	}
 	defer release()
 	response := &pb.BulkScanResponse{Start: c.Start, End: c.Start, IsReduced: reduce.IsRegistered(request.Reducer)}
-	buffer := scanBufferPool.Get().(*mvcc.Batch)
+	buffer := scanBufferPool.Get().(*rowcodec.Batch)
 	defer scanBufferPool.Put(buffer)
 	if !response.IsReduced {
 		err := l.readNextRows(c, response, buffer, scanPageBytes)
@@ -116,7 +117,7 @@ func (b *Scanner) ScanRows(l *Leader, c Call, request *pb.BulkScanRequest) (*pb.
 
 // readNextRows replaces the content of buffer by the rows from response.End on, and
 // extends the response over them.
-func (l *Leader) readNextRows(c Call, response *pb.BulkScanResponse, buffer *mvcc.Batch, maxBytes int) error {
+func (l *Leader) readNextRows(c Call, response *pb.BulkScanResponse, buffer *rowcodec.Batch, maxBytes int) error {
 	request := c.GetBulkScan()
 	var result mvcc.RowScanResult
 	var scanError error

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -13,7 +14,7 @@ import (
 
 // newConditionalWrite validates and admits a request.
 func (l *Leader) newConditionalWrite(c *Call, request *pb.ConditionalWriteRequest) (concurrency.Operation, error) {
-	span, err := mvcc.Batch(request.Rows).Validate(c.Start, c.End)
+	span, err := rowcodec.Batch(request.Rows).Validate(c.Start, c.End)
 	if err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: %v", err)
 	}

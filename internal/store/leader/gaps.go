@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -37,7 +38,7 @@ func (l *Leader) FindUnsavedGaps() []*pb.Gap {
 		err = l.ReadEngine(start, end, timestamp, func(reader *mvcc.Reader) {
 			reader.MaxValueBytes = 1
 			cells, resume := reader.Scan(mvcc.ScanOptions{
-				Family: mvcc.FamilyCell, Timestamp: timestamp, MaxCells: 1, MaxBytes: 1, Gaps: gaps, GapGeneration: generation, StableTimestamp: stable,
+				Family: rowcodec.FamilyCell, Timestamp: timestamp, MaxCells: 1, MaxBytes: 1, Gaps: gaps, GapGeneration: generation, StableTimestamp: stable,
 			})
 			if stopRow, hasCell = resume.Row, len(cells) > 0; hasCell {
 				stopRow = cells[0].Row

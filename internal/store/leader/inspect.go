@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -102,7 +103,7 @@ func (l *Leader) listNotificationEntries(c Call, maxSpilledRows int) (entries []
 	reader := mvcc.NewReader(view, c.Start, c.End)
 	spilled, resumeRow := notification.ListSpilled(state.Spills, reader, maxSpilledRows, MaxResponseBytes)
 	for _, entry := range spilled {
-		column := notification.FindColumn(state.ObservedColumns, entry.Observer).GetColumn()
+		column := registration.FindColumn(state.ObservedColumns, entry.Observer).GetColumn()
 		entries = append(entries, &pb.InspectedEntry{Row: entry.Row, Column: column, Timestamp: entry.Timestamp, Observer: entry.Observer, State: "spilled"})
 	}
 	entries = slices.DeleteFunc(entries, func(entry *pb.InspectedEntry) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -119,7 +120,7 @@ func (l *Leader) sampleWrites(lock *mvcc.Lock) {
 			continue
 		}
 		for mutation := range mutations.All() {
-			if mutation.Operation == mvcc.OperationAdd {
+			if mutation.Operation == rowcodec.OperationAdd {
 				l.reads.requestRollup(row, mutation.Column)
 			}
 		}

@@ -3,14 +3,14 @@ package leader
 import (
 	"cmp"
 
-	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // RegisterObserver adds an observed column to the shard's replicated state, and returns the
 // registrations that result.
 func (l *Leader) RegisterObserver(column *pb.ObservedColumn) (*pb.InspectResponse, error) {
-	isChange, err := notification.GetRegistrations(l.Replica.GetState()).CheckRegistration(column)
+	isChange, err := registration.GetRegistrations(l.Replica.GetState()).CheckRegistration(column)
 	if isChange {
 		err = l.Propose(&pb.Command{Effect: &pb.Command_Observe{Observe: column}})
 	} else {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/replica"
@@ -34,7 +35,7 @@ func (l *Leader) readWithSum(c Call, request *pb.ReadRequest) (*pb.ReadResponse,
 		return l.readCells(c, request)
 	}
 	sumCall := c
-	sumCall.Request = &pb.Request{Id: c.Id, Start: c.Start, End: mvcc.GetSuccessor(c.Start)}
+	sumCall.Request = &pb.Request{Id: c.Id, Start: c.Start, End: rowcodec.GetSuccessor(c.Start)}
 	sum, err := l.readCells(sumCall, &pb.ReadRequest{
 		Timestamp: request.Timestamp, MinTimestamp: request.MinTimestamp, PreferredTimestamp: request.PreferredTimestamp, IsCounter: true,
 		Keys: []*pb.Cell{{Row: c.Start, Column: request.SumColumn}},
@@ -164,9 +165,9 @@ func (l *Leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 	}
 }
 
-func getReadFamily(request *pb.ReadRequest) mvcc.Family {
+func getReadFamily(request *pb.ReadRequest) rowcodec.Family {
 	if request.IsCounter {
-		return mvcc.FamilyCounter
+		return rowcodec.FamilyCounter
 	}
-	return mvcc.FamilyCell
+	return rowcodec.FamilyCell
 }

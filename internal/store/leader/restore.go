@@ -6,6 +6,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -63,7 +64,7 @@ func (l *Leader) CheckOccupancy(c Call, request *pb.OccupancyRequest) (*pb.Occup
 		if err != nil {
 			return nil, err
 		}
-		if row, _ := mvcc.GetChunkSpan(chunk); row != nil && !bytes.HasPrefix(row, request.MetadataPrefix) {
+		if row, _ := rowcodec.GetChunkSpan(chunk); row != nil && !bytes.HasPrefix(row, request.MetadataPrefix) {
 			response.OccupiedRow = row
 			break
 		}
@@ -73,7 +74,7 @@ func (l *Leader) CheckOccupancy(c Call, request *pb.OccupancyRequest) (*pb.Occup
 
 // ImportChunk replicates a chunk of a backup.
 func (l *Leader) ImportChunk(c Call, command *pb.ImportCommand) error {
-	if err := mvcc.ValidateChunk(command.Chunk, c.Start, c.End); err != nil {
+	if err := rowcodec.ValidateChunk(command.Chunk, c.Start, c.End); err != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "import: %v", err)
 	}
 	reservation, err := l.set.Admission.Admit(admission.Request{Class: admission.Bulk, ByteCount: int64(command.Chunk.SizeVT())})

@@ -2,9 +2,9 @@ package notification
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -78,19 +78,10 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	return targetCount - queuedCount
 }
 
-// GetNotificationTimestamp returns the timestamp with which the backfill of column notifies
-// each row. It returns zero if column is nil or has no backfill.
-func GetNotificationTimestamp(column *pb.ObservedColumn) uint64 {
-	if column.GetBackfillTimestamp() == 0 {
-		return 0
-	}
-	return GetRegistrationTimestamp(column)
-}
-
 // ApplyBackfill stores the notifications of command, and returns the next columns and the
 // notifications that are new. A command for another cursor or registration has no effect.
 func ApplyBackfill(columns []*pb.ObservedColumn, writer *mvcc.Writer, command *pb.BackfillCommand) (_ []*pb.ObservedColumn, added []mvcc.Notification) {
-	column := findSubscription(columns, command.Column)
+	column := registration.FindSubscription(columns, command.Column)
 	if !column.EqualVT(command.Column) {
 		return columns, nil
 	}
@@ -102,35 +93,10 @@ func ApplyBackfill(columns []*pb.ObservedColumn, writer *mvcc.Writer, command *p
 		}
 	}
 	for _, row := range command.Rows {
-		addNotification(row, GetNotificationTimestamp(column))
+		addNotification(row, registration.GetNotificationTimestamp(column))
 	}
 	for index, timestamp := range command.ChangeTimestamps {
 		addNotification(command.Rows[index], timestamp)
 	}
-	return putColumn(columns, column), added
+	return registration.PutColumn(columns, column), added
 }
-
-// GetBackfillSpan returns the shard's rows of a table from firstRow on. start may be above end.
-func GetBackfillSpan(shard *pb.ShardDescriptor, tablePrefix, firstRow []byte) (start, end []byte) {
-	return getMaxRow(shard.Start, tablePrefix, firstRow), getMinRow(shard.End, GetTableEnd(tablePrefix))
-}
-
-// HasTableRows reports whether the range of shard has a row of the table of column.
-func HasTableRows(shard *pb.ShardDescriptor, column *pb.ObservedColumn) bool {
-	start, end := GetBackfillSpan(shard, column.TablePrefix, nil)
-	return bytes.Compare(start, end) < 0
-}
-
-// GetTableEnd returns the least row key above those with tablePrefix.
-func GetTableEnd(tablePrefix []byte) []byte {
-	if len(tablePrefix) == 0 {
-		return mvcc.MaxRow
-	}
-	end := bytes.Clone(tablePrefix)
-	end[len(end)-1]++
-	return end
-}
-
-func getMinRow(rows ...[]byte) []byte { return slices.MinFunc(rows, bytes.Compare) }
-
-func getMaxRow(rows ...[]byte) []byte { return slices.MaxFunc(rows, bytes.Compare) }

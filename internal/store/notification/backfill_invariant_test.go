@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -43,7 +45,7 @@ func (m *backfillModel) addBackfillRows(column *pb.ObservedColumn, rowCount int)
 	command := &pb.BackfillCommand{Column: column, NextRow: column.BackfillRow}
 	for range rowCount {
 		row := m.allocateRow()
-		m.backfillTimestamps[string(row)] = GetNotificationTimestamp(column)
+		m.backfillTimestamps[string(row)] = registration.GetNotificationTimestamp(column)
 		command.Rows, command.ChangeTimestamps = append(command.Rows, row), append(command.ChangeTimestamps, m.allocateTimestamp()*m.random.Uint64N(2))
 	}
 	_, added := ApplyBackfill([]*pb.ObservedColumn{column}, m.writer, command)
@@ -56,7 +58,7 @@ func (m *backfillModel) mergeShard() {
 	column.BackfillTimestamp = 1 + m.random.Uint64N(maxRegistrationTimestamp)
 	column.RegistrationTimestamp = column.BackfillTimestamp
 	m.addBackfillRows(column, m.random.IntN((blockedBacklogFactor-1)*testBacklog))
-	m.state.ObservedColumns = GetRegistrations(m.state).Join(Registrations{Columns: []*pb.ObservedColumn{column}}).Columns
+	m.state.ObservedColumns = registration.GetRegistrations(m.state).Join(registration.Registrations{Columns: []*pb.ObservedColumn{column}}).Columns
 	m.state.ObservedColumns[0].BackfillRow = column.BackfillRow
 	m.replaceLeader()
 }
@@ -89,7 +91,7 @@ func (m *backfillModel) applyRandomEvent() {
 	case event < 10:
 		for _, step := range m.PlanBackfills() {
 			weight := 0
-			for row := range m.byObserver[testObserver].listRows(nil, mvcc.MaxRow) {
+			for row := range m.byObserver[testObserver].listRows(nil, rowcodec.MaxRow) {
 				if m.hasBackfillNotification(row) {
 					weight += row.getWeight(1)
 				}
@@ -125,7 +127,7 @@ func (m *backfillModel) applyRandomEvent() {
 // backfill. redundantWeight is that of the notifications of those rows beyond the first two.
 func (m *backfillModel) buildWrittenQueues() (written *Queues, redundantWeight int) {
 	written = NewQueues(&pb.ShardState{}, testBacklog, m.getWakeup)
-	for row := range m.byObserver[testObserver].listRows(nil, mvcc.MaxRow) {
+	for row := range m.byObserver[testObserver].listRows(nil, rowcodec.MaxRow) {
 		if m.hasBackfillNotification(row) {
 			redundantWeight += row.getWeight(max(len(row.timestamps)-maxStepNotifications, 0))
 			continue

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	sizedqueue "github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -78,7 +79,7 @@ func (s *Queues) TakeReady(c *Claim, maxTimestamp uint64) {
 // getMinRunTimestamp returns the timestamp of the notifications of the observer's backfill, or
 // zero. After a run at an earlier snapshot, the backfill would run the row again.
 func (s *Queues) getMinRunTimestamp(observer string) uint64 {
-	return GetNotificationTimestamp(FindColumn(s.Columns, observer))
+	return registration.GetNotificationTimestamp(registration.FindColumn(s.Columns, observer))
 }
 
 // GetOldestReady returns when the next row that TakeReady would take was queued.

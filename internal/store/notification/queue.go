@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -76,7 +77,7 @@ func (q *queue) listRows(start, end []byte) iter.Seq[*notifiedRow] {
 		if q == nil {
 			return
 		}
-		if bytes.Equal(end, mvcc.GetSuccessor(start)) {
+		if bytes.Equal(end, rowcodec.GetSuccessor(start)) {
 			if row := q.findRow(start); row != nil {
 				yield(row)
 			}

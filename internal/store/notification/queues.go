@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -58,10 +59,10 @@ func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
 			q = newQueue(s.getWakeup(notification.Observer))
 			s.byObserver[notification.Observer] = q
 		}
-		column := FindColumn(s.Columns, notification.Observer)
+		column := registration.FindColumn(s.Columns, notification.Observer)
 		// A merge or a concurrent registration can lower the timestamp with which the backfill notifies,
 		// but not BackfillTimestamp.
-		q.backfillTimestamp = max(GetNotificationTimestamp(column), column.GetBackfillTimestamp())
+		q.backfillTimestamp = max(registration.GetNotificationTimestamp(column), column.GetBackfillTimestamp())
 		// Only ready rows can be spilled, so a queue that spills defers none.
 		if q.maxActiveBackfilled = math.MaxInt; column.GetThrottlesWrites() {
 			q.maxActiveBackfilled = 2 * s.getBackfillStepRows()
@@ -190,7 +191,7 @@ func (s *Queues) GetProgress(column *pb.ObservedColumn, start, end []byte, stabl
 // Inspect lists the notifications in memory of the rows [start, end), in no order.
 func (s *Queues) Inspect(start, end []byte) (entries []*pb.InspectedEntry) {
 	for observer, q := range s.byObserver {
-		column := FindColumn(s.Columns, observer).GetColumn()
+		column := registration.FindColumn(s.Columns, observer).GetColumn()
 		for row := range q.listRows(start, end) {
 			state, cause := row.describeState()
 			for _, timestamp := range row.timestamps {

@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -97,7 +98,7 @@ func (s *testShard) advanceTime(duration time.Duration) {
 func (s *testShard) buildCommand(step SpillStep) *pb.SpillCommand {
 	view := s.writer.Tree.OpenView()
 	defer view.Close()
-	reader := mvcc.NewReader(view, nil, mvcc.MaxRow)
+	reader := mvcc.NewReader(view, nil, rowcodec.MaxRow)
 	defer func() { require.NoError(s.t, reader.Close()) }()
 	return BuildSpillCommand(s.state.Spills, reader, step, math.MaxInt)
 }
@@ -116,7 +117,7 @@ func (s *testShard) runSpills() {
 }
 
 func (s *testShard) getProgress() *pb.ProgressResponse {
-	return s.GetProgress(s.Columns[0], nil, mvcc.MaxRow, s.state.MaxTimestamp)
+	return s.GetProgress(s.Columns[0], nil, rowcodec.MaxRow, s.state.MaxTimestamp)
 }
 
 // Workers stop for long, and report late. Each change is covered by a run that starts after

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -44,7 +46,7 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 	limit := max(s.maxBacklog, reloadDivisor)
 	for observer, q := range s.byObserver {
 		readyLimit := queueSize{limit, s.getReadyWeightLimit()}
-		if FindColumn(s.Columns, observer).GetThrottlesWrites() {
+		if registration.FindColumn(s.Columns, observer).GetThrottlesWrites() {
 			if s.Spills.GetByObserver()[observer] == nil {
 				continue
 			}
@@ -172,7 +174,7 @@ func ApplySpill(state *pb.ShardState, writer *mvcc.Writer, command *pb.SpillComm
 		for _, row := range command.Rows {
 			writer.DeleteSpilledRow(observer, row.Row, next.Version)
 		}
-		if FindColumn(state.ObservedColumns, observer) != nil {
+		if registration.FindColumn(state.ObservedColumns, observer) != nil {
 			result.reloaded = slices.DeleteFunc(listNotifications(observer, spill, command.Rows), func(notification mvcc.Notification) bool { return !writer.AddNotification(notification) })
 		}
 		if spill.CurrentPass.Start = command.NextRow; len(command.NextRow) == 0 {
@@ -200,7 +202,7 @@ func addToPass(spill *pb.Spill, row *pb.SpilledRow, version uint64) {
 	if containsRow(spill.CurrentPass, row.Row) {
 		pass = &spill.CurrentPass
 	}
-	*pass = uniteSpans(*pass, &pb.SpillSpan{Start: row.Row, End: mvcc.GetSuccessor(row.Row), OldestTimestamp: row.OldestTimestamp, FirstVersion: version})
+	*pass = uniteSpans(*pass, &pb.SpillSpan{Start: row.Row, End: rowcodec.GetSuccessor(row.Row), OldestTimestamp: row.OldestTimestamp, FirstVersion: version})
 }
 
 // FollowSpill mirrors an applied pb.SpillCommand.
@@ -281,7 +283,7 @@ func uniteSpans(first, second *pb.SpillSpan) *pb.SpillSpan {
 		return cmp.Or(first, second)
 	}
 	return &pb.SpillSpan{
-		Start: getMinRow(first.Start, second.Start), End: getMaxRow(first.End, second.End),
+		Start: rowcodec.GetLesserRow(first.Start, second.Start), End: rowcodec.GetGreatestRow(first.End, second.End),
 		OldestTimestamp: min(first.OldestTimestamp, second.OldestTimestamp), FirstVersion: min(first.FirstVersion, second.FirstVersion),
 	}
 }

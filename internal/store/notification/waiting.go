@@ -1,6 +1,10 @@
 package notification
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/registration"
+)
 
 // RecordWaitingObservers records that the full backlog of observer has refused a transaction
 // that drains the backlogs of waitingObservers. Later claims of observer name them, and its
@@ -11,7 +15,7 @@ func (s *Queues) RecordWaitingObservers(observer string, waitingObservers []stri
 	q := s.byObserver[observer]
 	for _, name := range waitingObservers {
 		// The registration's copy of the name does not alias the request.
-		if column := FindColumn(s.Columns, name); q != nil && column != nil {
+		if column := registration.FindColumn(s.Columns, name); q != nil && column != nil {
 			q.waitingObservers = joinNames(q.waitingObservers, column.Observer)
 		}
 	}

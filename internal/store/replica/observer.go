@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -12,7 +13,7 @@ func (a *applier) setObservedColumns(columns []*pb.ObservedColumn) {
 	a.addEffect(func(leader *Indexes) { leader.Notifications.Columns = columns })
 }
 
-func (a *applier) setRegistrations(registrations notification.Registrations) {
+func (a *applier) setRegistrations(registrations registration.Registrations) {
 	a.setObservedColumns(registrations.Columns)
 	a.state.ObserverRemovals = registrations.Removals
 }
@@ -22,25 +23,25 @@ func (a *applier) applyObserve(column *pb.ObservedColumn) {
 	// Rebuilt coordinators start above MaxTimestamp, so that a later removal has a later timestamp.
 	a.state.MaxTimestamp = max(a.state.MaxTimestamp, column.RegistrationTimestamp, column.LastCallTimestamp)
 	if column.ReplacesConflicts {
-		a.setRegistrations(notification.GetRegistrations(a.state).RemoveConflicts(column))
+		a.setRegistrations(registration.GetRegistrations(a.state).RemoveConflicts(column))
 		a.dropUnregisteredNotifications(column.Observer)
 	}
-	a.setRegistrations(notification.GetRegistrations(a.state).Register(column))
+	a.setRegistrations(registration.GetRegistrations(a.state).Register(column))
 	a.dropUnregisteredNotifications(column.Observer)
 }
 
 func (a *applier) applyRemoveObserver(removal *pb.RemoveObserverCommand) {
 	a.state.MaxTimestamp = max(a.state.MaxTimestamp, removal.Timestamp)
-	if notification.GetRegistrations(a.state).IsSuperseded(removal) {
+	if registration.GetRegistrations(a.state).IsSuperseded(removal) {
 		return
 	}
-	a.setRegistrations(notification.GetRegistrations(a.state).Remove(removal))
+	a.setRegistrations(registration.GetRegistrations(a.state).Remove(removal))
 	a.dropUnregisteredNotifications(removal.Observer)
 }
 
 // mergeObservers adds the registrations and spills of rightState, whose notifications the writer has.
 func (a *applier) mergeObservers(rightState *pb.ShardState, upgradesColumns bool) {
-	merged := notification.MergeRegistrations(a.state, rightState, upgradesColumns)
+	merged := registration.MergeRegistrations(a.state, rightState, upgradesColumns)
 	removedObservers := merged.ListRemoved(a.state.ObservedColumns, rightState.ObservedColumns)
 	a.state.Spills = notification.MergeSpills(a.state.Spills, rightState.Spills)
 	a.setRegistrations(merged)
@@ -51,7 +52,7 @@ func (a *applier) mergeObservers(rightState *pb.ShardState, upgradesColumns bool
 
 // dropUnregisteredNotifications has no effect if observer is registered.
 func (a *applier) dropUnregisteredNotifications(observer string) {
-	if notification.FindColumn(a.state.ObservedColumns, observer) != nil {
+	if registration.FindColumn(a.state.ObservedColumns, observer) != nil {
 		return
 	}
 	a.writer.RemoveNotifications(observer)

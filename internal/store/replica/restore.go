@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -74,12 +74,12 @@ func (a *applier) dropImportedUnregisteredNotifications() {
 
 // finishImport opens a shard that is importing. It returns the registrations that the shard
 // has with the backup's observedColumns.
-func finishImport(state *pb.ShardState, observedColumns []*pb.ObservedColumn) notification.Registrations {
+func finishImport(state *pb.ShardState, observedColumns []*pb.ObservedColumn) registration.Registrations {
 	timestamp := state.Restore.Timestamp
 	state.Restore = &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: state.Restore.BackupId, Timestamp: timestamp}
 	// No shard has an older lock, so the safe point need not wait for the fence.
 	state.Fence, state.SafePoint = max(state.Fence, timestamp), max(state.SafePoint, timestamp)
-	return notification.RestoreRegistrations(state, observedColumns, timestamp)
+	return registration.RestoreRegistrations(state, observedColumns, timestamp)
 }
 
 func (a *applier) newRestoreRefusal(backupID string) error {

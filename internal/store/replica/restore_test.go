@@ -6,13 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // The leader may have admitted the prewrite before the shard closed.
 func TestLockThatFollowsTheStartOfARestoreInTheLogHasNoEffect(t *testing.T) {
 	a := &applier{Replica: &Replica{writer: mvcc.NewWriter(nil, nil)}, state: &pb.ShardState{}}
-	rows := mvcc.Batch{}.Append(nil, []byte("t:a"), mvcc.Mutations{}.Append(mvcc.Mutation{Operation: mvcc.OperationDelete, Column: []byte("c")}))
+	rows := rowcodec.Batch{}.Append(nil, []byte("t:a"), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte("c")}))
 	applyLock := func(startTimestamp uint64) {
 		a.applyLocking(&pb.LockCommand{Locks: []*pb.LockRecord{{StartTimestamp: startTimestamp, Rows: rows}}}, nil)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -126,7 +127,7 @@ func newSalvagedState(source *pb.ShardState, shard *pb.ShardDescriptor, request 
 // adoptRegistrations updates the state and the writer of a salvaged shard by the
 // registrations of all surviving replicas.
 func adoptRegistrations(state *pb.ShardState, writer *mvcc.Writer, request *pb.SalvageRequest) {
-	adopted := notification.GetRegistrations(state).Adopt(notification.Registrations{Columns: request.ObservedColumns, Removals: request.ObserverRemovals})
+	adopted := registration.GetRegistrations(state).Adopt(registration.Registrations{Columns: request.ObservedColumns, Removals: request.ObserverRemovals})
 	for _, observer := range adopted.ListRemoved(state.ObservedColumns) {
 		writer.RemoveNotifications(observer)
 		state.Spills = notification.DiscardSpill(state.Spills, observer)

@@ -15,8 +15,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -166,7 +166,7 @@ func advanceSafePoint(f *fixture.Fixture, ctx context.Context) error {
 	timestamp, err := f.Router.AllocateTimestamp(ctx)
 	for _, command := range []*pb.SafePointCommand{{Fence: timestamp}, {Fence: timestamp, SafePoint: timestamp}} {
 		if err == nil {
-			err = f.Router.CallSpan(ctx, nil, mvcc.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: command}}, nil)
+			err = f.Router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: command}}, nil)
 		}
 	}
 	return err

@@ -42,7 +42,7 @@ func TestCoordinatorWithSlowDiskHandsOverToFasterPeer(t *testing.T) {
 }
 
 // Failure: a slow raise of the ceiling stops the timestamps, and no further raise shows that the disk is fast again.
-func TestTimestampsAheadOfClockAdvanceAfterSlowCommit(t *testing.T) {
+func TestTimestampsFollowClockAgainAfterSlowCommit(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		var clockOffset atomic.Int64
 		getClock := func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
@@ -59,12 +59,12 @@ func TestTimestampsAheadOfClockAdvanceAfterSlowCommit(t *testing.T) {
 			}
 			return time.Duration((last-first)>>pb.TimestampCounterBits) * time.Millisecond
 		}
-		measureAdvance(time.Second)
-		clockOffset.Store(int64(-120 * time.Second))
 		fault.DelayOperations(fixture.IsLogSync, 600*time.Millisecond)
 		measureAdvance(5 * time.Second)
+		clockOffset.Store(int64(-120 * time.Second))
 		fault.RemoveInjector()
-		require.Greater(t, measureAdvance(30*time.Second), 12*time.Second)
+		measureAdvance(120 * time.Second)
+		require.Greater(t, measureAdvance(30*time.Second), 28*time.Second)
 	})
 }
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -19,8 +19,8 @@ func TestDeposedLeaderAnswersNoConditionalWrite(t *testing.T) {
 		f.HideFromClient(deposed)
 		f.SetCell(fixture.LeftRow, "version1")
 
-		mutation := mvcc.Mutation{Operation: mvcc.OperationSet, Column: fixture.NewRead(fixture.LeftRow, 0).GetRead().Keys[0].Column, Value: []byte("version2")}
-		write := &pb.ConditionalWriteRequest{Rows: mvcc.Batch{}.Append(nil, fixture.EncodeRow(fixture.LeftRow), mvcc.Mutations{}.Append(mutation))}
+		mutation := rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: fixture.NewRead(fixture.LeftRow, 0).GetRead().Keys[0].Column, Value: []byte("version2")}
+		write := &pb.ConditionalWriteRequest{Rows: rowcodec.Batch{}.Append(nil, fixture.EncodeRow(fixture.LeftRow), rowcodec.Mutations{}.Append(mutation))}
 		request, deposedID := fixture.NewRowRequest(fixture.LeftRow, &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: write}}), f.GetStoreID(deposed)
 		result := fixture.StartCall(func() error {
 			_, err := f.CallStore(deposedID, request)

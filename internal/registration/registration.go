@@ -1,10 +1,13 @@
-package notification
+// Package registration has the rules by which shards and clients join the registrations and
+// removals of observers. It does no I/O.
+package registration
 
 import (
 	"bytes"
 	"cmp"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -116,7 +119,7 @@ func (r Registrations) Register(requested *pb.ObservedColumn) Registrations {
 		return r
 	}
 	r = r.RemoveConflicts(requested)
-	existing, column := findSubscription(r.Columns, requested), requested.CloneVT()
+	existing, column := FindSubscription(r.Columns, requested), requested.CloneVT()
 	if existing != nil && (existing.BackfillTimestamp != 0 || requested.BackfillTimestamp == 0) {
 		column = existing.CloneVT()
 	}
@@ -126,7 +129,7 @@ func (r Registrations) Register(requested *pb.ObservedColumn) Registrations {
 		column.ThrottlesWrites, column.LastCallTimestamp = existing.ThrottlesWrites, existing.LastCallTimestamp
 	}
 	column.RemovalTimestamp, column.ReplacesConflicts = 0, false
-	r.Columns = putColumn(r.Columns, column)
+	r.Columns = PutColumn(r.Columns, column)
 	return r
 }
 
@@ -137,7 +140,7 @@ func (r Registrations) CheckRegistration(requested *pb.ObservedColumn) (isChange
 	if conflict := next.FindConflict(requested); conflict != nil {
 		return false, newConflictFailure(conflict)
 	}
-	return len(next.Columns) != len(r.Columns) || !findSubscription(next.Columns, requested).EqualVT(findSubscription(r.Columns, requested)) ||
+	return len(next.Columns) != len(r.Columns) || !FindSubscription(next.Columns, requested).EqualVT(FindSubscription(r.Columns, requested)) ||
 		next.GetRemovalTimestamp(requested.Observer) != r.GetRemovalTimestamp(requested.Observer), nil
 }
 
@@ -147,7 +150,7 @@ func (r Registrations) Join(other Registrations) Registrations {
 	r, other = r.Remove(other.Removals...), other.Remove(r.Removals...)
 	joined := Registrations{Removals: r.Removals}
 	for _, column := range slices.Concat(r.Columns, other.Columns) {
-		first, second := findSubscription(r.Columns, column), findSubscription(other.Columns, column)
+		first, second := FindSubscription(r.Columns, column), FindSubscription(other.Columns, column)
 		combined := &pb.ObservedColumn{
 			Observer: column.Observer, TablePrefix: column.TablePrefix, Column: column.Column,
 			RegistrationTimestamp: joinRegistrationTimestamps(first, second), ThrottlesWrites: first.GetThrottlesWrites() || second.GetThrottlesWrites(),
@@ -158,7 +161,7 @@ func (r Registrations) Join(other Registrations) Registrations {
 				combined.BackfillTimestamp, combined.BackfillColumn = own.BackfillTimestamp, own.BackfillColumn
 			}
 		}
-		joined.Columns = putColumn(joined.Columns, combined)
+		joined.Columns = PutColumn(joined.Columns, combined)
 	}
 	return joined
 }
@@ -187,16 +190,16 @@ func isSameSubscription(first, second *pb.ObservedColumn) bool {
 	return first.Observer == second.Observer && bytes.Equal(first.TablePrefix, second.TablePrefix) && bytes.Equal(first.Column, second.Column)
 }
 
-// findSubscription returns the element of columns for the same subscription, or nil.
-func findSubscription(columns []*pb.ObservedColumn, column *pb.ObservedColumn) *pb.ObservedColumn {
+// FindSubscription returns the element of columns for the same subscription, or nil.
+func FindSubscription(columns []*pb.ObservedColumn, column *pb.ObservedColumn) *pb.ObservedColumn {
 	if index := slices.IndexFunc(columns, func(other *pb.ObservedColumn) bool { return isSameSubscription(column, other) }); index >= 0 {
 		return columns[index]
 	}
 	return nil
 }
 
-// putColumn returns a copy of columns in which column replaces its subscription.
-func putColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) []*pb.ObservedColumn {
+// PutColumn returns a copy of columns in which column replaces its subscription.
+func PutColumn(columns []*pb.ObservedColumn, column *pb.ObservedColumn) []*pb.ObservedColumn {
 	return append(slices.DeleteFunc(slices.Clone(columns), func(other *pb.ObservedColumn) bool { return isSameSubscription(column, other) }), column)
 }
 
@@ -207,7 +210,7 @@ func MergeRegistrations(left, right *pb.ShardState, upgradesColumns bool) Regist
 	for _, column := range merged.Columns {
 		column.ThrottlesWrites = false
 		for _, side := range [...]*pb.ShardState{right, left} {
-			own := findSubscription(slices.DeleteFunc(slices.Clone(side.ObservedColumns), merged.IsRemoved), column)
+			own := FindSubscription(slices.DeleteFunc(slices.Clone(side.ObservedColumns), merged.IsRemoved), column)
 			if upgradesColumns && own != nil && own.BackfillTimestamp != column.BackfillTimestamp {
 				column.RegistrationTimestamp = getEarliestTimestamp(column, own)
 			}
@@ -240,7 +243,7 @@ func RestoreRegistrations(state *pb.ShardState, restored []*pb.ObservedColumn, t
 	for _, column := range restored {
 		// A backup lacks this setting, which each worker registers as it starts.
 		column = column.CloneVT()
-		column.ThrottlesWrites = findSubscription(state.ObservedColumns, column).GetThrottlesWrites()
+		column.ThrottlesWrites = FindSubscription(state.ObservedColumns, column).GetThrottlesWrites()
 		r.Columns = append(r.Columns, column)
 	}
 	r.Columns = slices.DeleteFunc(r.Columns, func(column *pb.ObservedColumn) bool {
@@ -264,4 +267,34 @@ func (r Registrations) Adopt(others Registrations) Registrations {
 		}
 	}
 	return r
+}
+
+// GetNotificationTimestamp returns the timestamp with which the backfill of column notifies
+// each row. It returns zero if column is nil or has no backfill.
+func GetNotificationTimestamp(column *pb.ObservedColumn) uint64 {
+	if column.GetBackfillTimestamp() == 0 {
+		return 0
+	}
+	return GetRegistrationTimestamp(column)
+}
+
+// HasTableRows reports whether the range of shard has a row of the table of column.
+func HasTableRows(shard *pb.ShardDescriptor, column *pb.ObservedColumn) bool {
+	start, end := GetBackfillSpan(shard, column.TablePrefix, nil)
+	return bytes.Compare(start, end) < 0
+}
+
+// GetBackfillSpan returns the shard's rows of a table from firstRow on. start may be above end.
+func GetBackfillSpan(shard *pb.ShardDescriptor, tablePrefix, firstRow []byte) (start, end []byte) {
+	return rowcodec.GetGreatestRow(shard.Start, tablePrefix, firstRow), rowcodec.GetLesserRow(shard.End, GetTableEnd(tablePrefix))
+}
+
+// GetTableEnd returns the least row key above those with tablePrefix.
+func GetTableEnd(tablePrefix []byte) []byte {
+	if len(tablePrefix) == 0 {
+		return rowcodec.MaxRow
+	}
+	end := bytes.Clone(tablePrefix)
+	end[len(end)-1]++
+	return end
 }

@@ -1,4 +1,4 @@
-package notification
+package registration
 
 import (
 	"slices"
@@ -34,7 +34,7 @@ func (r Registrations) ResolveConflicts(requested *pb.ObservedColumn) (*pb.Obser
 	resolved := requested.CloneVT()
 	resolved.RemovalTimestamp = r.GetRemovalTimestamp(requested.Observer)
 	if conflict := r.FindConflict(requested); conflict != nil {
-		timestamp := getEarliestTimestamp(findSubscription(r.Columns, requested))
+		timestamp := getEarliestTimestamp(FindSubscription(r.Columns, requested))
 		if timestamp == 0 || timestamp >= conflict.RegistrationTimestamp {
 			return nil, newConflictFailure(conflict)
 		}

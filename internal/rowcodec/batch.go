@@ -1,4 +1,4 @@
-package mvcc
+package rowcodec
 
 import (
 	"bytes"
@@ -59,7 +59,7 @@ func (m Mutation) ChangesFamily(family Family) bool {
 
 func (m Mutation) isValid() bool {
 	if m.Operation == OperationCopy {
-		return len(m.Value) > timestampLength && bytes.Compare(m.Column, Reference(m.Value).getColumn()) < 0
+		return len(m.Value) > timestampLength && bytes.Compare(m.Column, Reference(m.Value).GetColumn()) < 0
 	}
 	return m.Value != nil && OperationSet <= m.Operation && m.Operation <= OperationReadLock
 }
@@ -70,19 +70,18 @@ func (m Mutation) isValid() bool {
 // The version must be a plain value that the referring transaction can read.
 type Reference []byte
 
+const timestampLength = 8
+
 // NewReference returns a reference to a version of column.
 func NewReference(column string, timestamp uint64) Reference {
 	return append(binary.BigEndian.AppendUint64(make([]byte, 0, timestampLength+len(column)), timestamp), column...)
 }
 
-func (r Reference) getTimestamp() uint64 { return binary.BigEndian.Uint64(r) }
-func (r Reference) getColumn() []byte    { return r[timestampLength:] }
+// GetTimestamp returns the commit timestamp of the version.
+func (r Reference) GetTimestamp() uint64 { return binary.BigEndian.Uint64(r) }
 
-// encodeKey returns the engine key of the version, given one of its row's keys.
-func (r Reference) encodeKey(rowKey []byte) []byte {
-	rowPrefix := append(make([]byte, 0, len(rowKey)+len(r)), rowKey[:getRowPrefixLength(rowKey)]...)
-	return appendVersion(appendColumn(rowPrefix, FamilyCell, r.getColumn()), r.getTimestamp(), kindValue)
-}
+// GetColumn returns the column of the version.
+func (r Reference) GetColumn() []byte { return r[timestampLength:] }
 
 // Mutations is the encoded list of one row's mutations. Each is an operation
 // byte, a length-prefixed column and a length-prefixed value. They ascend strictly
@@ -99,8 +98,8 @@ func (m Mutations) All() iter.Seq[Mutation] {
 	return func(yield func(Mutation) bool) {
 		for rest := []byte(m); len(rest) > 0; {
 			mutation := Mutation{Operation: Operation(rest[0])}
-			mutation.Column, rest = cutField(rest[1:])
-			mutation.Value, rest = cutField(rest)
+			mutation.Column, rest = CutField(rest[1:])
+			mutation.Value, rest = CutField(rest)
 			if !yield(mutation) {
 				return
 			}
@@ -138,8 +137,8 @@ type RowSpan struct {
 	RowCount          int
 }
 
-// measureRows accepts a malformed batch.
-func (b Batch) measureRows() (span RowSpan) {
+// MeasureRows returns the span of the rows. It accepts a malformed batch.
+func (b Batch) MeasureRows() (span RowSpan) {
 	c := batchCursor{rest: b}
 	for ; c.advance(); span.RowCount++ {
 		if span.RowCount == 0 {
@@ -168,8 +167,8 @@ func (c *batchCursor) advance() bool {
 		c.mutations, c.rest = nil, nil
 		return true
 	}
-	unshared, rest := cutField(c.rest[width:])
-	c.mutations, c.rest = cutField(rest)
+	unshared, rest := CutField(c.rest[width:])
+	c.mutations, c.rest = CutField(rest)
 	switch {
 	case c.isCopied:
 		c.row = append(c.row[:sharedLength], unshared...)
@@ -255,8 +254,8 @@ func appendField(buffer, field []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
 }
 
-// cutField returns nil for both results if the field is malformed.
-func cutField(data []byte) (field, rest []byte) {
+// CutField splits off a length-prefixed field. It returns nil for both results if the field is malformed.
+func CutField(data []byte) (field, rest []byte) {
 	if len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
 		end := 1 + int(data[0])
 		return data[1:end:end], data[end:]
@@ -271,4 +270,14 @@ func cutLongField(data []byte) (field, rest []byte) {
 	}
 	end := width + int(length)
 	return data[width:end:end], data[end:]
+}
+
+// FindCopiedValue returns the value of a copy in a row of AppendRows.
+func (m Mutations) FindCopiedValue(copied Mutation) []byte {
+	for mutation := range m.All() {
+		if mutation.Operation == OperationSet && bytes.Equal(mutation.Column, Reference(copied.Value).GetColumn()) {
+			return mutation.Value
+		}
+	}
+	return nil
 }

@@ -1,0 +1,40 @@
+// Package rowcodec has the encoding of rows that clients and stores share: the bounds of row keys,
+// batches of mutations, counters and the chunks of backups. It depends on no storage code.
+package rowcodec
+
+import (
+	"bytes"
+	"slices"
+)
+
+// MaxRow is above every row key, because table names are ASCII.
+var MaxRow = []byte{0xff}
+
+// ReservedColumnPrefix starts the columns that a scan of all columns omits.
+const ReservedColumnPrefix = 0xff
+
+// Family separates the cells, the counters and the other records of a row. The values are part of
+// the stored format.
+type Family byte
+
+// The families that clients read.
+const (
+	FamilyCell    Family = 'c'
+	FamilyCounter Family = 'n'
+)
+
+// GetSuccessor returns the least row key above row.
+func GetSuccessor(row []byte) []byte {
+	return append(row[:len(row):len(row)], 0)
+}
+
+// GetLesserRow returns the lesser of two row keys.
+func GetLesserRow(first, second []byte) []byte {
+	if bytes.Compare(first, second) < 0 {
+		return first
+	}
+	return second
+}
+
+// GetGreatestRow returns the greatest of at least one row key.
+func GetGreatestRow(rows ...[]byte) []byte { return slices.MaxFunc(rows, bytes.Compare) }
