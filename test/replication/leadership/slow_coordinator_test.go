@@ -1,11 +1,14 @@
 package leadership
 
 import (
+	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -87,4 +90,34 @@ func TestCommitDoesNotWaitForSlowCoordinatorDisks(t *testing.T) {
 			require.Less(t, shortestDuration, delay)
 		})
 	})
+}
+
+// Failure: the leadership alternates between coordinators with slow disks.
+func TestCoordinatorLeadershipSettlesWithSeveralSlowDisks(t *testing.T) {
+	for _, test := range []struct {
+		coordinatorCount, slowCount int
+		delay                       time.Duration
+	}{{6, 2, 400 * time.Millisecond}, {3, 3, 70 * time.Millisecond}, {3, 3, 150 * time.Millisecond}} {
+		t.Run(fmt.Sprintf("%d of %d at %s", test.slowCount, test.coordinatorCount, test.delay), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{CoordinatorCount: test.coordinatorCount, StoreCount: 1})
+				faults := f.AttachDiskFaults(f.CoordinatorNodes)
+				leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+				slowNodes := append(fixture.ExcludeNode(f.CoordinatorNodes, leader)[:test.slowCount-1], leader)
+				for _, node := range slowNodes {
+					faults[node].DelayOperations(fixture.IsLogSync, test.delay)
+					defer faults[node].RemoveInjector()
+				}
+				transferCount := f.CountMessages(func(m fixture.Message) bool { return m.HasType(raftpb.MsgTimeoutNow) })
+				for deadline := time.Now().Add(40 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+					f.SetCell(fixture.LeftRow, "value")
+				}
+				if test.slowCount == test.coordinatorCount {
+					require.Zero(t, transferCount.Load())
+				} else {
+					require.False(t, slices.Contains(slowNodes, f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)))
+				}
+			})
+		})
+	}
 }
