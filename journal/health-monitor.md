@@ -33,6 +33,8 @@ Real processes on a busy machine, with 1 s added to each fsync of the stores, an
 
 Every commit now waits for that leader's fsync and round trip. Fsyncs of 150 ms moved no leader in 6 of 6 runs in virtual time, since only writes pending for 200 ms counted. The limits are now 50 ms, and 200 instead of 500 ms for the round trip. The 500 ms had kept a slow disk and a slow link from passing the leadership back and forth, which the backoff now bounds.
 
+The first target of a transfer briefly varied with the term, so that two slow coordinators of six could not alternate. That was unnecessary: `TestCoordinatorLeadershipSettlesWithSeveralSlowDisks` passes 25 of 25 runs with the fixed order, since a slow target is the last to apply the commit index.
+
 ## Limits
 
 Raft's own elections and forced ones compare logs, not applied indexes. They can elect a replica that still has entries to apply.

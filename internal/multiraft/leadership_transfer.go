@@ -34,13 +34,12 @@ func (g *Group) TransferLeadership(ctx context.Context, targetNodeID uint64) (is
 }
 
 func (g *Group) startCheckedTransfer(ctx context.Context, targetNodeID uint64) (isStarted bool) {
-	var initial raft.BasicStatus
-	g.host.call(func() { initial = g.node.BasicStatus() })
+	var commitIndex uint64
+	g.host.call(func() { commitIndex = g.node.BasicStatus().GetCommit() })
 	hasRejected := map[uint64]bool{}
 	isEligible := func(nodeID uint64) bool { return !hasRejected[nodeID] && (targetNodeID == 0 || nodeID == targetNodeID) }
-	// The first target differs between groups and terms, so that a node's leaders spread, and
-	// a leadership does not alternate between two unhealthy nodes.
-	for rotation := g.id.Group + initial.GetTerm(); ; rotation++ {
+	// The first target differs between groups, so that a node's leaders spread.
+	for rotation := g.id.Group; ; rotation++ {
 		var nodeIDs []uint64
 		var activeCount int
 		g.host.call(func() { nodeIDs, activeCount = g.listTransferTargets(isEligible) })
@@ -48,7 +47,7 @@ func (g *Group) startCheckedTransfer(ctx context.Context, targetNodeID uint64) (
 			nodeID := nodeIDs[rotation%uint64(len(nodeIDs))]
 			var err error
 			if g.checkTransferTarget != nil {
-				err = g.checkTransferTarget(ctx, nodeID, initial.GetCommit())
+				err = g.checkTransferTarget(ctx, nodeID, commitIndex)
 			}
 			if err == nil {
 				g.host.call(func() { isStarted = g.startRaftTransfer(func(id uint64) bool { return id == nodeID }) != raft.None })
