@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// ServeWrite evaluates an admitted prewrite, decision, resolution or conditional write, and
+// ServeWrite admits and evaluates a prewrite, decision, resolution or conditional write, and
 // submits its change. It responds to the call, possibly after it has returned.
 func (l *Leader) ServeWrite(c Call) {
 	operation, err := l.newOperation(&c)
@@ -30,14 +30,19 @@ func (l *Leader) ServeWrite(c Call) {
 		c.Stream.Respond(c, nil, err)
 		return
 	}
-	l.runOperation(c, operation, func(last concurrency.Step) {
+	l.runOperation(c, operation, l.newWriteResponder(c, operation))
+}
+
+// newWriteResponder takes a copy of c, which would otherwise move to the heap.
+func (l *Leader) newWriteResponder(c Call, operation concurrency.Operation) func(concurrency.Step) {
+	return func(last concurrency.Step) {
 		recordWriteEvent(l.set.Events, c.Request, last)
 		response := &pb.Response{Decide: last.Outcome}
 		if write, isConditional := operation.(*concurrency.ConditionalWrite); isConditional {
 			response.ConditionalWrite = write.Response
 		}
 		c.Stream.Respond(c, response, last.Err)
-	})
+	}
 }
 
 func (l *Leader) newOperation(c *Call) (concurrency.Operation, error) {
