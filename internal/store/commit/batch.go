@@ -31,7 +31,7 @@ func (s changeSet) buildProposals(onEntryDone func(report func())) (proposals []
 }
 
 func (t *Target) buildSharedProposal(changes []*Change, onEntryDone func(report func())) multiraft.Proposal {
-	command, proposed := &pb.LockCommand{}, &Proposed{}
+	command, proposed := &pb.LockCommand{}, Proposed{}
 	for _, change := range changes {
 		switch {
 		case change.Lock != nil:
@@ -57,7 +57,7 @@ func (t *Target) buildSharedProposal(changes []*Change, onEntryDone func(report 
 		})
 	}
 	return multiraft.Proposal{
-		Group: t.Group, Term: t.Term, Attachment: proposed,
+		Group: t.Group, Term: t.Term, Attachment: proposed.newAttachment(),
 		Command: t.encodeCommand(&pb.Command{Effect: &pb.Command_Locking{Locking: command}}),
 		Done: func(err error) {
 			if err == nil {

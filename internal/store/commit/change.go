@@ -50,7 +50,15 @@ type Proposed struct {
 	Locks, Writes []*Change
 }
 
-// FindProposed returns nil unless this replica has proposed entry.
+// newAttachment allocates nothing for an entry that only releases locks.
+func (p Proposed) newAttachment() *Proposed {
+	if len(p.Locks)+len(p.Writes) == 0 {
+		return nil
+	}
+	return &Proposed{p.Locks, p.Writes}
+}
+
+// FindProposed returns nil unless entry has such changes, and this replica has proposed it.
 func FindProposed(entry *multiraft.Entry) *Proposed {
 	proposed, _ := entry.Attachment.(*Proposed)
 	return proposed

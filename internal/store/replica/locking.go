@@ -9,7 +9,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// applyLocking applies a shared entry. proposed is nil unless this replica has proposed it.
+// applyLocking applies a shared entry. proposed is the result of commit.FindProposed.
 func (a *applier) applyLocking(command *pb.LockCommand, proposed *commit.Proposed) {
 	a.applyLocks(command.Locks, proposed)
 	for _, release := range command.Releases {
