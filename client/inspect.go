@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -123,7 +124,7 @@ func (c *Client) inspectBackfill(ctx context.Context, subscription *Subscription
 		subscription.IsBackfilling = subscription.IsBackfilling || column.GetBackfillTimestamp() == 0 || len(column.BackfillRow) > 0
 		// In a data directory of version 4, each call has left a backfill timestamp of its own.
 		if column != nil {
-			timestamp := max(registration.GetRegistrationTimestamp(column), registration.UnknownRegistrationTimestamp)
+			timestamp := max(migration.GetRegistrationTimestamp(column), migration.UnknownRegistrationTimestamp)
 			subscription.BackfillTimestamp = min(subscription.BackfillTimestamp, Timestamp(timestamp))
 		}
 		// A removal from a data directory of version 4 has left only the absence of the column.

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/registration"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -221,7 +221,7 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 		return err
 	}
 	for _, subscription := range subscriptions {
-		registrationTimestamp := min(max(subscription.RegistrationTimestamp, registration.UnknownRegistrationTimestamp), now)
+		registrationTimestamp := min(max(subscription.RegistrationTimestamp, migration.UnknownRegistrationTimestamp), now)
 		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn(registrationTimestamp, now))
 	}
 	return c.sendRestoreStep(ctx, step)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -43,7 +44,7 @@ type Subscription struct {
 // RegistrationTimestamp that the oracle allocated. A data directory of version 4 stores neither
 // for a subscription without a backfill.
 func (s Subscription) HasRegistrationTimestamp() bool {
-	return s.BackfillTimestamp != 0 || s.RegistrationTimestamp > registration.UnknownRegistrationTimestamp
+	return s.BackfillTimestamp != 0 || s.RegistrationTimestamp > migration.UnknownRegistrationTimestamp
 }
 
 func (s Subscription) getSpan() (start, end []byte, err error) {

@@ -9,14 +9,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/migration"
 )
-
-// FormatVersion is the version of everything in a backup directory. Version 2 added
-// Manifest.Partition, version 3 the NameBase64 and RegistrationTimestamp of an observer, and
-// version 4 the token in Manifest.Snapshot.
-const FormatVersion = 4
-
-const minFormatVersion = 1
 
 const (
 	manifestFileName = "manifest.json"
@@ -72,8 +66,8 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		FormatVersion int `json:"format_version"`
 	}
 	manifest := &Manifest{}
-	if json.Unmarshal(encoded, &header) == nil && (header.FormatVersion < minFormatVersion || header.FormatVersion > FormatVersion) {
-		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, minFormatVersion, FormatVersion)
+	if json.Unmarshal(encoded, &header) == nil && (header.FormatVersion < migration.MinBackupVersion || header.FormatVersion > migration.BackupVersion) {
+		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, migration.MinBackupVersion, migration.BackupVersion)
 	}
 	if err := json.Unmarshal(encoded, manifest); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)

@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/migration"
 )
 
 // markerFileName exists while a directory holds an incomplete backup.
@@ -104,7 +105,7 @@ func (w *Writer) WriteFile(baseName string, chunks iter.Seq2[[]byte, error]) (er
 // Finish makes the backup complete and durable. Every WriteFile must have succeeded.
 func (w *Writer) Finish(snapshot client.Token, schemaVersion string, observers []api.Observer) (*Manifest, error) {
 	files := slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
-	manifest := &Manifest{FormatVersion: FormatVersion, ID: rand.Text(), Snapshot: api.BackupSnapshot{Token: snapshot}, SchemaVersion: schemaVersion, Observers: observers, Files: files}
+	manifest := &Manifest{FormatVersion: migration.BackupVersion, ID: rand.Text(), Snapshot: api.BackupSnapshot{Token: snapshot}, SchemaVersion: schemaVersion, Observers: observers, Files: files}
 	if w.checkpoint != nil && !w.checkpoint.Share.Partition.IsWhole() {
 		manifest.Partition = w.checkpoint.Share.Partition
 		manifest.ID = fmt.Sprintf("%s-%s", w.checkpoint.Plan.IndexID, snapshot.Timestamp())

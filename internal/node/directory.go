@@ -13,17 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// FormatVersion is the version of everything in a data directory. docs/format.md says
-// how to change it.
-const FormatVersion = 6
-
-// minFormatVersion is the oldest version that this release reads.
-const minFormatVersion = 3
 
 const (
 	identityFileName = "IDENTITY"
@@ -50,7 +44,7 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
 	}
 	if err = n.readIdentity(role); err == nil && n.identity == nil {
-		n.identity = &pb.NodeIdentity{FormatVersion: FormatVersion, Role: role, NodeId: nonce.New()}
+		n.identity = &pb.NodeIdentity{FormatVersion: migration.DirectoryVersion, Role: role, NodeId: nonce.New()}
 		err = errors.Join(n.writeIdentity(), raftlog.SyncAncestors(n.FS, n.DataDirectory))
 		n.isNew = true
 	}
@@ -92,9 +86,9 @@ func decodeIdentity(dataDirectory string, data []byte) (*pb.NodeIdentity, error)
 	if err := (protojson.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, identity); err != nil {
 		return nil, fmt.Errorf("read %s in %s: %w", identityFileName, dataDirectory, err)
 	}
-	if identity.FormatVersion < minFormatVersion || identity.FormatVersion > FormatVersion {
+	if identity.FormatVersion < migration.MinDirectoryVersion || identity.FormatVersion > migration.DirectoryVersion {
 		return nil, fmt.Errorf("data directory %s has format version %d in its %s file; this release reads versions %d to %d",
-			dataDirectory, identity.FormatVersion, identityFileName, minFormatVersion, FormatVersion)
+			dataDirectory, identity.FormatVersion, identityFileName, migration.MinDirectoryVersion, migration.DirectoryVersion)
 	}
 	if identity.Checksum != nil && *identity.Checksum != computeIdentityChecksum(identity) {
 		return nil, fmt.Errorf("%s is corrupt: its checksum does not match", filepath.Join(dataDirectory, identityFileName))
@@ -144,10 +138,10 @@ func (n *Node) writeIdentity() error {
 // upgradeFormat is the whole migration, since each version includes the older ones. Its atomic
 // write precedes all other writes, which an older release might misread.
 func (n *Node) upgradeFormat() error {
-	if n.identity.FormatVersion == FormatVersion {
+	if n.identity.FormatVersion == migration.DirectoryVersion {
 		return nil
 	}
-	n.identity.FormatVersion = FormatVersion
+	n.identity.FormatVersion = migration.DirectoryVersion
 	return n.writeIdentity()
 }
 

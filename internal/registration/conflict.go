@@ -3,6 +3,7 @@ package registration
 import (
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -21,7 +22,7 @@ func newConflictFailure(existing *pb.ObservedColumn) error {
 // FindConflict returns the earliest column that conflicts with requested, or nil.
 func (r Registrations) FindConflict(requested *pb.ObservedColumn) (earliest *pb.ObservedColumn) {
 	for _, column := range r.Columns {
-		if isConflict(column, requested) && (earliest == nil || getEarliestTimestamp(column) < getEarliestTimestamp(earliest)) {
+		if isConflict(column, requested) && (earliest == nil || migration.GetEarliestRegistration(column) < migration.GetEarliestRegistration(earliest)) {
 			earliest = column
 		}
 	}
@@ -34,7 +35,7 @@ func (r Registrations) ResolveConflicts(requested *pb.ObservedColumn) (*pb.Obser
 	resolved := requested.CloneVT()
 	resolved.RemovalTimestamp = r.GetRemovalTimestamp(requested.Observer)
 	if conflict := r.FindConflict(requested); conflict != nil {
-		timestamp := getEarliestTimestamp(FindSubscription(r.Columns, requested))
+		timestamp := migration.GetEarliestRegistration(FindSubscription(r.Columns, requested))
 		if timestamp == 0 || timestamp >= conflict.RegistrationTimestamp {
 			return nil, newConflictFailure(conflict)
 		}

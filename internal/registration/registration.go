@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -25,10 +26,6 @@ import (
 //
 // No function of this file modifies its arguments.
 
-// UnknownRegistrationTimestamp is that of a registration without a backfill whose release
-// stored none. It is below each ack.
-const UnknownRegistrationTimestamp = 1
-
 // Registrations is what one shard knows of the observers, or several shards together.
 type Registrations struct {
 	// Columns has none that Removals has ended.
@@ -40,31 +37,6 @@ type Registrations struct {
 // GetRegistrations returns those of a shard.
 func GetRegistrations(state *pb.ShardState) Registrations {
 	return Registrations{state.ObservedColumns, state.ObserverRemovals}
-}
-
-// GetRegistrationTimestamp returns a timestamp below each ack of the registration of column.
-// It returns zero if column is nil, or has none.
-func GetRegistrationTimestamp(column *pb.ObservedColumn) uint64 {
-	return cmp.Or(column.GetRegistrationTimestamp(), column.GetBackfillTimestamp())
-}
-
-// joinRegistrationTimestamps returns the RegistrationTimestamp of two columns together. Either may be nil.
-func joinRegistrationTimestamps(first, second *pb.ObservedColumn) uint64 {
-	if first.GetRegistrationTimestamp() == 0 && second.GetRegistrationTimestamp() == 0 {
-		return 0
-	}
-	return getEarliestTimestamp(first, second)
-}
-
-// getEarliestTimestamp returns the least registration timestamp of the columns that are not nil, or zero.
-func getEarliestTimestamp(columns ...*pb.ObservedColumn) (earliest uint64) {
-	for _, column := range columns {
-		if column != nil {
-			timestamp := cmp.Or(GetRegistrationTimestamp(column), UnknownRegistrationTimestamp)
-			earliest = min(cmp.Or(earliest, timestamp), timestamp)
-		}
-	}
-	return earliest
 }
 
 func (r Registrations) findRemoval(observer string) (index int, exists bool) {
@@ -82,7 +54,7 @@ func (r Registrations) GetRemovalTimestamp(observer string) uint64 {
 // IsRemoved reports whether a removal has ended the registration of column.
 func (r Registrations) IsRemoved(column *pb.ObservedColumn) bool {
 	timestamp := r.GetRemovalTimestamp(column.Observer)
-	return timestamp != 0 && GetRegistrationTimestamp(column) <= timestamp
+	return timestamp != 0 && migration.GetRegistrationTimestamp(column) <= timestamp
 }
 
 // IsSuperseded reports whether a call that is later than removal has registered its observer.
@@ -123,7 +95,7 @@ func (r Registrations) Register(requested *pb.ObservedColumn) Registrations {
 	if existing != nil && (existing.BackfillTimestamp != 0 || requested.BackfillTimestamp == 0) {
 		column = existing.CloneVT()
 	}
-	column.RegistrationTimestamp = joinRegistrationTimestamps(existing, requested)
+	column.RegistrationTimestamp = migration.JoinRegistrationTimestamps(existing, requested)
 	column.ThrottlesWrites, column.LastCallTimestamp = requested.ThrottlesWrites, requested.LastCallTimestamp
 	if existing.GetLastCallTimestamp() > requested.LastCallTimestamp {
 		column.ThrottlesWrites, column.LastCallTimestamp = existing.ThrottlesWrites, existing.LastCallTimestamp
@@ -153,7 +125,7 @@ func (r Registrations) Join(other Registrations) Registrations {
 		first, second := FindSubscription(r.Columns, column), FindSubscription(other.Columns, column)
 		combined := &pb.ObservedColumn{
 			Observer: column.Observer, TablePrefix: column.TablePrefix, Column: column.Column,
-			RegistrationTimestamp: joinRegistrationTimestamps(first, second), ThrottlesWrites: first.GetThrottlesWrites() || second.GetThrottlesWrites(),
+			RegistrationTimestamp: migration.JoinRegistrationTimestamps(first, second), ThrottlesWrites: first.GetThrottlesWrites() || second.GetThrottlesWrites(),
 			LastCallTimestamp: max(first.GetLastCallTimestamp(), second.GetLastCallTimestamp()),
 		}
 		for _, own := range [...]*pb.ObservedColumn{first, second} {
@@ -212,7 +184,7 @@ func MergeRegistrations(left, right *pb.ShardState, upgradesColumns bool) Regist
 		for _, side := range [...]*pb.ShardState{right, left} {
 			own := FindSubscription(slices.DeleteFunc(slices.Clone(side.ObservedColumns), merged.IsRemoved), column)
 			if upgradesColumns && own != nil && own.BackfillTimestamp != column.BackfillTimestamp {
-				column.RegistrationTimestamp = getEarliestTimestamp(column, own)
+				column.RegistrationTimestamp = migration.GetEarliestRegistration(column, own)
 			}
 			// Without a registration timestamp, the setting of a side outside the table may be stale.
 			column.ThrottlesWrites = column.ThrottlesWrites || (own.GetThrottlesWrites() && (own.RegistrationTimestamp != 0 || HasTableRows(side.Shard, column)))
@@ -275,7 +247,7 @@ func GetNotificationTimestamp(column *pb.ObservedColumn) uint64 {
 	if column.GetBackfillTimestamp() == 0 {
 		return 0
 	}
-	return GetRegistrationTimestamp(column)
+	return migration.GetRegistrationTimestamp(column)
 }
 
 // HasTableRows reports whether the range of shard has a row of the table of column.

@@ -17,9 +17,8 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/cli"
-	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -30,8 +29,8 @@ const dataDirectory = "/data"
 const releasedClusterPath = "testdata/cluster-3.zip"
 
 var (
-	currentClusterPath = fmt.Sprintf("testdata/cluster-%d.zip", node.FormatVersion)
-	currentBackupPath  = fmt.Sprintf("testdata/backup-%d", backup.FormatVersion)
+	currentClusterPath = fmt.Sprintf("testdata/cluster-%d.zip", migration.DirectoryVersion)
+	currentBackupPath  = fmt.Sprintf("testdata/backup-%d", migration.BackupVersion)
 )
 
 // forEachFixture runs test on the fixtures that match pattern, which include requiredPaths.
@@ -120,7 +119,7 @@ func TestNewerDataDirectoryIsRefusedUntouched(t *testing.T) {
 		path := filepath.Join(directory, nodeName, "IDENTITY")
 		identity, err := os.ReadFile(path)
 		require.NoError(t, err)
-		identity = regexp.MustCompile(`"formatVersion":\s*\d+`).ReplaceAll(identity, fmt.Appendf(nil, `"newField": 1, "formatVersion": %d`, node.FormatVersion+1))
+		identity = regexp.MustCompile(`"formatVersion":\s*\d+`).ReplaceAll(identity, fmt.Appendf(nil, `"newField": 1, "formatVersion": %d`, migration.DirectoryVersion+1))
 		require.NoError(t, os.WriteFile(path, identity, 0o644))
 	}
 	expected, port := describeFiles(t, directory), findFreePort(t)
@@ -130,7 +129,7 @@ func TestNewerDataDirectoryIsRefusedUntouched(t *testing.T) {
 		{"store", "--data-dir", filepath.Join(directory, "store-2"), "--listen", address, "--coordinators", fmt.Sprintf("127.0.0.1:%d", port+1)},
 		{"up", "--data-dir", directory, "--base-port", fmt.Sprint(port)},
 	} {
-		requireRefusal(t, fmt.Sprintf("has format version %d", node.FormatVersion+1), arguments...)
+		requireRefusal(t, fmt.Sprintf("has format version %d", migration.DirectoryVersion+1), arguments...)
 		require.Equal(t, expected, describeFiles(t, directory), arguments[0])
 	}
 }
