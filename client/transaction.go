@@ -86,7 +86,7 @@ func (t *Transaction) Copy(source Cell, column string) {
 }
 
 // HasSetValue reports whether Set was called, or a Copy stores its value again in another column.
-// Without those, an exhausted disk admits the transaction as a deletion.
+// Without those, a full disk admits the transaction as a deletion.
 func (t *Transaction) HasSetValue() bool { return t.hasSetValue }
 
 // Delete removes a cell.

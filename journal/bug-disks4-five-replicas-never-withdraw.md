@@ -1,7 +1,5 @@
 # With five replicas, two down and one full, entries are not withdrawn
 
-**Status:** open, as `full-follower-stalls-shard-while-other-is-down`.
-
 **Who found it:** a model testing the fixes for full disks.
 
 **How it shows:** no entry was withdrawn in 58 s, a backup waited, and a fresh query got 504. No commit is lost, and the shard continues once the disk has space.
@@ -13,3 +11,5 @@
 **Test:** `TestEntryIsWithdrawnIfOneOfFiveReplicasIsFullAndTwoAreDown`, which is expected to fail.
 
 **Cost:** none.
+
+**Closed later** by [the admission controller](admission.md). The entry now commits: `TestShardCommitsIfOneOfFiveReplicasIsFullAndTwoAreDown`.

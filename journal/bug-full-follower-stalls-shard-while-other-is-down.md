@@ -31,3 +31,5 @@
 **Tests:** `TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown`, `TestLeaderVotesForFollowerThatLacksOnlyUncommittedEntries`, `TestLeaderKeepsEntriesWhileAnotherFollowerAnswers` and `TestLeaderRefusesVoteIfWithdrawnEntryCommitsAfterAll`.
 
 **Cost:** the shard stalls for 3 s and an election.
+
+**Closed later** by [the admission controller](admission.md). Followers now append whatever fits in their headroom, and the withdrawal is gone. `TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm` and its neighbors pass.

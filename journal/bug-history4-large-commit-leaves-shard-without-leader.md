@@ -23,3 +23,5 @@ An unobserved transaction of 15,000,000 rows (120 MB) now commits. In one run it
 **Cost:** a leader whose disk hangs during such work hands over that much later.
 
 **Still open:** `large-commit-exceeds-notification-memory`. The shard serves nothing while it does this work, and the leader reached 3.2 GiB. Spilling during the release would bound both, but changes what a log entry does on every replica, and needs a read of each row's earlier record, which an apply never makes. Refusing the transaction would lower a documented limit.
+
+**Closed later** by [the admission controller](admission.md), which rejects such a transaction after all: `TestTransactionWhoseNotificationsExceedTheirMemoryIsRejected`.

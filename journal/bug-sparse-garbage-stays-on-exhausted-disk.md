@@ -1,7 +1,5 @@
 # Deletions can reach 24 MiB before their garbage is freed
 
-**Status:** open for files that exceed the free space; the other causes are fixed.
-
 **Who found it:** a model testing full disks, with [bug-disks2-refused-deletions-fill-disk.md](bug-disks2-refused-deletions-fill-disk.md). This part remained after that fix.
 
 **How it showed:** one store had 920 MiB of run files, and another program left it 27 MiB. After 3,000 of 40,000 deletions it had 22 MiB free and 20 MiB of garbage, and admitted no deletion for 90 s. No data was lost, but the operator had to add space.
@@ -27,3 +25,5 @@
 **Tests:** `TestSparseGarbageIsFreedOnDiskThatRefusesDeletions`, `TestGarbageOfFilesThatTwoShardsShareIsFreedOnDiskThatRefusesDeletions` and `TestSamplesCoverThePhasesOfAPeriodicPattern`. `TestGarbageIsFreedFromFileThatExceedsFreeSpace` is expected to fail.
 
 **Cost:** such a disk rewrites whole files for little garbage, and may release its ballast for that.
+
+**Closed later** by [the admission controller](admission.md). The headroom holds the largest file, and deletions leave that much: `TestDisksFilledByAnotherProgramFreeSpaceWhileStoreIsDown`.

@@ -1,7 +1,5 @@
 # Large writes that use the reserve were not counted
 
-**Status:** partly fixed. The rest is open, as `uncounted-large-write-exhausts-disk-reserve`.
-
 **Who found it:** a model, while [limiting other transactions](bug-history4-large-transaction-exhausts-disk-reserve.md).
 
 **How it showed:** in tests, disks with 45 MiB free admitted 12 MiB under `WithDiskReserve`, and exhausted disks admitted an observer that copied values.
@@ -21,3 +19,5 @@
 | An observer's run that sets no value | The run of one deleted page cannot be divided, so a refusal would keep the largest pages on a full disk. `TestLargeObserverRunThatOnlyDeletesIsRefusedIfItDoesNotFit` is marked as expected to fail. |
 | `SetIfNewer` | A limit on a whole call could refuse a gateway's batch on an empty small disk at every retry. |
 | Simultaneous transactions | Making those that use the reserve wait would throttle indexing on small disks, and a store does not know what other leaders have admitted. |
+
+**Closed later** by [the admission controller](admission.md). Every write now reserves from its leader's share: `TestSmallWritesOfEachClassReserveFromTheShareOfTheirLeader`.

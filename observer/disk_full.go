@@ -2,8 +2,8 @@ package observer
 
 import "context"
 
-// processDeletions processes the rows whose runs set no value, and returns the others. An
-// exhausted disk admits such runs, but refused their batch. Each row is tried without a
+// processDeletions processes the rows whose runs set no value, and returns the others. A disk that
+// takes only deletions admits such runs, but refused their batch. Each row is tried without a
 // commit, since even a refused commit writes a record.
 func (r *batchRunner) processDeletions(ctx context.Context, rows []claimedRow) (remaining []claimedRow) {
 	// Each run of a strong observer sets an ack.

@@ -114,7 +114,7 @@ func (c *Controller) Admit(request Request) (Reservation, error) {
 
 // checkLimits ends with the limits that record the request.
 func (c *Controller) checkLimits(request *Request) error {
-	shareBytes, err := c.checkDiskSpace(request)
+	quotaBytes, err := c.checkDiskSpace(request)
 	if err != nil {
 		return err
 	}
@@ -126,7 +126,7 @@ func (c *Controller) checkLimits(request *Request) error {
 			return err
 		}
 	}
-	if err := c.admitTransaction(request, shareBytes); err != nil {
+	if err := c.admitTransaction(request, quotaBytes); err != nil {
 		return err
 	}
 	c.backlog.addRows(request.Notifications.ThrottledCount, request.ByteCount)

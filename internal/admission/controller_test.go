@@ -151,7 +151,7 @@ func newPrewrite(startTimestamp uint64, requestIndex int, transactionBytes int64
 	}
 }
 
-func TestTransactionIsMeasuredAgainstTheShareAtItsFirstPrewrite(t *testing.T) {
+func TestTransactionIsMeasuredAgainstTheQuotaAtItsFirstPrewrite(t *testing.T) {
 	t.Parallel()
 	c := newTestController(164)
 	require.Equal(t, "too large for disk", c.describeAdmission(newPrewrite(1, 0, 30<<20, Notifications{})), "the local disk applies before the first quota")

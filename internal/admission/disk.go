@@ -95,14 +95,18 @@ func (c *Controller) SetDiskQuota(quota *pb.DiskQuota) {
 	c.diskReservations.expireReleased()
 }
 
-// checkDiskSpace returns the store's share of the space for the class of request, unless that has no room.
-func (c *Controller) checkDiskSpace(request *Request) (shareBytes int64, err error) {
-	if shareBytes, err = c.getShareBytes(request); err != nil {
+// checkDiskSpace returns the space for the class of request, unless that has no room for it.
+func (c *Controller) checkDiskSpace(request *Request) (quotaBytes int64, err error) {
+	quota := c.diskQuota.Load()
+	if quotaBytes, err = c.getQuotaBytes(request, quota); err != nil {
 		return 0, err
 	}
-	// The further prewrites of a transaction are exempt, since its own writes have lowered the share.
-	diskBytes := countDiskBytes(max(request.ByteCount, request.Transaction.ByteCount), request.Notifications)
-	if diskBytes > shareBytes && c.lockBudget.getHolder(request.Transaction.StartTimestamp).byteCount == 0 {
+	// A transaction that cannot fit must not begin. Its own writes lower the quota of its further prewrites.
+	if diskBytes := countDiskBytes(request.Transaction.ByteCount, Notifications{}); diskBytes > quotaBytes && c.lockBudget.getHolder(request.Transaction.StartTimestamp).byteCount == 0 {
+		return 0, newDiskSizeFailure(diskBytes, quotaBytes)
+	}
+	shareBytes := max(quotaBytes/max(quota.GetLeaderCount(), 1), minShareBytes)
+	if diskBytes := countDiskBytes(request.ByteCount, Notifications{}); diskBytes > shareBytes {
 		return 0, newDiskSizeFailure(diskBytes, shareBytes)
 	}
 	if request.Class == Normal && request.Notifications.ThrottledCount > 0 {
@@ -115,12 +119,11 @@ func (c *Controller) checkDiskSpace(request *Request) (shareBytes int64, err err
 	if c.diskReservations.getReservedBytes() >= shareBytes {
 		return 0, pb.ErrPending
 	}
-	return shareBytes, nil
+	return quotaBytes, nil
 }
 
-func (c *Controller) getShareBytes(request *Request) (int64, error) {
-	quota, localBytes := c.diskQuota.Load(), c.getLocalSpareBytes(request.Class)
-	quotaBytes := quota.GetIndexingSpareBytes()
+func (c *Controller) getQuotaBytes(request *Request, quota *pb.DiskQuota) (int64, error) {
+	localBytes, quotaBytes := c.getLocalSpareBytes(request.Class), quota.GetIndexingSpareBytes()
 	if quota == nil {
 		quotaBytes = localBytes
 	} else if request.Class == Reclaim {
@@ -135,7 +138,7 @@ func (c *Controller) getShareBytes(request *Request) (int64, error) {
 	case quotaBytes < 0 || (request.Class <= Normal && quota.GetLimitingDisk() != nil):
 		return 0, newDiskFullFailure(quota.GetLimitingDisk())
 	default:
-		return max(quotaBytes/max(quota.GetLeaderCount(), 1), minShareBytes), nil
+		return max(quotaBytes, minShareBytes), nil
 	}
 }
 

@@ -42,9 +42,9 @@ type lockHolder struct {
 	countedRanges []rowRange
 	// notifications is the sum for those requests.
 	notifications Notifications
-	// drainedObservers and diskShareBytes are those of the first lockOwner.
+	// drainedObservers and diskQuotaBytes are those of the first lockOwner.
 	drainedObservers string
-	diskShareBytes   int64
+	diskQuotaBytes   int64
 	// unavailableShardID is zero unless the holder is orphaned: that shard, of its primary row, did
 	// not answer the last check. Its locks can then last as long as that outage.
 	unavailableShardID uint64
@@ -66,8 +66,8 @@ type lockOwner struct {
 	// requestedRows is the range of its prewrite.
 	requestedRows rowRange
 	notifications Notifications
-	// diskShareBytes is the disk space that one transaction may currently reserve.
-	diskShareBytes int64
+	// diskQuotaBytes is the disk space that one transaction may currently reserve.
+	diskQuotaBytes int64
 }
 
 // admit reports whether a transaction may lock byteCount more. listLocking returns the
@@ -88,7 +88,7 @@ func (b *lockBudget) admit(startTimestamp uint64, owner lockOwner, byteCount, li
 		if b.byteCount >= limitBytes && b.mustDelay(startTimestamp, owner, limitBytes, now) {
 			return false
 		}
-		holder.admissionTime, holder.drainedObservers, holder.diskShareBytes = now, strings.Clone(owner.drainedObservers), owner.diskShareBytes
+		holder.admissionTime, holder.drainedObservers, holder.diskQuotaBytes = now, strings.Clone(owner.drainedObservers), owner.diskQuotaBytes
 	}
 	if b.holders == nil {
 		b.holders = map[uint64]lockHolder{}

@@ -34,14 +34,14 @@ func (c *Controller) GetNotificationMemoryBytes() int64 {
 
 // admitTransaction applies the limits on all prewrites of a transaction in this store. Its
 // notifications exist only after the commit, so any prewrite can still reject them.
-func (c *Controller) admitTransaction(request *Request, shareBytes int64) error {
+func (c *Controller) admitTransaction(request *Request, quotaBytes int64) error {
 	transaction, lockBytes := &request.Transaction, request.ByteCount+request.Notifications.MemoryBytes/notificationBytesPerLockByte
 	if transaction.StartTimestamp == 0 || lockBytes < minBudgetedLockBytes {
 		return nil
 	}
 	owner := lockOwner{
 		drainedObservers: strings.Join(transaction.DrainedObservers, " "), primaryShardID: c.FindShardID(transaction.PrimaryRow),
-		requestedRows: rowRange{string(transaction.StartRow), string(transaction.EndRow)}, notifications: request.Notifications, diskShareBytes: shareBytes,
+		requestedRows: rowRange{string(transaction.StartRow), string(transaction.EndRow)}, notifications: request.Notifications, diskQuotaBytes: quotaBytes,
 	}
 	if !c.lockBudget.admit(transaction.StartTimestamp, owner, lockBytes, c.MemoryBudget.Scale(maxLockBytes), time.Now(), c.ListLockingTransactions) {
 		return pb.ErrPending
@@ -53,9 +53,9 @@ func (c *Controller) admitTransaction(request *Request, shareBytes int64) error 
 		failure.IsTooLarge = true
 		return failure
 	}
-	shareBytes = max(shareBytes, holder.diskShareBytes)
-	if diskBytes := countDiskBytes(transaction.ByteCount, holder.notifications); diskBytes > shareBytes {
-		return newDiskSizeFailure(diskBytes, shareBytes)
+	quotaBytes = max(quotaBytes, holder.diskQuotaBytes)
+	if diskBytes := countDiskBytes(transaction.ByteCount, holder.notifications); diskBytes > quotaBytes {
+		return newDiskSizeFailure(diskBytes, quotaBytes)
 	}
 	return nil
 }

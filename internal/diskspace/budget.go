@@ -40,9 +40,12 @@ const (
 )
 
 const (
-	// StoreHeadroomBytes is the headroom of a store, apart from its largest file. It holds the flush of
+	// StoreHeadroomBytes is the headroom of an empty store. It holds the flush of
 	// a memtable of the maximum size, and after the truncation of the log, the entries of deletions.
 	StoreHeadroomBytes = 64 << 20
+	// The headroom grows by this share of the node's files, so that a large store can delete the
+	// largest pages, and many at a time.
+	fileHeadroomDivisor, maxFileHeadroomBytes = 16, 128 << 20
 	// CoordinatorHeadroomBytes holds a coordinator's log and a copy of its state.
 	CoordinatorHeadroomBytes = 32 << 20
 	// MinStoreCapacityBytes is the least disk on which the reserve of an empty store has its usual share.
@@ -83,7 +86,7 @@ type Budget struct {
 	// closed ends every wait.
 	closed chan struct{}
 
-	availableBytes, capacityBytes, largestFileBytes atomic.Int64
+	availableBytes, capacityBytes, headroomBytes, largestFileBytes atomic.Int64
 	// flushBytes is the last argument of ReserveForFlushes.
 	flushBytes atomic.Int64
 	// unmeasuredBytes have been written since availableBytes was read.
@@ -96,7 +99,7 @@ type Budget struct {
 }
 
 // NewBudget measures directory, which the caller must have locked, and preallocates as much of the
-// headroom as fits. That is baseHeadroomBytes and the size of the largest file.
+// headroom as fits. baseHeadroomBytes is that of an empty directory.
 func NewBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, closed: make(chan struct{})}
 	b.ballast = ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger}
@@ -135,14 +138,12 @@ func (b *Budget) GetAvailableBytes() int64 { return b.availableBytes.Load() }
 // size of the file system, it omits what other programs use.
 func (b *Budget) GetCapacityBytes() int64 { return b.capacityBytes.Load() }
 
-func (b *Budget) getHeadroomBytes() int64 { return b.baseHeadroomBytes + b.largestFileBytes.Load() }
-
 // ReserveForFlushes has byteCount preallocated beside the headroom, in place of the last call's.
 func (b *Budget) ReserveForFlushes(byteCount int64) { b.flushBytes.Store(byteCount) }
 
 // GetReserveBytes returns the available space below which clients' writes are rejected.
 func (b *Budget) GetReserveBytes() int64 {
-	return max(b.GetNominalReserveBytes(), 2*b.getHeadroomBytes())
+	return max(b.GetNominalReserveBytes(), 2*b.headroomBytes.Load())
 }
 
 // GetNominalReserveBytes is GetReserveBytes for a node with only small files.
@@ -190,7 +191,10 @@ func (b *Budget) recordWrite(byteCount int) {
 }
 
 // refreshAvailable reads the free space, and brings the ballast as close to the headroom as that allows.
-func (b *Budget) refreshAvailable() {
+func (b *Budget) refreshAvailable() { b.adjustBallast(unallocatedBytes) }
+
+// adjustBallast is refreshAvailable with a ballast that does not grow into the last minFreeBytes.
+func (b *Budget) adjustBallast(minFreeBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.unmeasuredBytes.Store(0)
@@ -199,9 +203,9 @@ func (b *Budget) refreshAvailable() {
 		b.availableBytes.Store(unknownBytes)
 		return
 	}
-	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.getHeadroomBytes()+b.flushBytes.Load()
+	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()
 	b.availableBytes.Store(availableBytes)
-	if targetBytes := min(headroomBytes, availableBytes-unallocatedBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
+	if targetBytes := min(headroomBytes, availableBytes-minFreeBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
 		b.ballast.growTo(targetBytes)
 	} else if b.ballast.allocatedBytes > headroomBytes*5/4 {
 		b.ballast.shrinkTo(headroomBytes)
@@ -224,6 +228,7 @@ func (b *Budget) measureCapacity() {
 	totals := measureDirectory(b.fs, b.directory, totalsByPath)
 	b.totalsByPath.Store(&totalsByPath)
 	b.largestFileBytes.Store(totals.largestFileBytes / stepBytes * stepBytes)
+	b.headroomBytes.Store(b.baseHeadroomBytes + b.largestFileBytes.Load() + min(totals.ByteCount/fileHeadroomDivisor/stepBytes*stepBytes, maxFileHeadroomBytes))
 	b.refreshAvailable()
 	b.capacityBytes.Store(b.GetAvailableBytes() + totals.ByteCount)
 }

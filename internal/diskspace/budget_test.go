@@ -62,7 +62,7 @@ func TestHeadroomFollowsTheLargestFile(t *testing.T) {
 		waitForMeasurement()
 		disk.SetFreeBytes(0)
 		waitForMeasurement()
-		require.InDelta(t, StoreHeadroomBytes+fileBytes, budget.GetAvailableBytes(), stepBytes)
+		require.InDelta(t, StoreHeadroomBytes+fileBytes+fileBytes/fileHeadroomDivisor, budget.GetAvailableBytes(), stepBytes)
 		for priority := range Replication {
 			require.Less(t, budget.GetSpareBytes(priority), budget.GetSpareBytes(priority+1))
 		}
@@ -86,6 +86,25 @@ func TestSmallWritesSucceedWhileAnotherProgramTakesAllFreeSpace(t *testing.T) {
 		disk.SetFreeBytes(1 << 30)
 		waitForMeasurement()
 		require.GreaterOrEqual(t, disk.GetBallastBytes(), int64(StoreHeadroomBytes))
+	})
+}
+
+// Failure: each rewrite of a file moves its size from the headroom to the other program.
+func TestDeletedFileRefillsTheHeadroomImmediately(t *testing.T) {
+	runWithBudget(t, 1<<30, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
+		disk.SetFreeBytes(0)
+		writeFile(t, budget, "/output", 20<<20)
+		require.NoError(t, budget.GetFS().Remove("/output"))
+		require.InDelta(t, StoreHeadroomBytes, disk.GetBallastBytes(), stepBytes)
+	})
+}
+
+// Other nodes on the same disk may have no ballast.
+func TestBallastLeavesTheLastFreeSpace(t *testing.T) {
+	runWithBudget(t, unallocatedBytes+8<<20, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
+		writeFile(t, budget, "/empty", 0)
+		require.NoError(t, budget.GetFS().Remove("/empty"))
+		require.InDelta(t, unallocatedBytes, disk.GetFreeBytes(), stepBytes)
 	})
 }
 

@@ -77,8 +77,10 @@ func (f waitingFS) MkdirAll(directory string, permissions os.FileMode) error {
 	return f.budget.retryWhileFull(0, func() error { return f.FS.MkdirAll(directory, permissions) })
 }
 
+// Remove refills the headroom from the space of the file, before another program takes it.
 func (f waitingFS) Remove(name string) error {
-	defer f.budget.refreshAvailable()
+	usage, _ := f.GetDiskUsage(f.budget.directory)
+	defer f.budget.adjustBallast(int64(min(usage.AvailBytes, unallocatedBytes)))
 	return f.FS.Remove(name)
 }
 

@@ -1613,7 +1613,7 @@ components:
           description: Absent until the coordinators' leader has heard from the store.
           required: [level, available_bytes, reserve_bytes, data_bytes, log_bytes, run_files]
           properties:
-            level: {type: string, enum: [ok, low, full, exhausted]}
+            level: {type: string, enum: [ok, low, full]}
             available_bytes: {$ref: "#/components/schemas/Count"}
             reserve_bytes: {$ref: "#/components/schemas/Count", description: The available space below which the store is full.}
             data_bytes: {$ref: "#/components/schemas/Count", description: The size of the run files and their catalog.}

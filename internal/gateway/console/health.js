@@ -12,7 +12,7 @@ export function listProblems(overview) {
   const downCoordinatorCount = overview.coordinators.filter((coordinator) => coordinator.state === "down").length;
   const stalledCoordinators = overview.coordinators.filter((coordinator) => coordinator.stall_cause);
   const reportingStores = overview.stores.filter(isStoreReporting);
-  const fullStores = reportingStores.filter((store) => ["full", "exhausted"].includes(store.disk?.level));
+  const fullStores = reportingStores.filter((store) => store.disk?.level === "full");
   const slowStores = reportingStores.filter((store) => store.slow_cause);
   const quarantinedCount = overview.index?.quarantined_count;
   const storeAdvice = degraded > 0 ? `${formatCount(degraded, "shard")} serving with a replica missing.` : "Restart a store, or run cutwater declare-lost if its disk is gone.";

@@ -1,0 +1,46 @@
+# One admission controller, and a preallocated headroom
+
+## Problem
+
+A write passed seven checks in the store. Disk space had eleven purposes, four levels and two modes, and only transactions of 1 MiB or more reserved any. Followers dropped appends well before their disks were full, so a leader needed a way to withdraw entries, and that rewrote vote requests. Five disk bugs and three memory bugs were open. Most had one cause: the store tried to work in 24 MiB, and its 32 MiB ballast had no relation to what freeing space takes.
+
+## Decisions
+
+The rejected options were argued, not built.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When does a follower drop an append? | When it does not fit | Earlier, unless a quorum needs it: the entries take the same space then or later, and the exception needed timers and two message fields. Never: a blocked log writer also blocks votes and removals. |
+| What is preallocated? | One file, sized by the store's files and memtables | A fixed size: 2 GiB suits a large store, but not `demo`. Separate files for the log, flushes and compactions: three mechanisms, and small files would have none. |
+| How is it released? | By truncation, when a write fails, and by little more than that write | Whole or in chunks: a program that keeps filling the disk takes each. |
+| How does the log shrink? | Its retention follows its space, and its segments follow its entries | A release protocol and a shortage mode, as before |
+| How does a store that was down catch up on full disks? | By a snapshot, which may use the headroom | Keeping its entries, which stopped deletions |
+| Who accounts for other leaders? | The coordinators send the quota and the number of leaders on a disk | Credits in Raft's acknowledgements: exact, but disk policy in Raft again |
+| When does a reservation end? | With the first quota 2.3 s after its write | At the response, when no heartbeat has shown the write yet |
+| How is starvation avoided? | The last reservation may exceed the share | A record of the oldest waiter, as before |
+| Who counts notifications? | The leader, in each prewrite | The client, as before: it listed 32 columns, and all others counted as observed. |
+| Millions of notifications in one commit | Rejected beyond their share of memory | Spilling in the apply, which would read each row's earlier record on every replica |
+
+The limits of a shard's backlog stay with its leader, as `Request.AdmitToShard`. Background writers name a `table.WritePolicy`. Backpressure for one shard and a budget of I/O belong in those two.
+
+## What failed
+
+- **The ballast regrew only above 32 MiB of free space.** Beside a program that took all free space every 50 ms, two of three stores fell from 30 and 102 MiB of ballast to 8 and 7 in 40 s. We inferred that it took the space of each rewritten file. A deletion now refills the ballast immediately.
+- **A transaction was limited to its leader's share.** That allowed 4 MiB on a filled disk, less than the deletion of a large page. The reservations of its prewrites already protect the disks, so the limit is the whole quota.
+
+## Results
+
+Three stores as real processes, each on a tmpfs, with a retention of 10 s. One run each, on a busy machine, before those two changes.
+
+| Scenario | Result |
+|---|---|
+| A crawl fills 400 MiB disks | `wait` returns; `expire` deletes 47,800 pages in 10 s; writes resume; `verify --replicas` passes |
+| Another program twice takes all free space beside 1.2 GB of runs, and one store is killed | `expire` deletes 283,366 pages in 132 s; the store returns and catches up; writes resume; `verify --replicas` passes |
+| It takes all free space every 50 ms, and all coordinators reboot | A backup ends within 3 s. With e3957db it did not within 60 s. |
+
+## Costs and limits
+
+- An empty store preallocates 64 MiB instead of 32, and those with 1.2 GB of runs up to 150 MiB.
+- A full follower that lags by more than its headroom cannot be in a quorum. No design can change that, since the entries do not fit.
+- Writes that were admitted in the seconds before another program filled a majority of the disks must fit in the headroom and the truncated log. Otherwise their shard waits for space. A withdrawal covered some of those cases.
+- A store without room for two copies deletes its replica for the snapshot. If a second store is down and the sender then restarts, the shard waits for that store.
