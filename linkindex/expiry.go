@@ -140,7 +140,7 @@ func (x *Index) waitUntilDeleted(ctx context.Context, deletedURLs, expiredURLs [
 		if progress, err = indexwait.GetProgress(ctx, x.cluster); err != nil {
 			return false, err
 		}
-		// An exhausted disk indexes deletions, but not the earlier pages that hold the watermark back.
+		// A full disk may index deletions, but not the earlier pages that hold the watermark back.
 		isProcessed := progress.ProcessedExceptQuarantined >= through
 		if !isProcessed && (!slices.ContainsFunc(progress.BlockedRows, indexwait.IsBlockedByFullDisk) || time.Since(lastReadTime) < deletionPollInterval) {
 			return false, nil

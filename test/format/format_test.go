@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,6 +56,7 @@ func extractArchive(t *testing.T, path string) (directory string) {
 	return directory
 }
 
+// The nodes start on nearly full disks, and the archives have no preallocated headroom.
 func TestEveryStoredClusterOpens(t *testing.T) {
 	t.Parallel()
 	forEachFixture(t, "testdata/cluster-*.zip", []string{releasedClusterPath, "testdata/cluster-4.zip", currentClusterPath}, func(t *testing.T, path string) {
@@ -64,9 +66,14 @@ func TestEveryStoredClusterOpens(t *testing.T) {
 			isCloned, err := vfs.Clone(vfs.Default, disk, filepath.Join(directory, nodeName), dataDirectory)
 			require.NoError(t, err)
 			require.True(t, isCloned, "the archive has no node %s", nodeName)
+			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 10 << 20, TotalBytes: 1 << 40})
 			return disk
 		}})
 		s.startGateway()
+		s.runCommand("", "verify")
+		for _, node := range slices.Concat(s.cluster.CoordinatorNodes, s.cluster.StoreNodes) {
+			node.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
+		}
 		s.requireContent()
 	})
 }

@@ -12,10 +12,10 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
-// An exhausted disk admits only the transactions that set no value, and the pages that it refuses
+// A full disk may admit only the transactions that set no value, and the pages that it refuses
 // hold the watermark back. A block is a way to free space, so it depends on neither.
 
-// sweepCheckInterval is the delay between two scans for unswept pages on an exhausted disk.
+// sweepCheckInterval is the delay between two scans for unswept pages on such a disk.
 const sweepCheckInterval = time.Second
 
 // isStalledByFullDisk reports whether the workers have tried nearly all changes at or below

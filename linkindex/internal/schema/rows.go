@@ -57,7 +57,7 @@ func CollectRows[Row any](scan iter.Seq2[Row, error]) ([]Row, error) {
 }
 
 // ReplacementWriter is for the writes of a block that add no lasting data, such as a tombstone in
-// place of a page. It makes each a Copy, which an exhausted disk admits like a deletion.
+// place of a page. It makes each a Copy, which a full disk admits like a deletion.
 type ReplacementWriter struct{ client.ReadWriter }
 
 // Set implements client.ReadWriter.
