@@ -3,7 +3,7 @@
 | Input | What happened |
 |---|---|
 | `backup --output-dir s3://b/x`, `=~/x`, or a missing value before `--json` | A backup in the local directory `s3:`, `~` or `--json` |
-| `--endpoint "$UNSET"`, `--tls-dir "$UNSET"`, `--checkpoint "$UNSET"` | The default cluster, no TLS on loopback, no checkpoint |
+| `--endpoint "$UNSET"`, `--checkpoint "$UNSET"` | The default cluster, no checkpoint |
 | `export --domain a --domain b` | Only `b` |
 | `--gc-retention 0` | 10 minutes |
 | `--memory 1,5GiB` | 15 GiB |

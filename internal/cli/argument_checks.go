@@ -18,8 +18,8 @@ var (
 	// the last value overrides, which lets a user append to a fixed command line.
 	selectorFlagNames = []string{"domain", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir"}
 	// nonzeroFlagNames has the flags for which an empty or zero value, as from an unset shell
-	// variable, would select the default. That also holds for paths.
-	nonzeroFlagNames = []string{"endpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout"}
+	// variable, would select the default.
+	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout"}
 
 	// remotePathPattern matches "s3://", its cleaned form "s3:/", and "user@host:/". A scheme has at
 	// least two characters, unlike a drive letter.
@@ -78,7 +78,7 @@ func checkFlag(flag *pflag.Flag) error {
 		value = strings.Join(list.GetSlice(), "")
 	}
 	switch {
-	case value == "" && (slices.Contains(nonzeroFlagNames, flag.Name) || (isPath && flag.DefValue == "")):
+	case value == "" && slices.Contains(nonzeroFlagNames, flag.Name):
 		return errors.New("the value is empty or zero; omit the flag to use its default")
 	case !isPath:
 		return nil

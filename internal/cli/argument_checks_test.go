@@ -55,7 +55,6 @@ func TestArgumentsThatWouldBeMisreadAreRejected(t *testing.T) {
 		"restore --input-dir a --input-dir b": `already "a"`,
 		"expire --endpoint=":                  "--endpoint: the value is empty",
 		"ingest a.jsonl --checkpoint=":        "--checkpoint: the value is empty",
-		"gateway --tls-dir=":                  "--tls-dir: the value is empty",
 		"watch --views=":                      "--views: the value is empty",
 		"up --gc-retention 0":                 "--gc-retention: the value is empty or zero",
 		"store --log-retention-bytes 1,5GiB":  "expected a positive size",
@@ -63,7 +62,7 @@ func TestArgumentsThatWouldBeMisreadAreRejected(t *testing.T) {
 	} {
 		require.ErrorContains(t, parseCommandLine(t, commandLine), expectedMessage, commandLine)
 	}
-	for _, commandLine := range []string{"ingest -", "bench --output=", "store --name a --name b", "inlinks a --cursor=", "gateway --shutdown-delay 0"} {
+	for _, commandLine := range []string{"ingest -", "gateway --tls-dir=", "bench --output=", "store --name a --name b", "inlinks a --cursor=", "gateway --shutdown-delay 0"} {
 		require.NoError(t, parseCommandLine(t, commandLine), commandLine)
 	}
 }
