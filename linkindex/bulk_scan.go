@@ -101,7 +101,7 @@ func scanClusterRange(ctx context.Context, snapshot *client.Snapshot, rows clien
 	members := decodeEntries(ctx, snapshot, client.Range{Table: schema.ClusterMemberTable, Start: rows.Start}, client.Cells, func(entry *client.Entry) (schema.ClusterMember, error) {
 		return schema.DecodeMemberCell(client.Cell{Key: entry.GetKey(), Value: entry.Value})
 	})
-	return joinCanonicalURLs(sizes, members)
+	return runElections(ctx, snapshot, joinVoters(sizes, members))
 }
 
 func scanDomainRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[DomainSummary, error] {

@@ -70,7 +70,7 @@ type ChangeHandlers struct {
 	OnCount func(target []byte, delta, total int64) error
 	// OnCluster gets the new state of a cluster whose members or their declarations changed.
 	// Size is zero if none is left.
-	OnCluster func(ClusterChange) error
+	OnCluster func(Cluster) error
 	OnDomain  func(delta, total DomainSummary) error
 	// OnPage gets the new indexed version of a page. A page that Repair has removed is of
 	// crawl.KindDeleted, and has no fetch time.

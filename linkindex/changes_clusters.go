@@ -3,6 +3,7 @@ package linkindex
 import (
 	"context"
 	"iter"
+	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -18,17 +19,10 @@ const (
 	maxCanonicalLookups = 128
 )
 
-// ClusterChange is the new state of a cluster.
-type ClusterChange struct {
-	Cluster
-	// PreferredURL is the result of GetPreferredURL.
-	PreferredURL string
-}
-
 // changedCluster is a cluster with what an interval wrote to its member rows.
 type changedCluster struct {
-	// ClusterChange has the first of the written members that exist as its canonical URL.
-	ClusterChange
+	// Cluster has the first of the written members that exist as its canonical URL.
+	Cluster
 	// writtenCount is the number of those members.
 	writtenCount int64
 	hasChanged   bool
@@ -64,7 +58,7 @@ func (s *changeScan) splitClusters(ctx context.Context) iter.Seq2[ChangePart, er
 					}
 					clusters = make([]changedCluster, 0, clusterBatchSize)
 				}
-				clusters = append(clusters, changedCluster{ClusterChange: ClusterChange{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}}})
+				clusters = append(clusters, changedCluster{Cluster: Cluster{ContentHash: strings.Clone(contentHash)}})
 			}
 			clusters[len(clusters)-1].addMemberChange(url, &change)
 		}
@@ -99,38 +93,25 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 	}
 	lookups, lookupContext := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxCanonicalLookups)
-	var singletons []*changedCluster
+	var singletons []election
 	for index := range clusters {
 		cluster := &clusters[index]
 		if cluster.Size = sizes[index]; cluster.Size == 0 {
 			// It has members only if a repair has yet to correct them or the size.
 			cluster.CanonicalURL = ""
 		} else if cluster.Size == 1 && cluster.writtenCount == 1 {
-			singletons = append(singletons, cluster)
+			singletons = append(singletons, election{&cluster.Cluster, []string{cluster.CanonicalURL}})
 		} else if cluster.hasChanged {
 			lookups.Go(func() error { return s.readClusterURLs(lookupContext, cluster) })
 		}
 	}
-	lookups.Go(func() error { return s.readSingletonURLs(lookupContext, singletons) })
+	for batch := range slices.Chunk(singletons, maxVotersPerRead) {
+		lookups.Go(func() error { return electPreferredURLs(lookupContext, s.snapshot, batch) })
+	}
 	err = lookups.Wait()
 	for index := 0; index < len(clusters) && err == nil; index++ {
 		if clusters[index].hasChanged {
-			err = handlers.OnCluster(clusters[index].ClusterChange)
-		}
-	}
-	return err
-}
-
-// readSingletonURLs sets the preferred URLs of clusters that have one member each, with one read.
-func (s *changeScan) readSingletonURLs(ctx context.Context, clusters []*changedCluster) error {
-	keys := make([]client.Key, len(clusters))
-	for index, cluster := range clusters {
-		keys[index] = client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(cluster.CanonicalURL), Column: schema.IndexedColumn}
-	}
-	headers, err := s.snapshot.BatchGetPrefixes(ctx, keys, schema.FixedHeaderBytes)
-	for index, header := range headers {
-		if header.Exists && !schema.HasNoindexFlag(header.Value) {
-			clusters[index].PreferredURL = clusters[index].CanonicalURL
+			err = handlers.OnCluster(clusters[index].Cluster)
 		}
 	}
 	return err
@@ -147,7 +128,6 @@ func (s *changeScan) readClusterURLs(ctx context.Context, cluster *changedCluste
 		return nil
 	default:
 		cluster.CanonicalURL = members[0]
-		cluster.PreferredURL, err = electPreferredURL(ctx, s.snapshot, cluster.ContentHash, members)
-		return err
+		return electPreferredURLs(ctx, s.snapshot, []election{{&cluster.Cluster, members}})
 	}
 }

@@ -19,8 +19,7 @@ func (f *fixture) repairAndListChanges(corrupt corruption) (pages []*crawl.Chang
 		OnLink:   func(*LinkChange) error { return nil },
 		OnCount:  func([]byte, int64, int64) error { return nil },
 		OnDomain: func(_, _ DomainSummary) error { return nil },
-		OnCluster: func(change ClusterChange) error {
-			cluster := change.Cluster
+		OnCluster: func(cluster Cluster) error {
 			clusters = append(clusters, cluster)
 			return nil
 		},
@@ -50,11 +49,18 @@ func combineCorruptions(first, second corruption) corruption {
 	}
 }
 
+// A malformed page is no candidate for the preferred URL.
+func TestChangesReportTheClusterOfARepairedPage(t *testing.T) {
+	_, clusters, err := newIndexedFixture(t).repairAndListChanges(replaceCell(buildPageKey(sourceA, schema.IndexedColumn), nil, []byte("x")))
+	require.NoError(t, err)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: sourceA, PreferredURL: sourceA}}, clusters)
+}
+
 func TestChangesReportCorrectedSizeAndRemovedPage(t *testing.T) {
 	f := newIndexedFixture(t)
 	_, clusters, err := f.repairAndListChanges(addToCounter(schema.BuildSizeKey("h"), 5))
 	require.NoError(t, err)
-	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: sourceA}}, clusters)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: sourceA, PreferredURL: sourceA}}, clusters)
 
 	pages, _, err := f.repairAndListChanges(combineCorruptions(
 		replaceCell(buildPageKey(sourceB, schema.SourceColumn), nil, []byte("x")), replaceCell(buildPageKey(sourceB, schema.IndexedColumn), nil, []byte("x"))))
@@ -76,8 +82,7 @@ func TestChangesReportRepairedClusterOnceItHasMember(t *testing.T) {
 		since := f.takeSnapshot().Timestamp()
 		f.writeCells(correct)
 		require.NoError(t, f.index.VisitChanges(t.Context(), f.takeSnapshot(), since, ChangeQuery{Views: ClusterChanges}, ChangeHandlers{
-			OnCluster: func(change ClusterChange) error {
-				cluster := change.Cluster
+			OnCluster: func(cluster Cluster) error {
 				clusters = append(clusters, cluster)
 				return nil
 			},

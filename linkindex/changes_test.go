@@ -16,7 +16,7 @@ import (
 type viewCopy struct {
 	links    map[[2]string]Inlink
 	counts   map[string]int64
-	clusters map[string]ClusterChange
+	clusters map[string]Cluster
 	domains  map[string]DomainSummary
 	pages    map[string]*crawl.Change
 }
@@ -24,7 +24,7 @@ type viewCopy struct {
 // copyViews keeps the rows whose URL and domain pass the two predicates.
 func (f *fixture) copyViews(reader client.Reader, hasURL, hasDomain func(string) bool) viewCopy {
 	stored := f.readViews(reader)
-	c := viewCopy{map[[2]string]Inlink{}, map[string]int64{}, map[string]ClusterChange{}, map[string]DomainSummary{}, map[string]*crawl.Change{}}
+	c := viewCopy{map[[2]string]Inlink{}, map[string]int64{}, map[string]Cluster{}, map[string]DomainSummary{}, map[string]*crawl.Change{}}
 	for _, link := range stored.inlinks {
 		setRow(c.links, [2]string{link.Target, link.Source}, link, hasURL(link.Target))
 	}
@@ -34,7 +34,8 @@ func (f *fixture) copyViews(reader client.Reader, hasURL, hasDomain func(string)
 	for _, cluster := range stored.clusters {
 		preferredURL, err := GetPreferredURL(f.t.Context(), reader, cluster.ContentHash)
 		require.NoError(f.t, err)
-		setRow(c.clusters, cluster.ContentHash, ClusterChange{cluster, preferredURL}, hasDomain(""))
+		require.Equal(f.t, preferredURL, cluster.PreferredURL)
+		setRow(c.clusters, cluster.ContentHash, cluster, hasDomain(""))
 	}
 	for _, summary := range stored.domains {
 		setRow(c.domains, summary.Domain, summary, hasDomain(summary.Domain))
@@ -88,7 +89,7 @@ func (c viewCopy) applyChanges(f *fixture, since, until *client.Snapshot, query 
 	}
 	if query.URLPrefix+query.Domain == "" {
 		query.Views |= ClusterChanges
-		handlers.OnCluster = func(cluster ClusterChange) error {
+		handlers.OnCluster = func(cluster Cluster) error {
 			require.Equal(t, cluster.Size == 0, cluster.CanonicalURL == "", "cluster %v", cluster)
 			setRow(c.clusters, cluster.ContentHash, cluster, cluster.Size != 0)
 			return nil

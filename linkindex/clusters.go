@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -9,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
-// Cluster has the Size and the CanonicalURL of the live pages with one ContentHash.
+// Cluster has the Size, the CanonicalURL and the PreferredURL of the live pages with one ContentHash.
 type Cluster = schema.Cluster
 
 // GetClusterSizes returns the number of live pages that have each of contentHashes.
@@ -42,27 +43,29 @@ func ListClusterMembers(ctx context.Context, reader client.Reader, contentHash, 
 // ScanClusters yields every cluster, in order of content hash. Any error ends the
 // sequence.
 func ScanClusters(ctx context.Context, reader client.Reader) iter.Seq2[Cluster, error] {
-	return joinCanonicalURLs(scanClusterSizes(ctx, reader, client.Range{Table: schema.ClusterSizeTable}), scanClusterMembers(ctx, reader, client.Range{Table: schema.ClusterMemberTable}))
+	return runElections(ctx, reader, joinVoters(scanClusterSizes(ctx, reader, client.Range{Table: schema.ClusterSizeTable}), scanClusterMembers(ctx, reader, client.Range{Table: schema.ClusterMemberTable})))
 }
 
-func joinCanonicalURLs(sizes iter.Seq2[Cluster, error], members iter.Seq2[schema.ClusterMember, error]) iter.Seq2[Cluster, error] {
-	return func(yield func(Cluster, error) bool) {
+// joinVoters yields each of sizes with its canonical URL and its voting members.
+func joinVoters(sizes iter.Seq2[Cluster, error], members iter.Seq2[schema.ClusterMember, error]) iter.Seq2[election, error] {
+	return func(yield func(election, error) bool) {
 		// Both tables are ordered by content hash, so one pass joins them.
 		nextMember, stop := iter.Pull2(members)
 		defer stop()
+		member, memberErr, hasMember := nextMember()
 		for cluster, err := range sizes {
-			for err == nil && cluster.CanonicalURL == "" {
-				member, memberErr, found := nextMember()
-				switch {
-				case memberErr != nil:
-					err = memberErr
-				case !found || member.ContentHash > cluster.ContentHash:
-					err = fmt.Errorf("cluster %q has size %d but no member row; the index is damaged, and verify --repair corrects it", cluster.ContentHash, cluster.Size)
-				case member.ContentHash == cluster.ContentHash:
-					cluster.CanonicalURL = member.URL
+			var voters []string
+			for ; err == nil && memberErr == nil && hasMember && member.ContentHash <= cluster.ContentHash && len(voters) < MaxVotingMembers; member, memberErr, hasMember = nextMember() {
+				if member.ContentHash == cluster.ContentHash {
+					voters = append(voters, member.URL)
 				}
 			}
-			if !yield(cluster, err) || err != nil {
+			if err = cmp.Or(err, memberErr); len(voters) > 0 {
+				cluster.CanonicalURL = voters[0]
+			} else if err == nil {
+				err = fmt.Errorf("cluster %q has size %d but no member row; the index is damaged, and verify --repair corrects it", cluster.ContentHash, cluster.Size)
+			}
+			if !yield(election{&cluster, voters}, err) || err != nil {
 				return
 			}
 		}

@@ -3,6 +3,7 @@ package linkindex
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"strings"
 
@@ -24,50 +25,115 @@ func GetPreferredURL(ctx context.Context, reader client.Reader, contentHash stri
 	if err != nil {
 		return "", err
 	}
-	return electPreferredURL(ctx, reader, contentHash, voters)
+	cluster := Cluster{ContentHash: contentHash}
+	err = electPreferredURLs(ctx, reader, []election{{&cluster, voters}})
+	return cluster.PreferredURL, err
 }
 
-func electPreferredURL(ctx context.Context, reader client.Reader, contentHash string, voters []string) (string, error) {
-	pages, err := readIndexedSummaries(ctx, reader, voters)
-	if err != nil {
-		return "", err
+// maxVotersPerRead keeps a read of the largest page summaries at a few megabytes.
+const maxVotersPerRead = 512
+
+// election is a cluster with its voting members.
+type election struct {
+	cluster *Cluster
+	voters  []string
+}
+
+// electPreferredURLs sets the PreferredURL of the cluster of each of elections, with two reads.
+func electPreferredURLs(ctx context.Context, reader client.Reader, elections []election) error {
+	var voters, declaredURLs []string
+	for _, e := range elections {
+		voters = append(voters, e.voters...)
 	}
-	voteCounts := map[string]int{}
-	var otherURLs []string
-	for _, page := range pages {
-		url := page.DeclaredCanonicalURL
-		if voteCounts[url]++; url != "" && voteCounts[url] == 1 && !slices.Contains(voters, url) {
-			otherURLs = append(otherURLs, url)
+	pagesByURL := make(map[string]*crawl.Change, len(voters))
+	if err := readIndexedSummaries(ctx, reader, voters, pagesByURL); err != nil {
+		return err
+	}
+	for _, e := range elections {
+		// In a smaller cluster, every member is a voter.
+		if len(e.voters) < MaxVotingMembers {
+			continue
+		}
+		for _, voter := range e.voters {
+			if page := pagesByURL[voter]; page != nil && page.DeclaredCanonicalURL != "" && pagesByURL[page.DeclaredCanonicalURL] == nil {
+				declaredURLs = append(declaredURLs, page.DeclaredCanonicalURL)
+			}
 		}
 	}
-	otherPages, err := readIndexedSummaries(ctx, reader, otherURLs)
-	var candidates []string
-	for _, page := range append(pages, otherPages...) {
-		if page.Kind == crawl.KindLive && page.ContentHash == contentHash && !page.Noindex {
-			candidates = append(candidates, page.URL)
+	if err := readIndexedSummaries(ctx, reader, slices.Compact(declaredURLs), pagesByURL); err != nil {
+		return err
+	}
+	for _, e := range elections {
+		e.cluster.PreferredURL = e.selectWinner(pagesByURL)
+	}
+	return nil
+}
+
+func (e election) selectWinner(pagesByURL map[string]*crawl.Change) string {
+	voteCounts, candidates := map[string]int{}, slices.Clone(e.voters)
+	for _, voter := range e.voters {
+		if page := pagesByURL[voter]; page != nil && page.DeclaredCanonicalURL != "" {
+			voteCounts[page.DeclaredCanonicalURL]++
+			candidates = append(candidates, page.DeclaredCanonicalURL)
 		}
 	}
-	if err != nil || len(candidates) == 0 {
-		return "", err
+	candidates = slices.DeleteFunc(candidates, func(url string) bool {
+		page := pagesByURL[url]
+		return page == nil || page.Kind != crawl.KindLive || page.ContentHash != e.cluster.ContentHash || page.Noindex
+	})
+	if len(candidates) == 0 {
+		return ""
 	}
 	return slices.MinFunc(candidates, func(a, b string) int {
 		return cmp.Or(cmp.Compare(voteCounts[b], voteCounts[a]), cmp.Compare(len(a), len(b)), strings.Compare(a, b))
-	}), nil
+	})
 }
 
-// readIndexedSummaries returns the indexed versions of urls without their links. It omits a
-// version that is absent or malformed, since that contributes to no view.
-func readIndexedSummaries(ctx context.Context, reader client.Reader, urls []string) (pages []*crawl.Change, _ error) {
+// runElections yields the cluster of each of elections with its preferred URL. Any error ends the sequence.
+func runElections(ctx context.Context, reader client.Reader, elections iter.Seq2[election, error]) iter.Seq2[Cluster, error] {
+	return func(yield func(Cluster, error) bool) {
+		var batch []election
+		voterCount := 0
+		flushBatch := func(scanError error) bool {
+			err := electPreferredURLs(ctx, reader, batch)
+			for index := 0; index < len(batch) && err == nil; index++ {
+				if !yield(*batch[index].cluster, nil) {
+					return false
+				}
+			}
+			if err = cmp.Or(err, scanError); err != nil {
+				yield(Cluster{}, err)
+			}
+			batch, voterCount = batch[:0], 0
+			return err == nil
+		}
+		for e, err := range elections {
+			if err == nil {
+				batch, voterCount = append(batch, e), voterCount+len(e.voters)
+			}
+			if (err != nil || voterCount >= maxVotersPerRead) && !flushBatch(err) {
+				return
+			}
+		}
+		flushBatch(nil)
+	}
+}
+
+// readIndexedSummaries adds the indexed versions of urls, without their links, to pagesByURL. It
+// omits a version that is absent or malformed, since that contributes to no view.
+func readIndexedSummaries(ctx context.Context, reader client.Reader, urls []string, pagesByURL map[string]*crawl.Change) error {
+	// The row of an extra member, which a repair deletes, need not have a URL.
+	urls = slices.DeleteFunc(urls, func(url string) bool { return !schema.IsValidURL(url) })
 	keys, err := schema.BuildURLKeys(schema.PageTable, urls, schema.IndexedColumn)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	cells, err := schema.ReadSummaryCells(ctx, reader, keys)
 	var decoder schema.PageDecoder
 	for index, cell := range cells {
 		if cell.Exists && decoder.ReadSummary(urls[index], cell.Value) == nil {
-			pages = append(pages, decoder.GetChange(urls[index]))
+			pagesByURL[urls[index]] = decoder.GetChange(urls[index])
 		}
 	}
-	return pages, err
+	return err
 }

@@ -33,10 +33,15 @@ func TestPreferredURL(t *testing.T) {
 	f := newFixture(t)
 	f.startWorker()
 	snapshot := f.indexChanges(changes...)
+	scannedURLs := map[string]string{}
+	for _, cluster := range f.readViews(snapshot).clusters {
+		scannedURLs[cluster.ContentHash] = cluster.PreferredURL
+	}
 	for contentHash, expectedPath := range map[string]string{"print": "article", "majority": "long", "foreign": "b", "excluded": "b", "none": "", "absent": "", "large": "not-voting"} {
 		url, err := GetPreferredURL(t.Context(), snapshot, contentHash)
 		require.NoError(t, err)
 		require.Equal(t, expectedPath, strings.TrimPrefix(url, formatSiteURL(contentHash+"/")), contentHash)
+		require.Equal(t, url, scannedURLs[contentHash])
 	}
 }
 

@@ -129,13 +129,13 @@ func TestClusterRules(t *testing.T) {
 	snapshot := f.indexChanges(
 		buildMember("http://a.com/long", 1, "h"), buildMember("http://z.com/b", 1, "h"), buildMember("http://z.org/a", 1, "h"),
 		buildMember("http://single.com/", 1, "h\x00"), buildMember("http://none.com/", 1, ""))
-	require.Equal(t, []Cluster{{ContentHash: "h", Size: 3, CanonicalURL: "http://z.com/b"}, {ContentHash: "h\x00", Size: 1, CanonicalURL: "http://single.com/"}}, f.readViews(snapshot).clusters)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 3, CanonicalURL: "http://z.com/b", PreferredURL: "http://z.com/b"}, {ContentHash: "h\x00", Size: 1, CanonicalURL: "http://single.com/", PreferredURL: "http://single.com/"}}, f.readViews(snapshot).clusters)
 	members, err := ListClusterMembers(t.Context(), snapshot, "h", "http://z.com/b", 0)
 	require.NoError(t, err)
 	require.Equal(t, []string{"http://z.org/a", "http://a.com/long"}, members)
 
 	snapshot = f.indexChanges(buildMember("http://z.com/b", 2, "h\x00"))
-	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: "http://z.org/a"}, {ContentHash: "h\x00", Size: 2, CanonicalURL: "http://z.com/b"}}, f.readViews(snapshot).clusters)
+	require.Equal(t, []Cluster{{ContentHash: "h", Size: 2, CanonicalURL: "http://z.org/a", PreferredURL: "http://z.org/a"}, {ContentHash: "h\x00", Size: 2, CanonicalURL: "http://z.com/b", PreferredURL: "http://z.com/b"}}, f.readViews(snapshot).clusters)
 }
 
 func TestDomainRules(t *testing.T) {
@@ -242,7 +242,7 @@ func computeViews(changes []*crawl.Change) (expected views) {
 	for contentHash, urls := range members {
 		slices.Sort(urls)
 		shortest := slices.MinFunc(urls, func(a, b string) int { return len(a) - len(b) })
-		expected.clusters = append(expected.clusters, Cluster{ContentHash: contentHash, Size: int64(len(urls)), CanonicalURL: shortest})
+		expected.clusters = append(expected.clusters, Cluster{ContentHash: contentHash, Size: int64(len(urls)), CanonicalURL: shortest, PreferredURL: shortest})
 	}
 	for _, summary := range domains {
 		expected.domains = append(expected.domains, *summary)

@@ -1307,18 +1307,18 @@ components:
         - $ref: "#/components/schemas/Snapshot"
     ClusterRow:
       type: object
-      required: [content_hash, size, canonical_url]
+      required: [content_hash, size, canonical_url, preferred_url]
       properties:
         content_hash: {type: string}
         size: {$ref: "#/components/schemas/Count", description: "0, with empty strings, for a URL in no cluster."}
         canonical_url: {type: string, description: "The shortest member, ties broken bytewise."}
+        preferred_url: {type: string, description: "The member without `noindex` that most of the first 32 members declare canonical, or else the shortest of those without `noindex`. Empty if there is none."}
     Cluster:
       allOf:
         - $ref: "#/components/schemas/ClusterRow"
         - type: object
-          required: [preferred_url, members]
+          required: [members]
           properties:
-            preferred_url: {type: string, description: "The member without `noindex` that most of the first 32 members declare canonical, or else the shortest of those without `noindex`. Empty if there is none."}
             members: {type: array, items: {type: string}, description: "By length, then bytewise."}
             next_cursor: {type: string, description: Absent on the last page.}
     DuplicatesResponse:
@@ -1441,7 +1441,7 @@ components:
     ClusterEvent:
       description: The new state of a cluster. Its `size` is 0 if no member is left.
       allOf:
-        - {type: object, required: [type, preferred_url], properties: {type: {const: cluster}, preferred_url: {type: string}}}
+        - {type: object, required: [type], properties: {type: {const: cluster}}}
         - $ref: "#/components/schemas/ClusterRow"
     DomainEvent:
       type: object

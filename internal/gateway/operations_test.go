@@ -53,7 +53,7 @@ func TestExportWritesEveryFileAtOneSnapshot(t *testing.T) {
 			`{"target":"http://target.com/","source":"http://www.a.com/","anchor":"say \"T\"","rel":["nofollow","ugc"]}`,
 			`{"target":"http://target.com/","source":"http://b.org/","anchor":"","rel":[]}`,
 		},
-		api.FileClusters: {`{"content_hash":"h","size":2,"canonical_url":"http://b.org/"}`},
+		api.FileClusters: {`{"content_hash":"h","size":2,"canonical_url":"http://b.org/","preferred_url":"http://b.org/"}`},
 		api.FileDomains: {
 			`{"domain":"a.com","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0}`,
 			`{"domain":"b.org","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0}`,

@@ -14,7 +14,7 @@ LINKS_TYPE = "STRUCT(url VARCHAR, anchor VARCHAR, rel VARCHAR[])[]"
 COLUMN_TYPES_BY_TABLE = {
     "inlink_counts": {"target": "VARCHAR", "count": "BIGINT"},
     "inlinks": {"target": "VARCHAR", "source": "VARCHAR", "anchor": "VARCHAR", "rel": "VARCHAR[]"},
-    "clusters": {"content_hash": "VARCHAR", "size": "BIGINT", "canonical_url": "VARCHAR"},
+    "clusters": {"content_hash": "VARCHAR", "size": "BIGINT", "canonical_url": "VARCHAR", "preferred_url": "VARCHAR"},
     "domains": {"domain": "VARCHAR"} | dict.fromkeys(["pages", "outlinks", "inlinks", "external_inlinks"], "BIGINT"),
     "pages": {
         "url": "VARCHAR",

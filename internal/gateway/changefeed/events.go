@@ -28,8 +28,8 @@ type eventEncoder struct {
 func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 	return linkindex.ChangeHandlers{
 		OnLink: e.addLink, OnCount: e.addCount, OnDomain: e.addDomain,
-		OnCluster: func(cluster linkindex.ClusterChange) error {
-			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, appendClusterChangeLine, cluster))
+		OnCluster: func(cluster linkindex.Cluster) error {
+			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, export.AppendClusterLine, cluster))
 		},
 		OnPage: func(page *crawl.Change) error {
 			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendLine, page))
@@ -81,11 +81,6 @@ func (e *eventEncoder) addDomain(delta, total linkindex.DomainSummary) error {
 		line = export.AppendDomainTotals(append(line, ','), total)
 	}
 	return e.addEvent(append(export.AppendDomainTotals(append(line, `,"delta":{`...), delta), "}}\n"...))
-}
-
-func appendClusterChangeLine(line []byte, change linkindex.ClusterChange) []byte {
-	line = bytes.TrimSuffix(export.AppendClusterLine(line, change.Cluster), []byte("}\n"))
-	return append(export.AppendStringField(line, `,"preferred_url":`, change.PreferredURL), "}\n"...)
 }
 
 // appendRowEvent appends the line of an export's row, with a type before its first field.

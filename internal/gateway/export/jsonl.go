@@ -97,6 +97,7 @@ func AppendClusterLine(line []byte, cluster linkindex.Cluster) []byte {
 	line = AppendStringField(line, `{"content_hash":`, cluster.ContentHash)
 	line = AppendNumberField(line, `,"size":`, cluster.Size)
 	line = AppendStringField(line, `,"canonical_url":`, cluster.CanonicalURL)
+	line = AppendStringField(line, `,"preferred_url":`, cluster.PreferredURL)
 	return append(line, "}\n"...)
 }
 

@@ -119,10 +119,11 @@ type clusterRecord struct {
 	ContentHash  string `parquet:"content_hash"`
 	Size         int64  `parquet:"size"`
 	CanonicalURL string `parquet:"canonical_url"`
+	PreferredURL string `parquet:"preferred_url"`
 }
 
 func newClusterRecord(cluster linkindex.Cluster) (clusterRecord, int) {
-	return clusterRecord(cluster), len(cluster.ContentHash) + len(cluster.CanonicalURL)
+	return clusterRecord(cluster), len(cluster.ContentHash) + len(cluster.CanonicalURL) + len(cluster.PreferredURL)
 }
 
 type domainRecord struct {

@@ -13,6 +13,8 @@ type Cluster struct {
 	Size        int64
 	// CanonicalURL is the shortest member, ties broken bytewise.
 	CanonicalURL string
+	// PreferredURL is the member to show, or empty. It is not stored, but computed from the pages.
+	PreferredURL string
 }
 
 // ClusterMember is a row of ClusterMemberTable.
@@ -113,7 +115,7 @@ func DecodeMemberChange(change *client.Change) (contentHash, url string, ok bool
 	return contentHash, url, ok && (change.Column == ValueColumn || (change.Column == declarationColumn && change.Last.IsDelete))
 }
 
-// DecodeSizeCounter returns a cluster without its canonical URL, or a *MalformedRowError.
+// DecodeSizeCounter returns a cluster without its URLs, or a *MalformedRowError.
 func DecodeSizeCounter(counter client.Counter) (Cluster, error) {
 	contentHash, remainder, ok := cutClusterKey(counter.Row)
 	if !ok || remainder != "" || counter.Column != ValueColumn || len(counter.Values) > 1 {

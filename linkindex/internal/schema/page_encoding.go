@@ -190,11 +190,6 @@ func DecodeFetchTime(value []byte) (int64, error) {
 	return int64(binary.BigEndian.Uint64(value[fetchTimeOffset:])), nil
 }
 
-// HasNoindexFlag reads the flag from an encoded page, or from its first FixedHeaderBytes.
-func HasNoindexFlag(value []byte) bool {
-	return len(value) >= FixedHeaderBytes && value[1]&noindexFlag != 0
-}
-
 // HasEqualDeclarations reports whether two versions of a page agree on noindex and the canonical URL.
 func (d *PageDecoder) HasEqualDeclarations(other *PageDecoder) bool {
 	return (d.flags^other.flags)&(noindexFlag|canonicalFlag) == 0 && bytes.Equal(d.canonical, other.canonical)

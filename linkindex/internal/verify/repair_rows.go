@@ -76,6 +76,9 @@ func (r *repairIteration) correctPages(ctx context.Context, transaction client.R
 			transaction.Copy(source, schema.IndexedColumn)
 			// That ends the page's quarantine.
 			transaction.Notify(source.Key)
+			if page, err := schema.DecodePageCell(source); err == nil && page.Kind == crawl.KindLive && page.ContentHash != "" {
+				transaction.Delete(schema.BuildDeclarationChangeKey(page.ContentHash, page.URL))
+			}
 		default:
 			indexableRows = append(indexableRows, row)
 		}
