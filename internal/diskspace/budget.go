@@ -103,7 +103,6 @@ type Budget struct {
 func NewBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slog.Logger) *Budget {
 	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, closed: make(chan struct{})}
 	b.ballast = ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger}
-	b.ballast.measureAllocation()
 	b.measureCapacity()
 	return b
 }
@@ -203,6 +202,8 @@ func (b *Budget) adjustBallast(minFreeBytes int64) {
 		b.availableBytes.Store(unknownBytes)
 		return
 	}
+	// An operator may have deleted the file.
+	b.ballast.measureAllocation()
 	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()
 	b.availableBytes.Store(availableBytes)
 	if targetBytes := min(headroomBytes, availableBytes-minFreeBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {

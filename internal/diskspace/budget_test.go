@@ -108,6 +108,15 @@ func TestBallastLeavesTheLastFreeSpace(t *testing.T) {
 	})
 }
 
+func TestDeletedBallastIsAllocatedAgain(t *testing.T) {
+	runWithBudget(t, 1<<30, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
+		require.NoError(t, budget.fs.Remove(budget.ballast.path))
+		waitForMeasurement()
+		require.EqualValues(t, 1<<30, budget.GetAvailableBytes())
+		require.InDelta(t, StoreHeadroomBytes, disk.GetBallastBytes(), stepBytes)
+	})
+}
+
 // Earlier releases allocated 32 MiB in the same way.
 func TestSmallerBallastOfEarlierProcessIsUsableOnFullDisk(t *testing.T) {
 	disk := limiteddisk.New(t, 1<<30)
