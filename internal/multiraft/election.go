@@ -90,7 +90,7 @@ func (g *Group) tickElection() {
 		return
 	}
 	// While registrations are late, a term without this replica's vote may have a candidate that awaits its own.
-	if len(g.heldVoteRequests) == 0 && (status.GetVote() != raft.None || g.lateRegistrationCount > 0) {
+	if status.Lead == raft.None && len(g.heldVoteRequests) == 0 && (status.GetVote() != raft.None || g.lateRegistrationCount > 0) {
 		isSkipped := g.termBackoff.skipTick(status.GetTerm(), max(time.Duration(g.host.lastSyncDuration.Load()), g.host.getPendingWriteAge()))
 		if status.RaftState == raft.StateCandidate {
 			g.termBackoff.voteWaitTicks++

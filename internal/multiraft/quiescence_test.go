@@ -122,6 +122,16 @@ func TestQuiescentLeaderStepsDownWithoutQuorum(t *testing.T) {
 	})
 }
 
+// Failure: the extension of the election timeout restarts at each tick of a leader, so Raft gets none.
+func TestLeaderStepsDownWithoutQuorumAfterSlowSync(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.hosts[1].lastSyncDuration.Store(int64(tickInterval))
+		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
+		advanceClock(3 * time.Second)
+		require.True(t, c.groups[1].HasEndedLeadership(c.term))
+	})
+}
+
 // Failure: the leader became quiescent without a follower whose replies were lost,
 // and never sends it the entries that it lacks.
 func TestLaggingFollowerEndsQuiescenceWhenItAnswers(t *testing.T) {
