@@ -8,7 +8,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
-// maxSkippedKeys bounds the omitted keys that a cursor steps over at once. A run may
+// maxSkippedKeys bounds the omitted keys that a cursor skips in one call. A run may
 // have none but those, and a scan must not read it beyond the key at which the scan stops.
 const maxSkippedKeys = 64
 

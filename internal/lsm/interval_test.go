@@ -13,13 +13,13 @@ import (
 	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
-const historyLength, keysPerTimestamp = 20, 400
+const timestampCount, keysPerTimestamp = 20, 400
 
-// addHistory writes keys all over the key space at each timestamp in turn, and flushes
+// addVersions writes keys all over the key space at each timestamp in turn, and flushes
 // after flushTimestamp. It returns them in order.
-func addHistory(f *lsmtest.Fixture, tree *lsm.Tree, flushTimestamp int) (keys []string) {
+func addVersions(f *lsmtest.Fixture, tree *lsm.Tree, flushTimestamp int) (keys []string) {
 	tree.ExpectReads(true)
-	for timestamp := 1; timestamp <= historyLength; timestamp++ {
+	for timestamp := 1; timestamp <= timestampCount; timestamp++ {
 		batch := lsmtest.ListNumberedKeys(keysPerTimestamp, timestamp)
 		lsmtest.AddKeys(tree, batch...)
 		if keys = append(keys, batch...); timestamp == flushTimestamp {
@@ -44,12 +44,12 @@ func TestIntervalScanOfMemtableReadsFewOtherKeys(t *testing.T) {
 	t.Parallel()
 	f := lsmtest.OpenFixture(t, vfs.NewMem())
 	tree := f.Directory.NewTree(nil)
-	allKeys := addHistory(f, tree, 0)
+	allKeys := addVersions(f, tree, 0)
 	view := tree.OpenView()
 	defer view.Close()
 	describedCount := countDescribedKeys(view)
-	for after := range uint64(historyLength) {
-		for maximum := after + 1; maximum <= historyLength; maximum++ {
+	for after := range uint64(timestampCount) {
+		for maximum := after + 1; maximum <= timestampCount; maximum++ {
 			*describedCount = 0
 			keys, err := lsmtest.ReadAllKeys(t, view, lsm.IteratorOptions{AfterTimestamp: after, MaxTimestamp: maximum})
 			require.NoError(t, err)
@@ -85,11 +85,11 @@ func TestSeekReadsOnlyStartOfFileAboveInterval(t *testing.T) {
 func TestSplitKeysCutEvenParts(t *testing.T) {
 	t.Parallel()
 	const partKeyCount = 800
-	for _, flushTimestamp := range []int{0, historyLength / 2, historyLength} {
+	for _, flushTimestamp := range []int{0, timestampCount / 2, timestampCount} {
 		t.Run(fmt.Sprint("flushed through ", flushTimestamp), func(t *testing.T) {
 			f := lsmtest.OpenFixture(t, vfs.NewMem())
 			tree := f.Directory.NewTree(nil)
-			keys := addHistory(f, tree, flushTimestamp)
+			keys := addVersions(f, tree, flushTimestamp)
 			view := tree.OpenView()
 			defer view.Close()
 			start, end := 1000, 7000

@@ -69,13 +69,13 @@ func (it *Iterator) Close() error {
 
 // Seek moves to the first key at or above key.
 func (it *Iterator) Seek(key []byte) bool {
-	return it.seek(kv.SeekTarget{Key: key, Upper: it.options.Upper})
+	return it.seekTarget(kv.SeekTarget{Key: key, Upper: it.options.Upper})
 }
 
 // SeekInGroup is Seek, except that the iterator ends with the group of key. It
 // reads only the runs that have that group.
 func (it *Iterator) SeekInGroup(key []byte) bool {
-	return it.seek(it.newPrefixTarget(key, 0))
+	return it.seekTarget(it.newPrefixTarget(key, 0))
 }
 
 // newPrefixTarget selects the keys from key on that share its group, and at least
@@ -91,7 +91,7 @@ func (it *Iterator) newPrefixTarget(key []byte, minPrefixLength int) kv.SeekTarg
 	return kv.SeekTarget{Key: key, Upper: upper, Group: group, GroupHash: kv.HashGroup(group)}
 }
 
-func (it *Iterator) seek(target kv.SeekTarget) bool {
+func (it *Iterator) seekTarget(target kv.SeekTarget) bool {
 	it.target, it.upper = target, target.Upper
 	if bytes.Compare(target.Key, it.options.Lower) < 0 {
 		it.target.Key = it.options.Lower

@@ -86,7 +86,7 @@ func checkPartitions(t require.TestingT, partitions lsm.Partitions) {
 	}
 }
 
-func (m *treeModel) collect(t *rapid.T) {
+func (m *treeModel) collectGarbage(t *rapid.T) {
 	dropped := rapid.Uint64Range(1, 12).Draw(t, "dropped timestamp")
 	m.FlushTree(m.tree)
 	m.CollectAll(m.tree, lsmtest.NewDroppingCollector(dropped))
@@ -96,8 +96,8 @@ func (m *treeModel) collect(t *rapid.T) {
 	require.Len(t, m.listKeys(func(key string) bool { return lsmtest.GetTimestamp(key) > dropped }), int(status.Uncollected.KeyCount))
 }
 
-// split keeps the left side, the right side or both.
-func (m *treeModel) split(t *rapid.T) {
+// splitTree keeps the left side, the right side or both.
+func (m *treeModel) splitTree(t *rapid.T) {
 	boundary := keyGenerator.Draw(t, "boundary")
 	boundary = boundary[:lsmtest.Schema.GetRowLength([]byte(boundary))]
 	m.FlushTree(m.tree)
@@ -113,14 +113,14 @@ func (m *treeModel) split(t *rapid.T) {
 	maps.DeleteFunc(m.keys, func(key string, _ bool) bool { return side != 2 && (key < boundary) != (side == 0) })
 }
 
-func (m *treeModel) transfer(t *rapid.T) {
+func (m *treeModel) transferTree(t *rapid.T) {
 	view := m.tree.OpenView()
 	defer view.Close()
 	partitions := lsmtest.FinishTransfer(t, transfer.NewSender(m.receiver.BeginTransfer(table.Origin{}), m.receiver), m.receiver, view)
 	defer partitions.Release()
 	received := treeModel{tree: m.target.Directory.NewTree(partitions), keys: m.keys}
 	defer received.tree.Close()
-	received.check(t)
+	received.checkTree(t)
 }
 
 // checkSeeks reuses one iterator, in both directions.
@@ -147,7 +147,7 @@ func (m *treeModel) checkSeeks(t *rapid.T, view *lsm.View) {
 	require.NoError(t, it.Close())
 }
 
-func (m *treeModel) check(t *rapid.T) {
+func (m *treeModel) checkTree(t *rapid.T) {
 	view := m.tree.OpenView()
 	defer view.Close()
 	checkPartitions(t, view.Partitions)
@@ -170,7 +170,7 @@ func TestTreeMatchesSet(t *testing.T) {
 		m.target, m.receiver = target, transfer.NewReceiver(context.Background(), target.Directory)
 		m.tree.ExpectReads(rapid.Bool().Draw(t, "is read"))
 		t.Repeat(map[string]func(*rapid.T){
-			"": m.check, "add": m.addBatch, "add again": m.addBatch, "collect": m.collect, "split": m.split, "compact": m.compactDuringFlush, "transfer": m.transfer,
+			"": m.checkTree, "add": m.addBatch, "add again": m.addBatch, "collect": m.collectGarbage, "split": m.splitTree, "compact": m.compactDuringFlush, "transfer": m.transferTree,
 			"freeze": func(*rapid.T) { m.tree.Freeze() },
 			"flush":  func(*rapid.T) { m.FlushTree(m.tree) },
 			"merge":  func(*rapid.T) { m.RunCompaction(compaction.PlanMerge(m.tree)) },

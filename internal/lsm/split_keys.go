@@ -7,7 +7,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
-// keySample stands for keyCount keys from key on.
+// keySample represents keyCount keys from key on.
 type keySample struct {
 	key      []byte
 	keyCount int

@@ -91,7 +91,7 @@ func (t *Tree) AddNext(key []byte, sharedLength int, value []byte) {
 	t.builder.AddNext(&t.Directory.Options.Schema, key, sharedLength, value)
 }
 
-// Publish makes all added entries visible at once.
+// Publish makes all added entries visible atomically.
 func (t *Tree) Publish() {
 	if !t.builder.HasNewEntries() {
 		return
@@ -124,7 +124,7 @@ func (t *Tree) IsReadExpected() bool {
 // Mark is a point in the sequence of a tree's entries. A later one is greater.
 type Mark int
 
-// Freeze marks the present end of the entries, all of which must be published.
+// Freeze marks the current end of the entries, all of which must be published.
 func (t *Tree) Freeze() Mark {
 	if invariants.Enabled {
 		invariants.Check(!t.builder.HasNewEntries(), "Freeze would drop entries that are not published")
@@ -192,7 +192,7 @@ func (t *Tree) Install(partitions Partitions, added table.Runs, commit Commit) e
 }
 
 // switchPartitions releases the added runs. If commit fails, they may have been stored
-// all the same, and so stay on disk.
+// nevertheless, and so stay on disk.
 func (t *Tree) switchPartitions(partitions Partitions, added table.Runs, flushedCount int, commit Commit) error {
 	if err := commit(partitions); err != nil {
 		return err

@@ -17,7 +17,7 @@ func (it *Iterator) SeekVersion(key []byte, prefixLength int) bool {
 	it.versionKey = append(it.versionKey[:0], key...)
 	target := it.newPrefixTarget(it.versionKey, prefixLength)
 	target.DefersOlderRuns = !it.options.hasInterval()
-	return it.seek(target)
+	return it.seekTarget(target)
 }
 
 // advanceToOlderVersion is Next while some runs are deferred.

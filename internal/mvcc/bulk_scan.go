@@ -131,15 +131,15 @@ func (s *rowScan) resolveReference(reference referenceCell) rowcodec.Mutation {
 
 // CutRange cuts the reader's rows as lsm.Partitions.CutPieces does. It ignores the rows
 // that are only in memory.
-func (r *Reader) CutRange(minBytes, maxCount int64) (pieces []*pb.RangeSize) {
+func (r *Reader) CutRange(minBytes, maxCount int64) (subranges []*pb.RangeSize) {
 	end := DecodeRow(r.span.Upper)
-	for _, piece := range r.view.Partitions.CutPieces(r.span.Lower, r.span.Upper, minBytes, maxCount) {
+	for _, subrange := range r.view.Partitions.CutRange(r.span.Lower, r.span.Upper, minBytes, maxCount) {
 		// A prefix of a key may end inside an escaped pair.
-		row := DecodeRow(bytes.TrimRight(piece.Lower, "\x01"))
-		if len(pieces) == 0 || (bytes.Compare(row, pieces[len(pieces)-1].Start) > 0 && bytes.Compare(row, end) < 0) {
-			pieces = append(pieces, &pb.RangeSize{Start: row})
+		row := DecodeRow(bytes.TrimRight(subrange.Lower, "\x01"))
+		if len(subranges) == 0 || (bytes.Compare(row, subranges[len(subranges)-1].Start) > 0 && bytes.Compare(row, end) < 0) {
+			subranges = append(subranges, &pb.RangeSize{Start: row})
 		}
-		pieces[len(pieces)-1].ByteCount += piece.ByteCount
+		subranges[len(subranges)-1].ByteCount += subrange.ByteCount
 	}
-	return pieces
+	return subranges
 }

@@ -14,7 +14,7 @@ func TestRowPagesMatchModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModelledEngine(t)
-		m.commitRandomHistory(t)
+		m.commitRandomVersions(t)
 		options := RowScanOptions{Timestamp: rapid.Uint64Range(0, m.lastTimestamp+1).Draw(t, "timestamp"), MaxBytes: rapid.IntRange(1, 100).Draw(t, "maxBytes"), MaxRowBytes: math.MaxInt}
 		var expected, actual []string
 		for target := range m.versions {
@@ -45,7 +45,7 @@ func TestRowPagesMatchModel(t *testing.T) {
 // The rows have bytes that are escaped, so a section's separator can end inside a pair.
 func TestRangeIsCutIntoAscendingPiecesOfSimilarSize(t *testing.T) {
 	t.Parallel()
-	const rowCount, firstRow, pieceCount = 2048, 1024, 8
+	const rowCount, firstRow, subrangeCount = 2048, 1024, 8
 	m := newModelledEngine(t)
 	encodeRow := func(index int) []byte {
 		return []byte{'t', byte(index >> 8), byte(index >> 4 & 15), byte(index >> 2 & 3), byte(index & 3)}
@@ -55,14 +55,14 @@ func TestRangeIsCutIntoAscendingPiecesOfSimilarSize(t *testing.T) {
 	}
 	m.flush()
 	m.read(encodeRow(firstRow), func(reader *Reader) {
-		require.Len(t, reader.CutRange(math.MaxInt64, pieceCount), 1)
-		pieces := reader.CutRange(1, pieceCount)
-		require.Len(t, pieces, pieceCount)
-		require.Equal(t, encodeRow(firstRow), pieces[0].Start)
-		const rowsPerPiece = (rowCount - firstRow) / pieceCount
-		for index, piece := range pieces {
-			require.Greater(t, piece.Start, encodeRow(firstRow+index*rowsPerPiece-rowsPerPiece/2))
-			require.Less(t, piece.Start, encodeRow(firstRow+index*rowsPerPiece+rowsPerPiece/2))
+		require.Len(t, reader.CutRange(math.MaxInt64, subrangeCount), 1)
+		subranges := reader.CutRange(1, subrangeCount)
+		require.Len(t, subranges, subrangeCount)
+		require.Equal(t, encodeRow(firstRow), subranges[0].Start)
+		const rowsPerSubrange = (rowCount - firstRow) / subrangeCount
+		for index, subrange := range subranges {
+			require.Greater(t, subrange.Start, encodeRow(firstRow+index*rowsPerSubrange-rowsPerSubrange/2))
+			require.Less(t, subrange.Start, encodeRow(firstRow+index*rowsPerSubrange+rowsPerSubrange/2))
 		}
 	})
 }

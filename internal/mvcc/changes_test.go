@@ -63,7 +63,7 @@ func TestChangesMatchModelBeforeAndAfterCollection(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModelledEngine(t)
-		m.commitRandomHistory(t)
+		m.commitRandomVersions(t)
 		since := rapid.Uint64Range(0, m.lastTimestamp).Draw(t, "since")
 		until := m.lastTimestamp - rapid.Uint64Range(0, m.lastTimestamp-since).Draw(t, "until lag")
 		for range 2 {

@@ -78,7 +78,7 @@ func (g *Gaps) CopyFrom(other *Gaps) {
 	}
 }
 
-// Clear forgets all gaps, including those that running scans have yet to add. Call it
+// Clear removes all gaps, including those that running scans have yet to add. Call it
 // after keys below a stable timestamp have become readable.
 func (g *Gaps) Clear() {
 	g.mutex.Lock()
@@ -93,8 +93,8 @@ func (g *Gaps) listAll() []gap {
 	return g.gaps
 }
 
-// add joins the pages of a long scan, so that a span of any length is one gap.
-func (g *Gaps) add(added gap, generation uint64) {
+// addGap joins the pages of a long scan, so that a span of any length is one gap.
+func (g *Gaps) addGap(added gap, generation uint64) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if generation != g.GetGeneration() {
@@ -132,7 +132,7 @@ func (g *Gaps) add(added gap, generation uint64) {
 
 // addFound is add for the result of a scan.
 func (g *Gaps) addFound(found foundGap) {
-	g.add(found.gap, found.generation)
+	g.addGap(found.gap, found.generation)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if found.stepCount >= minGapSteps {
@@ -140,9 +140,9 @@ func (g *Gaps) addFound(found foundGap) {
 	}
 }
 
-// list returns the parts of the gaps that a scan can use, in key order. Those of
+// listUsable returns the parts of the gaps that a scan can use, in key order. Those of
 // different selectors may overlap, and the newer is then first.
-func (g *Gaps) list(selector []byte, span lsm.IteratorOptions, timestamp uint64) (usable []gap) {
+func (g *Gaps) listUsable(selector []byte, span lsm.IteratorOptions, timestamp uint64) (usable []gap) {
 	for _, candidate := range g.listAll() {
 		if candidate.firstTimestamp <= timestamp && candidate.covers(selector) && candidate.overlaps(candidate.selector, span.Lower, span.Upper) {
 			candidate.clip(span.Lower, span.Upper)
@@ -167,7 +167,7 @@ type gapScan struct {
 	entered *gap
 
 	// The scan has found nothing from emptyFrom on, at a cost of emptySteps. A nil
-	// emptyFrom stands for the next row. deletionTimestamp is the newest deletion there.
+	// emptyFrom represents the next row. deletionTimestamp is the newest deletion there.
 	emptyFrom         []byte
 	emptySteps        int
 	deletionTimestamp uint64
@@ -179,7 +179,7 @@ type gapScan struct {
 func (r *Reader) startGapScan(options *ScanOptions, selector []byte) gapScan {
 	s := gapScan{reader: r, options: options, selector: selector, emptyFrom: r.span.Lower}
 	if options.Gaps != nil {
-		s.ahead = options.Gaps.list(selector, r.span, options.Timestamp)
+		s.ahead = options.Gaps.listUsable(selector, r.span, options.Timestamp)
 	}
 	return s
 }

@@ -77,13 +77,13 @@ func TestPagesOfAnySpanBecomeOneGap(t *testing.T) {
 	gaps, getBound := &Gaps{}, func(page int) []byte { return fmt.Appendf(nil, "%05d", page) }
 	for page := range pageCount {
 		for _, timestamp := range []uint64{30, 20, 40} {
-			gaps.add(gap{"c", getBound(page), getBound(page + 1), deletionTimestamp, timestamp}, 0)
+			gaps.addGap(gap{"c", getBound(page), getBound(page + 1), deletionTimestamp, timestamp}, 0)
 		}
 	}
 	expected := []gap{{"c", getBound(0), getBound(pageCount), deletionTimestamp, 20}}
 	require.Equal(t, expected, gaps.gaps)
 
-	gaps.add(gap{"c", getBound(1), getBound(2), 1, deletionTimestamp - 1}, 0)
+	gaps.addGap(gap{"c", getBound(1), getBound(2), 1, deletionTimestamp - 1}, 0)
 	require.Equal(t, expected, gaps.gaps, "a scan from before the deletions displaced the gap")
 }
 
@@ -169,13 +169,13 @@ func TestFailedReadIsReportedAndRecordsNoGap(t *testing.T) {
 func TestClearDiscardsGapsThatAreAddedOrCopiedLate(t *testing.T) {
 	gaps, parent, found := &Gaps{}, &Gaps{}, gap{"c", []byte("a"), []byte("b"), 1, 2}
 	generation := gaps.GetGeneration()
-	parent.add(found, parent.GetGeneration())
+	parent.addGap(found, parent.GetGeneration())
 	gaps.Clear()
-	gaps.add(found, generation)
+	gaps.addGap(found, generation)
 	require.Empty(t, gaps.gaps)
 	gaps.CopyFrom(parent)
 	require.Empty(t, gaps.gaps)
-	gaps.add(found, gaps.GetGeneration())
+	gaps.addGap(found, gaps.GetGeneration())
 	require.Len(t, gaps.gaps, 1)
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
-// collectGarbage checks the answers afterwards.
+// collectGarbage checks the read results afterwards.
 func (m *modelledEngine) collectGarbage(safePoint uint64, timestamps ...uint64) (droppedCount int64) {
 	m.flush()
 	planned := compaction.PlanCollection(m.tree, compaction.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint)}, nil)
@@ -74,7 +74,7 @@ func TestCollectionKeepsEveryAnswerAndNoGarbage(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, safePoint := newModelledEngine(t), uint64(0)
 		for range 2 {
-			m.commitRandomHistory(t)
+			m.commitRandomVersions(t)
 			safePoint = m.lastTimestamp - rapid.Uint64Range(0, m.lastTimestamp-safePoint).Draw(t, "safe point lag")
 			m.collectGarbage(safePoint, rapid.SliceOfN(rapid.Uint64Range(safePoint, m.lastTimestamp), 3, 3).Draw(t, "timestamps")...)
 			m.requireNoGarbage(safePoint)

@@ -92,7 +92,7 @@ func (t LockTable) Add(lock *Lock) {
 	t[lock.StartTimestamp] = append(t[lock.StartTimestamp], lock)
 }
 
-func (t LockTable) set(startTimestamp uint64, locks []*Lock) {
+func (t LockTable) setLocks(startTimestamp uint64, locks []*Lock) {
 	if len(locks) == 0 {
 		delete(t, startTimestamp)
 	} else {

@@ -121,8 +121,8 @@ var (
 	modelColumns = []string{"\x00", "c", "c\x00", "\xffreserved"}
 )
 
-// commitRandomHistory favours small deltas, so that sums are often zero.
-func (m *modelledEngine) commitRandomHistory(t *rapid.T) {
+// commitRandomVersions favours small deltas, so that sums are often zero.
+func (m *modelledEngine) commitRandomVersions(t *rapid.T) {
 	for range rapid.IntRange(1, 25).Draw(t, "step count") {
 		row, column := rapid.SampledFrom(modelRows).Draw(t, "row"), rapid.SampledFrom(modelColumns).Draw(t, "column")
 		switch rapid.SampledFrom([]string{"set", "delete", "add", "add", "rollup", "flush"}).Draw(t, "step") {

@@ -13,7 +13,7 @@ func TestReaderMatchesModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		m := newModelledEngine(t)
-		m.commitRandomHistory(t)
+		m.commitRandomVersions(t)
 		for _, timestamp := range rapid.SliceOfN(rapid.Uint64Range(0, m.lastTimestamp+1), 5, 5).Draw(t, "timestamps") {
 			m.requireModelAt(timestamp)
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// A spill record stands for the notifications of one row and observer that are not in
+// A spill record represents the notifications of one row and observer that are not in
 // memory. It is versioned like a cell, so garbage collection keeps it until it is deleted.
 
 // SpillRow replaces the notifications at row.Timestamps by a record. version must be above

@@ -142,7 +142,7 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 		}
 		releases = append(releases, release)
 	}
-	w.Locks.set(command.StartTimestamp, kept)
+	w.Locks.setLocks(command.StartTimestamp, kept)
 	if command.IsDecision {
 		w.Tree.Add(encodeOutcomeKey(command.Start, command.StartTimestamp), binary.BigEndian.AppendUint64(nil, command.CommitTimestamp))
 	}

@@ -154,7 +154,7 @@ func (c *Compaction) collectView(ctx context.Context, t *task, view *lsm.View, s
 	return err
 }
 
-// startRun provides a writer, of a new file if the present one is large enough.
+// startRun provides a writer, of a new file if the current one is large enough.
 func (c *Compaction) startRun(ctx context.Context) (err error) {
 	directory := c.tree.Directory
 	if c.writer != nil && c.writer.Ended.Total.ByteCount >= min(directory.Options.PartitionBytes/4, maxSharedFileBytes) {
@@ -215,7 +215,7 @@ func (c *Compaction) Install(commit lsm.Commit) error {
 }
 
 // applyTask returns what replaces p, which has the task's inputs, its outputs and the
-// runs that were flushed meanwhile.
+// runs that were flushed concurrently.
 func (c *Compaction) applyTask(t task, p lsm.Partition) (parts lsm.Partitions, err error) {
 	p.Runs = slices.DeleteFunc(slices.Clone(p.Runs), func(run *table.Run) bool { return slices.Contains(t.inputs, run) })
 	if t.estimate != nil || c.pruner != nil {

@@ -127,7 +127,7 @@ func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, 
 			return nil, err
 		}
 	}
-	// Each span stands for the same number of bytes, so its counts are divided by its size.
+	// Each span represents the same number of bytes, so its counts are divided by its size.
 	var total, kept kv.Usage
 	var spanCount, droppedBytes, keyCount, droppedKeyCount float64
 	for index, span := range spans {

@@ -95,7 +95,7 @@ func TestPartitionsThatShrinkAreJoined(t *testing.T) {
 	require.Len(t, f.ListFiles(), 1)
 }
 
-func TestPartitionOfOneRowIsNotInspectedForEver(t *testing.T) {
+func TestPartitionOfOneRowIsNotInspectedRepeatedly(t *testing.T) {
 	t.Parallel()
 	f := lsmtest.OpenFixture(t, vfs.NewMem())
 	f.Directory.Options.PartitionBytes = 100

@@ -12,7 +12,7 @@ import (
 const entriesPerSearch = 32
 
 // maxInlineIndexLength is the longest run that a read indexes itself, in a fraction of a
-// millisecond. The longest runs take tens of milliseconds, while reads go on searching.
+// millisecond. The longest runs take tens of milliseconds, while reads continue to search.
 const maxInlineIndexLength = 4096
 
 // groupIndex is a hash table from each group of a memory run to its entries. Only

@@ -54,7 +54,7 @@ func (c *blockCache) copyPayload(address blockAddress, buffer *[]byte) bool {
 	return true
 }
 
-// addPayload replaces the slot's block, unless that has had several hits. Each refusal
+// addPayload replaces the slot's block, unless that has had several hits. Each rejection
 // halves them.
 func (c *blockCache) addPayload(address blockAddress, payload []byte) {
 	if len(payload) > c.slotBytes {

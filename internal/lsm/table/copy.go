@@ -17,7 +17,7 @@ import (
 )
 
 // ErrIncompleteTransfer is wrapped by the error for a run whose file has not been received,
-// or not been proved equal to the sender's.
+// or not been verified against the sender's.
 var ErrIncompleteTransfer = errors.New("transfer is incomplete")
 
 // recordDirectorySuffix and Options.Path form the directory with a record for each Copy:
@@ -95,7 +95,7 @@ func (d *Directory) CreateCopy(ctx context.Context, origin Origin, header FileHe
 	if err = errors.Join(err, output.SyncData(), output.Close(), d.recordHandle.Sync()); err != nil {
 		return nil, err
 	}
-	if c.writer.write(nil); c.writer.err == nil {
+	if c.writer.writeBytes(nil); c.writer.err == nil {
 		c.writer.err = d.handle.Sync()
 	}
 	return c, c.writer.err
@@ -240,7 +240,7 @@ func (c *Copy) AppendSections(data []byte) error {
 			c.sectionHash.Reset()
 		}
 	}
-	if c.writer.write(data); c.writer.err == nil {
+	if c.writer.writeBytes(data); c.writer.err == nil {
 		c.SectionCount = sectionCount
 		c.digest.Write(sectionDigests)
 	}

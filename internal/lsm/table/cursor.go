@@ -12,7 +12,7 @@ import (
 const maxPooledBytes = 1 << 20
 
 // readBuffers are a cursor's memory. A cursor takes them at its first read, which
-// a Bloom filter spares most cursors.
+// a Bloom filter avoids for most cursors.
 type readBuffers struct {
 	// window is a copy of the file from windowOffset on.
 	window       []byte

@@ -134,7 +134,7 @@ func (f *File) findSection(key []byte) int {
 }
 
 func (f *File) getSectionIndex(s *Section) (*sectionIndex, error) {
-	if index := f.directory.cache.get(s); index != nil {
+	if index := f.directory.cache.findIndex(s); index != nil {
 		return index, nil
 	}
 	payload, err := f.readPlainBlock(s.offset+int64(s.dataLength), s.indexLength)
@@ -142,7 +142,7 @@ func (f *File) getSectionIndex(s *Section) (*sectionIndex, error) {
 		return nil, err
 	}
 	index := newSectionIndex(payload)
-	f.directory.cache.add(s, index)
+	f.directory.cache.addIndex(s, index)
 	return index, nil
 }
 

@@ -85,7 +85,7 @@ func TestFinishedRunSurvivesPowerLossAndUnusedFileIsRemoved(t *testing.T) {
 	require.Equal(t, keys, actual)
 }
 
-func TestWriterRefusesKeysOutOfOrder(t *testing.T) {
+func TestWriterRejectsKeysOutOfOrder(t *testing.T) {
 	t.Parallel()
 	writer := lsmtest.OpenFixture(t, vfs.NewMem()).Directory.CreateFile(context.Background(), 0)
 	require.NoError(t, writer.Add([]byte("b/11"), nil))

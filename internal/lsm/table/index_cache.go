@@ -15,7 +15,7 @@ type indexCache struct {
 	sections  list.List
 }
 
-func (*indexCache) get(s *Section) *sectionIndex {
+func (*indexCache) findIndex(s *Section) *sectionIndex {
 	index := s.index.Load()
 	if index != nil && !s.isRecent.Load() {
 		s.isRecent.Store(true)
@@ -23,7 +23,7 @@ func (*indexCache) get(s *Section) *sectionIndex {
 	return index
 }
 
-func (c *indexCache) add(s *Section, index *sectionIndex) {
+func (c *indexCache) addIndex(s *Section, index *sectionIndex) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if s.cacheElement != nil {
@@ -31,19 +31,19 @@ func (c *indexCache) add(s *Section, index *sectionIndex) {
 	}
 	s.index.Store(index)
 	s.cacheElement = c.sections.PushBack(s)
-	// Readers mark sections again meanwhile, so the second chances are limited.
+	// Readers mark sections again concurrently, so the second chances are limited.
 	chanceCount := c.sections.Len()
 	for c.byteCount += index.byteCount; c.byteCount > c.capacityBytes; chanceCount-- {
 		if oldest := c.sections.Front().Value.(*Section); oldest.isRecent.Swap(false) && chanceCount > 0 {
 			c.sections.MoveToBack(oldest.cacheElement)
 		} else {
-			c.remove(oldest)
+			c.removeIndex(oldest)
 		}
 	}
 }
 
-// remove must be called with the mutex held.
-func (c *indexCache) remove(s *Section) {
+// removeIndex must be called with the mutex held.
+func (c *indexCache) removeIndex(s *Section) {
 	if s.cacheElement != nil {
 		c.sections.Remove(s.cacheElement)
 		s.cacheElement, c.byteCount = nil, c.byteCount-s.index.Swap(nil).byteCount
@@ -54,6 +54,6 @@ func (c *indexCache) removeFile(f *File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for index := range f.sections {
-		c.remove(&f.sections[index])
+		c.removeIndex(&f.sections[index])
 	}
 }

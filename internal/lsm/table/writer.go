@@ -129,12 +129,12 @@ func (w *Writer) endSection() {
 	ended := Section{separator: separator, dataLength: dataLength, indexLength: len(w.data) - dataLength, usage: w.usage, maxTimestamp: w.maxTimestamp}
 	w.fileIndex = ended.appendIndexEntry(w.fileIndex)
 	w.summary.Total = w.summary.Total.Add(w.usage)
-	w.write(w.data)
+	w.writeBytes(w.data)
 	w.data, w.ends, w.separators, w.groupHashes = w.data[:0], w.ends[:0], w.separators[:0], w.groupHashes[:0]
 	w.groupLength, w.usage, w.maxTimestamp = 0, kv.Usage{}, 0
 }
 
-func (w *Writer) write(data []byte) {
+func (w *Writer) writeBytes(data []byte) {
 	if w.err == nil {
 		w.err = cmp.Or(w.ctx.Err(), w.requestSpace(int64(len(data))))
 	}
@@ -190,7 +190,7 @@ func (w *Writer) Finish(lower, upper []byte) (Runs, error) {
 		return nil, nil
 	}
 	block := sealBlock(w.fileIndex, 0, encodingPlain)
-	if w.write(binary.LittleEndian.AppendUint32(block, uint32(len(block)))); w.err == nil {
+	if w.writeBytes(binary.LittleEndian.AppendUint32(block, uint32(len(block)))); w.err == nil {
 		w.err = errors.Join(w.output.SyncData(), w.output.Close(), w.directory.handle.Sync())
 		w.output = nil
 	}

@@ -215,7 +215,7 @@ func (r *Receiver) Finish(upper []byte) (lsm.Partitions, error) {
 	return partitions, nil
 }
 
-// Suspend ends the transfer of one sender. The copies of its files remain, for the next to prove.
+// Suspend ends the transfer of one sender. The copies of its files remain, for the next to verify.
 func (r *Receiver) Suspend() {
 	if r.open != nil && !r.open.SuspendWriting() {
 		r.removeCopy(r.open)

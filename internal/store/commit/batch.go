@@ -11,7 +11,7 @@ import (
 // changeSet has the changes that are proposed together. Its zero value is empty.
 type changeSet map[*Target][]*Change
 
-func (s *changeSet) add(target *Target, change *Change) {
+func (s *changeSet) addChange(target *Target, change *Change) {
 	if *s == nil {
 		*s = changeSet{}
 	}

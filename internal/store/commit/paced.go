@@ -17,7 +17,7 @@ func (p *Pipeline) proposeAtNextTick(target *Target, change *Change) {
 	if p.paced.changes == nil {
 		time.AfterFunc(p.GetSchedule().GetTickDelay(time.Now()), p.proposePacedChanges)
 	}
-	p.paced.changes.add(target, change)
+	p.paced.changes.addChange(target, change)
 }
 
 // proposePacedChanges replicates the changes of one tick. It reports their results

@@ -76,11 +76,11 @@ func (p *Pipeline) Submit(target *Target, change *Change, priority Priority) {
 	case priority == Paced:
 		p.proposeAtNextTick(target, change)
 	case priority == Deferred:
-		p.enqueue(target, change)
+		p.enqueueChange(target, change)
 	case change.countBytes() > maxSharedLockBytes:
 		p.ProposeAll(changeSet{target: {change}}.buildProposals(func(report func()) { report() }))
 	default:
-		p.enqueue(target, change)
+		p.enqueueChange(target, change)
 		p.Flush()
 	}
 }
@@ -98,10 +98,10 @@ func (p *Pipeline) SubmitAndWait(target *Target, change *Change, priority Priori
 	}
 }
 
-func (p *Pipeline) enqueue(target *Target, change *Change) {
+func (p *Pipeline) enqueueChange(target *Target, change *Change) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.queued.add(target, change)
+	p.queued.addChange(target, change)
 }
 
 // JoinEntry calls onDone once the next entry of target is applied. If none is queued, it

@@ -8,8 +8,8 @@ import (
 	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
-// cellHash stands for a cell in a leader's memory. The seed is secret and new in
-// each process, so a collision is a 2^-64 accident, and its effect a needless
+// cellHash represents a cell in a leader's memory. The seed is secret and new in
+// each process, so a collision is a 2^-64 accident, and its effect a unnecessary
 // conflict.
 type cellHash uint64
 
@@ -19,7 +19,7 @@ func hashCell(row, column []byte) cellHash {
 	return cellHash(maphash.Bytes(cellSeed, row) + 0x9e3779b97f4a7c15*maphash.Bytes(cellSeed, column))
 }
 
-// asReadLock returns the entry of the history that stands for the cell's read locks.
+// asReadLock returns the entry of the commit cache that represents the cell's read locks.
 func (c cellHash) asReadLock() cellHash { return ^c }
 
 // lockedCells has the cells that a lock holds exclusively, and those that it shares

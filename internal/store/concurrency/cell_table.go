@@ -1,6 +1,8 @@
 package concurrency
 
-import "math/bits"
+import (
+	"math/bits"
+)
 
 // cellTable maps cells to values that are not zero. It is a hash table with linear
 // probing. A lock of many cells misses the processor's cache once for each; these
@@ -38,7 +40,7 @@ func (t *cellTable[V]) get(cell cellHash) (value V) {
 	return t.slots[t.find(cell)].value
 }
 
-// reserve makes room for count cells in all.
+// reserve allocates space for count cells in all.
 func (t *cellTable[V]) reserve(count int) {
 	if count == 0 || 2*count < len(t.slots) {
 		return

@@ -18,7 +18,7 @@ const versionNumberLength = 8
 // newer than that of its cell:
 //
 //  1. It locks the cells that are free, in the manager's memory only.
-//  2. It compares their values, and meanwhile gets its commit timestamp.
+//  2. It compares their values, and concurrently gets its commit timestamp.
 //  3. It unlocks the cells whose values stay, and proposes the others.
 //
 // The timestamp follows the lock, so a reader or a stable timestamp that has missed the
@@ -76,7 +76,7 @@ func (w *ConditionalWrite) getHeaderLength() int {
 // Advance implements Operation.
 func (w *ConditionalWrite) Advance(m *Manager, inputs Inputs) Step {
 	if w.admitted == nil {
-		return w.admit(m, inputs)
+		return w.lockFreeRows(m, inputs)
 	}
 	if w.newer != w.admitted {
 		w.admitted.remainder = w.newer
@@ -97,8 +97,8 @@ func (w *ConditionalWrite) Abort(m *Manager) {
 	}
 }
 
-// admit locks the rows that are free. It waits only if there are none.
-func (w *ConditionalWrite) admit(m *Manager, inputs Inputs) Step {
+// lockFreeRows locks the rows that are free. It waits only if there are none.
+func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 	var awaited *Lock
 	cells := w.requested.writtenCells
 	w.admittedIndexes = make([]int, 0, len(cells))
@@ -197,14 +197,14 @@ func selectRows(lock *Lock, indexes []int) *Lock {
 }
 
 // ApplyWrite reports that the log has applied the entry of write, and unlocks its cells.
-// Unless isRefused is set, its versions must be readable already.
+// Unless isRejected is set, its versions must be readable already.
 //
 // A write whose entry is not applied here keeps its lock for the life of the manager: the
 // next leader may commit the entry, so no reader and no stable timestamp may pass it.
-func (m *Manager) ApplyWrite(write *Write, isRefused bool, now time.Time) {
+func (m *Manager) ApplyWrite(write *Write, isRejected bool, now time.Time) {
 	m.admitRetries(write.lock, now)
-	if m.locks.remove(write.lock); !isRefused {
+	if m.locks.remove(write.lock); !isRejected {
 		m.recordCommit(write.Command.CommitTimestamp, write.lock.lockedCells)
-		m.history.record(write.Command.CommitTimestamp, hashOutcome(write.Command.CommitTimestamp))
+		m.recentCommits.recordCells(write.Command.CommitTimestamp, hashOutcome(write.Command.CommitTimestamp))
 	}
 }

@@ -15,9 +15,9 @@ type decide struct {
 	request *pb.DecideRequest
 }
 
-// NewDecide returns the operation that carries out request at a transaction's primary
+// NewDecide returns the operation that executes request at a transaction's primary
 // row. Only a final outcome is ever acted on, and each comes from the log, so a deposed
-// leader can at worst answer that the transaction is undecided.
+// leader can at worst respond that the transaction is undecided.
 func NewDecide(primaryRow []byte, request *pb.DecideRequest) Operation {
 	return &decide{primaryAccess: primaryAccess{primaryRow: primaryRow, startTimestamp: request.StartTimestamp, commitTimestamp: request.CommitTimestamp}, request: request}
 }
@@ -56,7 +56,7 @@ func (d *decide) evaluate(m *Manager, inputs Inputs) Step {
 	case action == pb.DecideRequest_CHECK_OVERDUE && inputs.Now.Before(m.earlyExpiries[d.startTimestamp]):
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
 	case action == pb.DecideRequest_COMMIT || action == pb.DecideRequest_ROLL_BACK || action == pb.DecideRequest_CHECK_OVERDUE:
-		// A rollback is recorded even without a lock, to refuse one that is on its way.
+		// A rollback is recorded even without a lock, to reject one that is on its way.
 		return d.proposeOutcome(m, 0, inputs.Now)
 	default:
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}

@@ -121,7 +121,7 @@ func (f *fixture) resolve(startTimestamp uint64, start, end string, commitTimest
 	return &request{fixture: f, operation: NewResolve([]byte(start), []byte(end), &pb.ResolveRequest{StartTimestamp: startTimestamp, CommitTimestamp: commitTimestamp})}
 }
 
-// expectSteps advances the operation once for each description, and carries out reads.
+// expectSteps advances the operation once for each description, and executes reads.
 func (r *request) expectSteps(descriptions ...string) *request {
 	r.t.Helper()
 	for _, expected := range descriptions {

@@ -31,8 +31,8 @@ import (
 // proposal is lost only together with those, so the manager may count on changes that
 // are not applied yet. It is not safe for concurrent use.
 type Manager struct {
-	locks   lockIndex
-	history commitHistory
+	locks         lockIndex
+	recentCommits commitCache
 	// latches has an entry for each primary row with an operation in progress, by start
 	// timestamp. The channel is nil until a second operation waits.
 	latches     map[uint64]chan struct{}
@@ -51,7 +51,7 @@ type Manager struct {
 func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Manager {
 	m := &Manager{
 		locks:                newLockIndex(),
-		history:              commitHistory{lowWaterMark: state.MaxTimestamp},
+		recentCommits:        commitCache{lowWaterMark: state.MaxTimestamp},
 		latches:              map[uint64]chan struct{}{},
 		earlyExpiries:        map[uint64]time.Time{},
 		retryQueues:          map[cellHash]*retryQueue{},
@@ -98,7 +98,7 @@ func (m *Manager) ApplyRelease(command *pb.ReleaseCommand, releases []mvcc.Relea
 		}
 	}
 	if command.IsDecision {
-		m.history.record(max(command.StartTimestamp, command.CommitTimestamp), hashOutcome(command.StartTimestamp))
+		m.recentCommits.recordCells(max(command.StartTimestamp, command.CommitTimestamp), hashOutcome(command.StartTimestamp))
 	}
 }
 
@@ -108,10 +108,10 @@ func (m *Manager) recordCommit(timestamp uint64, cells lockedCells) {
 	if invariants.Enabled && len(cells.writtenCells) > 0 {
 		invariants.Check(timestamp > m.timestamps.Stable, "commit timestamp %d is not above the stable timestamp %d", timestamp, m.timestamps.Stable)
 	}
-	m.history.record(timestamp, cells.writtenCells...)
+	m.recentCommits.recordCells(timestamp, cells.writtenCells...)
 	m.timestamps.Confirmed = max(m.timestamps.Confirmed, timestamp)
 	if len(cells.readCells) > 0 {
-		m.history.recordReadLocks(timestamp, cells.readCells)
+		m.recentCommits.recordReadLocks(timestamp, cells.readCells)
 		m.maxReadLockTimestamp = max(m.maxReadLockTimestamp, timestamp)
 	}
 }
@@ -127,9 +127,9 @@ func (m *Manager) CountLockedRows() (rowCount int) {
 	return rowCount
 }
 
-// ForgetOldCommits bounds the age of the history and of the keep-alives without a lock. It
+// ExpireOldCommits bounds the age of the commit cache and of the keep-alives without a lock. It
 // is meant to be called about once a second.
-func (m *Manager) ForgetOldCommits(now time.Time) {
-	m.history.rotateIfOld(now)
+func (m *Manager) ExpireOldCommits(now time.Time) {
+	m.recentCommits.rotateIfOld(now)
 	maps.DeleteFunc(m.earlyExpiries, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
 }

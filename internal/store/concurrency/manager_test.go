@@ -50,7 +50,7 @@ func TestKeepAliveBeforePrimaryLockDelaysRollbackByOneTTL(t *testing.T) {
 	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("reply UNDECIDED")
 	f.Now = f.Now.Add(timing.LockTTL + 1)
 	f.decide(10, "a", pb.DecideRequest_CHECK_OVERDUE).expectSteps("roll back").applyChange()
-	f.ForgetOldCommits(f.Now)
+	f.ExpireOldCommits(f.Now)
 	require.Empty(t, f.earlyExpiries)
 }
 
@@ -101,7 +101,7 @@ func TestFailedOperationsHoldNothing(t *testing.T) {
 	f.changeLeader()
 	f.prewrite(10, "a", "=a").expectSteps("read", "read").operation.Abort(f.Manager)
 	f.commit(11, "a", 20).expectSteps("read").operation.Abort(f.Manager)
-	f.FinishChange(f.prewrite(101, "a", "=a").expectSteps("lock a-a").step.Change, errors.New("refused"))
+	f.FinishChange(f.prewrite(101, "a", "=a").expectSteps("lock a-a").step.Change, errors.New("rejected"))
 	require.Zero(t, f.CountLockedRows())
 	require.Empty(t, f.latches)
 }

@@ -31,22 +31,22 @@ type Inputs struct {
 type Action int
 
 const (
-	// ActionReply answers the request with Err, or else with Outcome.
+	// ActionReply responds with Err, or else with Outcome.
 	ActionReply Action = iota
 	// ActionPropose replicates Change, passes the result to Manager.FinishChange, and then
-	// answers the request with that error, or else with Outcome.
+	// responds with that error, or else with Outcome.
 	ActionPropose
 	// ActionWait waits until Signal is closed.
 	ActionWait
 	// ActionRead calls Read with the committed versions of the rows [Start, End).
 	ActionRead
 	// ActionCheckHolder sends Manager.BuildCheck to the primary row of Holder, and applies
-	// a final outcome with NewResolve. It may give up at any point.
+	// a final outcome with NewResolve. It may abort at any point.
 	ActionCheckHolder
-	// ActionReadAndAllocate is ActionRead, and meanwhile sets *Timestamp to a timestamp
+	// ActionReadAndAllocate is ActionRead, and concurrently sets *Timestamp to a timestamp
 	// whose allocation begins after this step.
 	ActionReadAndAllocate
-	// ActionConfirm confirms the leadership, and then answers the request.
+	// ActionConfirm confirms the leadership, and then responds.
 	ActionConfirm
 )
 

@@ -66,16 +66,16 @@ func (p *prewrite) evaluate(m *Manager, inputs Inputs) Step {
 	case p.admitted != nil:
 		return Step{Action: ActionPropose, Change: Change{Lock: p.admitted}}
 	case !p.requested.IsPrimary():
-		return p.admit(m, inputs)
+		return p.acquireLock(m, inputs)
 	}
-	// An outcome record refuses a primary lock that comes late or twice.
+	// An outcome record rejects a primary lock that comes late or twice.
 	switch released := p.acquireLatch(m); {
 	case released != nil:
 		return newWaitStep(released)
 	case p.mustReadOutcome(m, inputs):
 		return p.newOutcomeRead()
 	case p.outcome == nil:
-		return p.admit(m, inputs)
+		return p.acquireLock(m, inputs)
 	case p.outcome.Outcome == pb.DecideResponse_COMMITTED:
 		return Step{Action: ActionReply}
 	default:
@@ -83,9 +83,9 @@ func (p *prewrite) evaluate(m *Manager, inputs Inputs) Step {
 	}
 }
 
-// admit adds the rows that the transaction does not hold yet to the index, unless they
+// acquireLock adds the rows that the transaction does not hold yet to the index, unless they
 // conflict with a commit or a lock.
-func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
+func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 	lock := p.requested
 	for _, own := range m.locks.byTransaction[p.startTimestamp] {
 		if !own.Overlaps(lock.FirstRow, rowcodec.GetSuccessor(lock.LastRow)) {
@@ -103,8 +103,8 @@ func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 	}
 	mayMeetReadLocks := m.maxReadLockTimestamp > p.startTimestamp
 	isCommitted := func(cell cellHash, isWrite bool) bool {
-		return m.history.findSince(cell, p.startTimestamp+1) != 0 ||
-			(isWrite && mayMeetReadLocks && m.history.findSince(cell.asReadLock(), p.startTimestamp+1) != 0)
+		return m.recentCommits.findSince(cell, p.startTimestamp+1) != 0 ||
+			(isWrite && mayMeetReadLocks && m.recentCommits.findSince(cell.asReadLock(), p.startTimestamp+1) != 0)
 	}
 	if slices.ContainsFunc(lock.writtenCells, func(cell cellHash) bool { return isCommitted(cell, true) }) ||
 		slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return isCommitted(cell, false) }) {
@@ -122,7 +122,7 @@ func (p *prewrite) admit(m *Manager, inputs Inputs) Step {
 	// locks on to this one.
 	lock.Bound = max(p.startTimestamp, m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(lock)
-	if p.admitted = lock; !m.history.isComplete(p.startTimestamp) {
+	if p.admitted = lock; !m.recentCommits.isComplete(p.startTimestamp) {
 		return p.newConflictRead(mayMeetReadLocks)
 	}
 	return Step{Action: ActionPropose, Change: Change{Lock: lock}}
@@ -144,7 +144,7 @@ func (p *prewrite) yieldToHolder(m *Manager, holder *Lock) Step {
 	}
 }
 
-// newConflictRead is for a transaction older than the history. Its lock is in the
+// newConflictRead is for a transaction older than the commit cache. Its lock is in the
 // index, so no commit to its cells can be in flight.
 func (p *prewrite) newConflictRead(mayMeetReadLocks bool) Step {
 	lock := p.admitted

@@ -32,7 +32,7 @@ func (p *primaryAccess) acquireLatch(m *Manager) <-chan struct{} {
 	return released
 }
 
-// releaseLatch also forgets the outcome, which may change from now on.
+// releaseLatch also clears the outcome, which may change from now on.
 func (p *primaryAccess) releaseLatch(m *Manager) {
 	if p.holdsLatch {
 		m.releaseLatch(p.startTimestamp)
@@ -48,10 +48,10 @@ func (m *Manager) releaseLatch(startTimestamp uint64) {
 }
 
 // mustReadOutcome reports whether the engine may have an outcome record that has not
-// been read. A record that a collection may drop counts as collected, so that the answer
+// been read. A record that a collection may drop counts as collected, so that the response
 // does not depend on which replica leads.
 func (p *primaryAccess) mustReadOutcome(m *Manager, inputs Inputs) bool {
-	isAbsent := m.history.isComplete(p.startTimestamp) && m.history.findSince(hashOutcome(p.startTimestamp), p.startTimestamp) == 0
+	isAbsent := m.recentCommits.isComplete(p.startTimestamp) && m.recentCommits.findSince(hashOutcome(p.startTimestamp), p.startTimestamp) == 0
 	return !p.hasReadOutcome && !isAbsent && (p.startTimestamp >= inputs.SafePoint || p.commitTimestamp > inputs.SafePoint)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // Read is a get or a scan of the rows [Start, End) above the stable timestamp. It must
-// wait for the locks that block it before it opens the engine. The other way round, a
+// wait for the locks that block it before it opens the engine. In the reverse order, a
 // commit could apply and unlock between the two.
 type Read struct {
 	Request    *pb.ReadRequest

@@ -1,7 +1,7 @@
 package concurrency
 
 // maxRefreshedTransactionCount bounds the work that follows each apply. With more
-// transactions in flight the stable timestamp waits for the next round, which also lets
+// transactions in flight the stable timestamp waits for the next update, which also lets
 // the readers of a hot counter share one sum.
 const maxRefreshedTransactionCount = 64
 

@@ -15,7 +15,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// startBackfill continues each backfill whose queue has room. The caller has locked the indexes.
+// startBackfill continues each backfill whose queue has capacity. The caller has locked the indexes.
 func (d *Dispatcher) startBackfill(l *leader.Leader, queues *notification.Queues) {
 	if steps := queues.PlanBackfills(); len(steps) > 0 && d.Admission.IsAdmitting(admission.Bulk) {
 		l.RecordRequest()
@@ -29,13 +29,13 @@ func (d *Dispatcher) startBackfill(l *leader.Leader, queues *notification.Queues
 
 // backfillRows notifies the next rows that have the observed cell. A lock that was
 // released before the column was registered is in the engine, and any other notifies
-// by itself. After a failure, the next maintenance round starts at the same row.
+// by itself. After a failure, the next maintenance pass starts at the same row.
 func (d *Dispatcher) backfillRows(l *leader.Leader, step notification.BackfillStep) {
 	column := step.Column
 	command := &pb.BackfillCommand{Column: column}
 	if start, end := registration.GetBackfillSpan(l.Shard, column.TablePrefix, column.BackfillRow); bytes.Compare(start, end) < 0 {
 		var cells []*pb.Cell
-		// The store has learned of its history with the timestamp of its first stable round.
+		// The store has learned of its timeline's start with its first stable timestamp.
 		scannedColumn, minStableTimestamp, maxChangeTimestamp := column.Column, uint64(1), uint64(math.MaxUint64)
 		if len(column.BackfillColumn) > 0 {
 			// A cell in BackfillColumn does not notify by itself, and its transaction's notification

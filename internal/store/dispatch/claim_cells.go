@@ -17,7 +17,7 @@ import (
 const (
 	// claimBytesPerRow bounds the cells of a claim by the rows that its worker asked for.
 	claimBytesPerRow = 16 << 10
-	// maxClaimCellBytes leaves room in the message for the rows themselves.
+	// maxClaimCellBytes leaves space in the message for the rows themselves.
 	maxClaimCellBytes = rpc.MaxItemBytes / 4
 	// rowsPerClaimRead is the unit in which a claim's cells are read in parallel.
 	rowsPerClaimRead = leader.MaxResponseBytes / claimBytesPerRow
@@ -48,7 +48,7 @@ func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest)
 }
 
 // readCells adds their cells to rows, which are sorted. It leaves out those that it
-// cannot read at once, since the worker can read them itself.
+// cannot read immediately, since the worker can read them itself.
 func (d *Dispatcher) readCells(c leader.Call, request *pb.ClaimRequest, rows []*pb.NotifiedRow) {
 	var reads sync.WaitGroup
 	defer reads.Wait()

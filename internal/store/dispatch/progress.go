@@ -7,7 +7,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// GetProgress returns values that stay true for ever, even if this leader has
+// GetProgress returns values that stay true permanently, even if this leader has
 // been deposed.
 func GetProgress(l *leader.Leader, c leader.Call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
 	indexes := l.LockIndexes()

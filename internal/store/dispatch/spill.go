@@ -18,7 +18,7 @@ func startSpills(l *leader.Leader, queues *notification.Queues) {
 		l.RecordRequest()
 		l.StartJob(leader.JobSpill, func() {
 			for _, step := range steps {
-				// After a failure, the next maintenance round plans the step again.
+				// After a failure, the next maintenance pass plans the step again.
 				_ = runSpillStep(l, step)
 			}
 		})

@@ -38,8 +38,8 @@ const (
 // descriptions has the key of each event in heartbeats, which also names its metric.
 var descriptions = [kindCount]struct{ name, help string }{
 	Commit:             {pb.EventCommits, "Transactions committed at their primary row."},
-	Conflict:           {pb.EventConflicts, "Prewrites refused for a write conflict."},
-	Overload:           {"overload_refusals", "Prewrites refused for a full backlog, full disks or lagging compactions."},
+	Conflict:           {pb.EventConflicts, "Prewrites rejected for a write conflict."},
+	Overload:           {"overload_refusals", "Prewrites rejected for a full backlog, full disks or lagging compactions."},
 	LockWait:           {"read_lock_waits", "Times that a read waited for a lock."},
 	RollForward:        {"resolver_roll_forwards", "Locks that a resolver committed in place of their owner."},
 	RollBack:           {"resolver_rollbacks", "Transactions that a resolver rolled back in place of their owner."},

@@ -15,7 +15,7 @@ import (
 // keeps freshness under 2 s on the longest schedule.
 const bulkQueueDelay = 500 * time.Millisecond
 
-// admitBulkWrite waits for room in the window of each observer that throttles writes to
+// admitBulkWrite waits for capacity in the window of each observer that throttles writes to
 // rows. The caller does not hold the mutex.
 func (l *Leader) admitBulkWrite(deadline time.Time, rows rowcodec.Batch, rowCount int) error {
 	schedule := l.set.Router.GetSchedule()

@@ -33,7 +33,7 @@ func (l *Leader) newConditionalWrite(c *Call, request *pb.ConditionalWriteReques
 // delayed link none would end. The stream's keep-alives cover the wait.
 const allocationTimeout = 6 * time.Second
 
-// readAndAllocate carries out concurrency.ActionReadAndAllocate. The router sends the
+// readAndAllocate executes concurrency.ActionReadAndAllocate. The router sends the
 // oracle one request for all concurrent writes.
 func (l *Leader) readAndAllocate(c Call, step concurrency.Step) error {
 	// A restore that closes the shard from now on waits for the write's lock.

@@ -12,7 +12,7 @@ import (
 
 // GapProbeLag is how far below the stable timestamp a probe reads: 300 ms. A gap serves no
 // scan below its newest deletion, and a scan of several shards has the stable timestamp of
-// the first, which may be a round or two older.
+// the first, which may be an update or two older.
 const GapProbeLag = 300 << pb.TimestampCounterBits
 
 // saveGaps replicates the gaps that would take a later leader long to find again.

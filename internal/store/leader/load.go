@@ -51,8 +51,8 @@ func newLoadMeter() loadMeter {
 	return loadMeter{windowStart: now, generationStart: now}
 }
 
-// record counts load. getRow returns the row to which the unit at index is due.
-func (m *loadMeter) record(load int, getRow func(index int) []byte) {
+// recordLoad counts load. getRow returns the row to which the unit at index is due.
+func (m *loadMeter) recordLoad(load int, getRow func(index int) []byte) {
 	m.windowLoad += load
 	for ; m.loadUntilSample < load; m.loadUntilSample += 1 + rand.N(2*loadSampleInterval-1) {
 		m.addSample(bytes.Clone(getRow(m.loadUntilSample)))
@@ -70,7 +70,7 @@ func (m *loadMeter) startGeneration() {
 	m.olderSamples, m.samples, m.generationStart = m.samples, nil, m.windowStart
 }
 
-func (m *loadMeter) update(now time.Time) {
+func (m *loadMeter) updateRate(now time.Time) {
 	elapsed := now.Sub(m.windowStart)
 	if elapsed < loadWindow/2 || !now.Truncate(loadWindow).After(m.windowStart) {
 		return

@@ -17,9 +17,9 @@ func TestLoadSamplesFollowTheLoadAndOutlastAPause(t *testing.T) {
 	// runLoad spreads rowsPerSecond over the 1,000 rows from firstRow on, for a minute.
 	runLoad := func(rowsPerSecond, firstRow int) {
 		for range 60 {
-			meter.record(rowsPerSecond, func(index int) []byte { return fmt.Appendf(nil, "%05d", firstRow+index%1000) })
+			meter.recordLoad(rowsPerSecond, func(index int) []byte { return fmt.Appendf(nil, "%05d", firstRow+index%1000) })
 			now = now.Add(time.Second)
-			meter.update(now)
+			meter.updateRate(now)
 		}
 		require.InDelta(t, rowsPerSecond, meter.rowsPerSecond, 0)
 	}

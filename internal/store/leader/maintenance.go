@@ -80,11 +80,11 @@ func (l *Leader) runMaintenance(now time.Time) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.indexes.Locks.ForgetOldCommits(now)
+	l.indexes.Locks.ExpireOldCommits(now)
 	l.sweepLocks(now)
 	l.reads.mutex.Lock()
 	defer l.reads.mutex.Unlock()
-	l.reads.load.update(now)
+	l.reads.load.updateRate(now)
 	// A rollup only makes reads faster, and so gets none of the space for deletions.
 	if len(l.reads.rollups) > 0 && l.reads.stableTimestamp != 0 && l.set.Admission.IsAdmitting(admission.Indexing) {
 		l.StartJob(jobRollUp, l.writeRollups)

@@ -58,7 +58,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	}
 	l.reads.mutex.Lock()
 	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp
-	l.reads.load.record(requestLoad+len(request.Keys), func(index int) []byte {
+	l.reads.load.recordLoad(requestLoad+len(request.Keys), func(index int) []byte {
 		if len(request.Keys) == 0 {
 			return c.Start
 		}
@@ -121,7 +121,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	return response, err
 }
 
-// validateRead refuses a read that the shard would answer wrongly or only in part.
+// validateRead rejects a read that the shard would serve wrongly or only in part.
 func validateRead(c Call, request *pb.ReadRequest) error {
 	keys := request.Keys
 	switch {

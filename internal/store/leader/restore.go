@@ -11,7 +11,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// admitDuringRestore refuses every request but those that are known not to depend on partly
+// admitDuringRestore rejects every request but those that are known not to depend on partly
 // restored rows or registrations.
 func admitDuringRestore(c Call, state *pb.ShardState) error {
 	if !replica.IsRestoring(state) {
@@ -21,7 +21,7 @@ func admitDuringRestore(c Call, state *pb.ShardState) error {
 	case *pb.Request_Occupancy, *pb.Request_Restore, *pb.Request_Import:
 		return nil
 	case *pb.Request_Split, *pb.Request_Merge, *pb.Request_Move, *pb.Request_AwaitMoves, *pb.Request_TransferLeader, *pb.Request_Sample, *pb.Request_SafePoint:
-		// Placement goes on. A pending split sends an empty SafePoint request.
+		// Placement continues. A pending split sends an empty SafePoint request.
 		return nil
 	case *pb.Request_FinishClaim, *pb.Request_AwaitRetry, *pb.Request_Inspect, *pb.Request_StartChecksum:
 		// These end earlier work, or describe the replica as it is.
@@ -38,7 +38,7 @@ func admitDuringRestore(c Call, state *pb.ShardState) error {
 	return replica.CheckNotRestoring(state)
 }
 
-// CheckOccupancy returns the restore state and a row with data. In a closed shard the answer is final.
+// CheckOccupancy returns the restore state and a row with data. In a closed shard the result is final.
 func (l *Leader) CheckOccupancy(c Call, request *pb.OccupancyRequest) (*pb.OccupancyResponse, error) {
 	if err := l.ConfirmLeadership(); err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ type Set struct {
 	leaderList atomic.Pointer[leaderList]
 	// activePassesLeft is the greatest of the leaders' counts.
 	activePassesLeft atomic.Int32
-	// hasClaimStartedUpdate makes the next periodic update of the stable timestamps needless.
+	// hasClaimStartedUpdate makes the next periodic update of the stable timestamps unnecessary.
 	hasClaimStartedUpdate atomic.Bool
 }
 

@@ -25,7 +25,7 @@ func (s *Set) RunStableUpdates() {
 		if len(leaders) == 0 {
 			continue
 		}
-		// If the coordinators go on refusing the store, its heartbeat stops it.
+		// If the coordinators keep rejecting the store, its heartbeat stops it.
 		if timestamp, err := s.Router.AllocateTimestamp(s.ctx); err == nil {
 			s.startStableUpdate(leaders, timestamp)
 		}

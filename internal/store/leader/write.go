@@ -85,7 +85,7 @@ func recordWriteEvent(counters *events.Counters, request *pb.Request, last concu
 	}
 }
 
-// runOperation carries out the steps of operation. onDone, which must not block, gets the
+// runOperation executes the steps of operation. onDone, which must not block, gets the
 // last one, with any error in its Err. An inline call moves to a goroutine of its own at
 // its first step that can block.
 func (l *Leader) runOperation(c Call, operation concurrency.Operation, onDone func(last concurrency.Step)) {
@@ -123,7 +123,7 @@ func (l *Leader) continueInBackground(c Call, operation concurrency.Operation, s
 	})
 }
 
-// runStep carries out a step that can block. If that fails, it ends the operation.
+// runStep executes a step that can block. If that fails, it ends the operation.
 func (l *Leader) runStep(c Call, operation concurrency.Operation, step concurrency.Step, onDone func(concurrency.Step)) (mayAdvance bool) {
 	switch step.Action {
 	case concurrency.ActionWait:

@@ -13,7 +13,7 @@ import (
 )
 
 // applier applies a run of entries to a replica. Its results depend only on the
-// entries and the replicated state, so all replicas give the same answers.
+// entries and the replicated state, so all replicas give the same results.
 type applier struct {
 	*Replica
 	// state has not been published yet.
@@ -37,7 +37,7 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 	defer r.applyMutex.Unlock()
 	r.Storage.Tree.ExpectReads(r.IsLeader())
 	a, previous := &applier{Replica: r}, r.GetState()
-	a.begin()
+	a.copyState()
 	for index := range entries {
 		entry := &entries[index]
 		a.previousPosition, a.previousChecksum = multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
@@ -53,7 +53,7 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 			return err
 		}
 	}
-	a.publish()
+	a.publishState()
 	if invariants.Enabled {
 		checkTransition(previous, a.state, a.writer.Locks)
 	}
@@ -64,8 +64,8 @@ func setPosition(state *pb.ShardState, position raftlog.Position, checksum uint6
 	state.AppliedTerm, state.AppliedIndex, state.AppliedChecksum = position.Term, position.Index, checksum
 }
 
-// begin copies the state shallowly: a field that changes is replaced, not modified.
-func (a *applier) begin() {
+// copyState copies the state shallowly: a field that changes is replaced, not modified.
+func (a *applier) copyState() {
 	old := a.GetState()
 	a.state = &pb.ShardState{
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
@@ -75,8 +75,8 @@ func (a *applier) begin() {
 	}
 }
 
-// publish makes the writes so far readable, together with the state.
-func (a *applier) publish() {
+// publishState makes the writes so far readable, together with the state.
+func (a *applier) publishState() {
 	a.Storage.Tree.Publish()
 	if a.hasFinishedRestore {
 		// The imported keys may be below the stable timestamp. A scan in the new generation
@@ -162,8 +162,8 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	case *pb.Command_Import:
 		entry.Result = a.applyImport(effect.Import)
 	case *pb.Command_Checksum:
-		a.publish()
-		a.begin()
+		a.publishState()
+		a.copyState()
 		if entry.IsFirstApplication {
 			a.startChecksum(effect.Checksum.ChecksumId)
 		}
@@ -200,13 +200,13 @@ func (a *applier) changeEpoch(change func(wasLeader bool) error) error {
 	a.StepDown()
 	// Rows that leave the shard may lose their deletions with a quorum, and return in a merge.
 	a.state.Gaps = mvcc.ClipGaps(a.state)
-	a.publish()
+	a.publishState()
 	if change != nil {
 		if err := change(l != nil); err != nil {
 			return err
 		}
 	}
-	a.begin()
+	a.copyState()
 	if l == nil {
 		return nil
 	}

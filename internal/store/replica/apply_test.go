@@ -9,7 +9,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// A field that applier.begin omits would be reset by every run of entries.
+// A field that applier.copyState omits would be reset by every run of entries.
 func TestApplierStartsFromEveryFieldOfTheState(t *testing.T) {
 	fields := new(pb.ShardState).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
@@ -27,7 +27,7 @@ func TestApplierStartsFromEveryFieldOfTheState(t *testing.T) {
 
 		a := &applier{Replica: &Replica{}}
 		a.Replica.state.Store(state)
-		a.begin()
-		require.True(t, state.EqualVT(a.state), "begin does not copy %s", field.Name())
+		a.copyState()
+		require.True(t, state.EqualVT(a.state), "copyState does not copy %s", field.Name())
 	}
 }

@@ -41,9 +41,9 @@ func (r *Replica) WriteCheckpoint() error {
 func (a *applier) changeRange(change func() error) error {
 	position, checksum := multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
 	setPosition(a.state, a.previousPosition, a.previousChecksum)
-	a.publish()
+	a.publishState()
 	c := a.freezeCheckpoint(a.state)
-	a.begin()
+	a.copyState()
 	setPosition(a.state, position, checksum)
 
 	flushed := make(chan error, 1)

@@ -75,5 +75,5 @@ func (s *Set) WaitForChecksum(ctx context.Context, request *pb.ChecksumCommand) 
 	case <-time.After(checksumStartTimeout):
 	case <-ctx.Done():
 	}
-	return nil, 0, pb.NewFailure(pb.Failure_INVALID, "replica has not applied the checksum command")
+	return nil, 0, pb.NewFailure(pb.Failure_INVALID, "replica has not applied the checksum command %d within %s", request.ChecksumId, checksumStartTimeout)
 }

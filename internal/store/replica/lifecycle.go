@@ -139,7 +139,7 @@ func (s *Set) startReplica(shardID uint64, campaignsImmediately bool) error {
 	return nil
 }
 
-// indexReplica makes the replica the one that is found for its present range.
+// indexReplica makes the replica the one that is found for its current range.
 func (s *Set) indexReplica(r *Replica) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -156,7 +156,7 @@ func (s *Set) stopReplica(r *Replica) {
 	s.replicas.Delete(r.GetShard())
 }
 
-// recordTombstone bars the replicas up to replicaID from returning. removal, which
+// recordTombstone prevents the replicas up to replicaID from returning. removal, which
 // may be nil, is a committed membership that has none of this store's replicas up to
 // replicaID. It returns the record that must be stored. The replica's log must still exist.
 func (s *Set) recordTombstone(shardID, replicaID uint64, removal *pb.Membership) *pb.Tombstone {
@@ -187,7 +187,7 @@ func (s *Set) removeLogs(ids ...raftlog.ID) error {
 }
 
 // DestroyReplica deletes a replica and its data, unless it has already stopped
-// or isAllowed, which runs under the lifecycle lock, refuses. The tombstone is
+// or isAllowed, which runs under the lifecycle lock, rejects. The tombstone is
 // zero for a replica that should be rebuilt from a snapshot.
 func (s *Set) DestroyReplica(r *Replica, tombstone uint64, removal *pb.Membership, isAllowed func() bool) {
 	s.destroyReplicaAndLog(r, tombstone, removal, isAllowed, s.host.RemoveLog)

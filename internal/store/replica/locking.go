@@ -16,7 +16,7 @@ func (a *applier) applyLocking(command *pb.LockCommand, proposed *commit.Propose
 		a.applyRelease(release)
 	}
 	for _, maintenance := range command.Maintenance {
-		// Only rollups can be refused, and the next long sum asks for them again.
+		// Only rollups can be rejected, and the next long sum asks for them again.
 		_ = a.applyMaintenance(maintenance)
 	}
 	a.applyWrites(command.Writes, proposed)
@@ -91,7 +91,7 @@ func (a *applier) applyRelease(command *pb.ReleaseCommand) {
 	})
 }
 
-// checkNewLock refuses a lock below the fence, or during a restore.
+// checkNewLock rejects a lock below the fence, or during a restore.
 func checkNewLock(state *pb.ShardState, startTimestamp uint64) error {
 	if startTimestamp < state.Fence {
 		return pb.NewFailure(pb.Failure_TOO_OLD, "transaction started at %d, below the garbage collection fence %d", startTimestamp, state.Fence)

@@ -44,7 +44,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 		return a.changeEpoch(nil)
 	case step == pb.MergeCommand_UNFREEZE:
 		// If the freeze has not arrived, the new epoch makes sure that it never does.
-		// A shard that is itself absorbing another refuses it now, and has a new
+		// A shard that is itself the target of a merge rejects it now, and has a new
 		// epoch when it is done.
 		if state.Freeze.GetLeft().EqualVT(intent.Left) || (!a.isMerging() && state.Shard.Id == intent.Right.Id && state.Shard.Epoch == intent.Right.Epoch) {
 			state.Freeze = nil
@@ -57,7 +57,7 @@ func (a *applier) applyMerge(command *pb.MergeCommand, entry *multiraft.Entry) e
 	return nil
 }
 
-// mergeRightShard takes over the rows of the frozen right replica. The caller holds
+// mergeRightShard adds the rows of the frozen right replica. The caller holds
 // the lifecycle lock.
 func (a *applier) mergeRightShard(command *pb.MergeCommand) error {
 	s, intent := a.set, command.Intent

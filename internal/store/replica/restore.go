@@ -55,7 +55,7 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 		a.setRegistrations(finishImport(a.state, step.ObservedColumns))
 		a.dropImportedUnregisteredNotifications()
 	default:
-		return a.newRestoreRefusal(step.BackupId)
+		return a.newRestoreFailure(step.BackupId)
 	}
 	return nil
 }
@@ -82,7 +82,7 @@ func finishImport(state *pb.ShardState, observedColumns []*pb.ObservedColumn) re
 	return registration.RestoreRegistrations(state, observedColumns, timestamp)
 }
 
-func (a *applier) newRestoreRefusal(backupID string) error {
+func (a *applier) newRestoreFailure(backupID string) error {
 	return pb.NewFailure(pb.Failure_INVALID, "shard %d is not restoring backup %q", a.ID.Group, backupID)
 }
 
@@ -90,7 +90,7 @@ func (a *applier) newRestoreRefusal(backupID string) error {
 func (a *applier) applyImport(command *pb.ImportCommand) error {
 	restore := a.state.Restore
 	if restore.GetPhase() == pb.RestoreState_CLOSED || restore.BackupId != command.BackupId {
-		return a.newRestoreRefusal(command.BackupId)
+		return a.newRestoreFailure(command.BackupId)
 	}
 	if restore.Phase == pb.RestoreState_IMPORTING {
 		notifications := a.writer.Import(command.Chunk, restore.Timestamp)
@@ -101,7 +101,7 @@ func (a *applier) applyImport(command *pb.ImportCommand) error {
 }
 
 // endSalvagedRestore opens a recovered copy that missed the end or the abort of a restore. No
-// step could open it later, because the recovery starts a new history. Package salvage refuses
+// step could open it later, because the recovery starts a new timeline. Package salvage rejects
 // a restore that is known to be incomplete.
 func endSalvagedRestore(state *pb.ShardState) {
 	if !IsRestoring(state) {

@@ -117,7 +117,7 @@ func (r *Resharder) abortAbandonedMerge(l *leader.Leader) {
 	})
 }
 
-// abortMerge stops at the first error; the next maintenance tick starts it again.
+// abortMerge stops at the first error; the next maintenance pass starts it again.
 func (r *Resharder) abortMerge(l *leader.Leader, intent *pb.MergeIntent) {
 	if proposeMergeStep(l, pb.MergeCommand_ABORT, intent) == nil && r.sendMergeStep(l.Context, l, pb.MergeCommand_UNFREEZE, intent) == nil {
 		_ = proposeMergeStep(l, pb.MergeCommand_FINISH_ABORT, intent)

@@ -15,7 +15,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// admissionTimeout lets the router pass over a coordinator that does not answer.
+// admissionTimeout lets the router skip an unresponsive coordinator.
 const admissionTimeout = timing.MoveAdmissionTimeout
 
 // MoveReplica takes one step of a move. The client repeats the request until it is done.

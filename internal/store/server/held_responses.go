@@ -12,7 +12,7 @@ import (
 )
 
 // A stream delivers in order, so on a slow link a large response would delay all later ones. A
-// client cannot know the size of a read beforehand. So the store holds a large result and answers
+// client cannot know the size of a read beforehand. So the store holds a large result and responds
 // with its ID, and the client fetches it over another connection.
 const (
 	// minHeldBytes take a quarter of a second at 1 MiB/s.

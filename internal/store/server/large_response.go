@@ -11,7 +11,7 @@ const minAnnouncedBytes = 2 * leader.MaxResponseBytes
 
 // prepareUnbatchedResponse keeps a response that is alone in its batch, and so may have any
 // size, from ending the stream. It returns a failure in place of one that the client would
-// refuse, and announces one whose transfer the client could take for silence.
+// reject, and announces one whose transfer could reach the client's idle timeout.
 func (s *clientStream) prepareUnbatchedResponse(response *pb.Response, send func(*pb.ResponseBatch) error) *pb.Response {
 	switch byteCount := response.SizeVT(); {
 	case byteCount > rpc.MaxItemBytes:

@@ -53,7 +53,7 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 	stream := &clientStream{server: s, budget: s.Admission.OpenStreamBudget(), ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
 	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
 	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
-	// On a slow link, the client must not take the upload of one batch for silence.
+	// On a slow link, the upload of one batch must not reach the client's idle timeout.
 	rpc.ObserveReceivedBytes(ctx, func() {
 		stream.isReceiving.Store(true)
 		stream.armKeepAlive()

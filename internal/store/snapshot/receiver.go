@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
@@ -94,7 +95,7 @@ func (r *Receiver) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.Snapsho
 	select {
 	case r.slots <- struct{}{}:
 	default:
-		return nil, errors.New("store is receiving too many snapshots")
+		return nil, fmt.Errorf("store is receiving too many snapshots; the limit is %d", maxConcurrentSnapshots)
 	}
 	if err := sink.beginStaging(header.FromNodeId, header.BulkBytes); err != nil {
 		sink.Close()
@@ -109,11 +110,11 @@ func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err 
 		return sink.checkpoint.State.Shard.Membership.FindNode(nodeID) != nil && !sink.IsLost(nodeID)
 	}
 	var missingBytes int64
-	if sink.staging, missingBytes, err = sink.staged.begin(origin, bulkBytes, transfer.NewReceiver(sink.ctx, sink.Engine.Directory), canResume); err != nil {
+	if sink.staging, missingBytes, err = sink.staged.beginTransfer(origin, bulkBytes, transfer.NewReceiver(sink.ctx, sink.Engine.Directory), canResume); err != nil {
 		return err
 	}
 	if err := sink.disk.CheckSpace(sink.diskPriority, missingBytes); err != nil {
-		sink.staging.discard()
+		sink.staging.discardFiles()
 		sink.Target.FreeSpaceForSnapshot(sink.checkpoint.State.Shard, bulkBytes-sink.disk.GetSpareBytes(sink.diskPriority))
 		return err
 	}
@@ -126,14 +127,14 @@ func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err 
 // GetResumeToken implements multiraft.ResumableSink.
 func (sink *transferSink) GetResumeToken() []byte { return sink.resumeToken }
 
-// useReceiver gives the space back at once if it has run out.
+// useReceiver deletes the received files if the disk is full.
 func (sink *transferSink) useReceiver(byteCount int, use func(*transfer.Receiver) error) error {
 	err := sink.disk.CheckSpace(sink.diskPriority, int64(byteCount))
 	if err == nil {
 		err = sink.staging.useReceiver(byteCount, use)
 	}
 	if errors.Is(err, diskspace.ErrNoSpace) {
-		sink.staging.discard()
+		sink.staging.discardFiles()
 	}
 	return err
 }
@@ -202,7 +203,7 @@ func (sink *transferSink) addEntries(receiver *transfer.Receiver, chunk []byte) 
 func (sink *transferSink) Install() error {
 	err := sink.useReceiver(0, sink.installPartitions)
 	if err == nil {
-		sink.staging.discard()
+		sink.staging.discardFiles()
 	}
 	return err
 }
@@ -220,7 +221,7 @@ func (sink *transferSink) installPartitions(receiver *transfer.Receiver) error {
 // Close implements multiraft.SnapshotSink.
 func (sink *transferSink) Close() {
 	if sink.staging != nil {
-		sink.staging.suspend()
+		sink.staging.suspendTransfer()
 	}
 	<-sink.slots
 }

@@ -108,10 +108,10 @@ func (s *staging) yieldsTo(nodeID uint64, bulkBytes int64) bool {
 	return s.progress.rate.isRestartFaster(bulkBytes-s.receiver.GetDiskBytes(), bulkBytes, slices.Contains(slowNodeIDs, sourceID))
 }
 
-// begin takes over the files of the shard's last transfer, or else uses emptyReceiver. It also
+// beginTransfer reuses the files of the shard's last transfer, or else uses emptyReceiver. It also
 // returns how many bytes all transfers have yet to write, if this one has bulkBytes. It fails with a
 // *multiraft.SourceRedirect while it waits for another source, for which canResume must hold.
-func (t *stagingTable) begin(origin table.Origin, bulkBytes int64, emptyReceiver *transfer.Receiver, canResume func(nodeID uint64) bool) (s *staging, missingBytes int64, err error) {
+func (t *stagingTable) beginTransfer(origin table.Origin, bulkBytes int64, emptyReceiver *transfer.Receiver, canResume func(nodeID uint64) bool) (s *staging, missingBytes int64, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	s = &staging{table: t, shardID: origin.TreeID, receiver: emptyReceiver, idleTime: time.Now(), progress: sourceProgress{nodeID: origin.NodeID}}
@@ -136,20 +136,20 @@ func (t *stagingTable) begin(origin table.Origin, bulkBytes int64, emptyReceiver
 	return s, missingBytes, nil
 }
 
-// useReceiver calls use, which writes about byteCount, unless another transfer has taken over.
+// useReceiver calls use, which writes about byteCount, unless another transfer has replaced s.
 func (s *staging) useReceiver(byteCount int, use func(*transfer.Receiver) error) error {
-	if !s.update(func() {
+	if !s.updateIfValid(func() {
 		s.idleTime, s.missingBytes, s.chunkBytes = time.Time{}, s.missingBytes-int64(byteCount), int64(byteCount)
 	}) {
 		return errTransferReplaced
 	}
-	defer s.update(func() { s.idleTime = time.Now() })
+	defer s.updateIfValid(func() { s.idleTime = time.Now() })
 	return use(s.receiver)
 }
 
 // recordProgress notes work of the source that a later transfer does not repeat.
 func (s *staging) recordProgress() {
-	s.update(func() {
+	s.updateIfValid(func() {
 		elapsed := time.Since(s.progress.lastTime)
 		s.progress = sourceProgress{nodeID: s.progress.nodeID, duration: s.progress.duration + elapsed, lastTime: time.Now(), isSlow: elapsed >= senderIdleTimeout, rate: s.progress.rate}
 		// An empty chunk reports work that does not use the link.
@@ -159,8 +159,8 @@ func (s *staging) recordProgress() {
 	})
 }
 
-// update calls change with the mutex held, if s is still valid.
-func (s *staging) update(change func()) (isValid bool) {
+// updateIfValid calls change with the mutex held, if s is still valid.
+func (s *staging) updateIfValid(change func()) (isValid bool) {
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
 	if isValid = s.table.byShard[s.shardID] == s; isValid {
@@ -169,13 +169,13 @@ func (s *staging) update(change func()) (isValid bool) {
 	return isValid
 }
 
-// suspend keeps the files for the next transfer, which may begin at once.
-func (s *staging) suspend() {
+// suspendTransfer keeps the files for the next transfer, which may begin immediately.
+func (s *staging) suspendTransfer() {
 	_ = s.useReceiver(0, func(receiver *transfer.Receiver) error {
 		receiver.Suspend()
 		return nil
 	})
-	s.update(func() { s.idleTime, s.missingBytes = time.Now().Add(-senderIdleTimeout), 0 })
+	s.updateIfValid(func() { s.idleTime, s.missingBytes = time.Now().Add(-senderIdleTimeout), 0 })
 }
 
 // discardIdle deletes the files of the transfers that have received nothing for lifetime.
@@ -205,9 +205,9 @@ func (r *Receiver) ExpireStagedFiles() {
 	})
 }
 
-// discard deletes the files that no replica uses.
-func (s *staging) discard() {
-	if s.update(func() { delete(s.table.byShard, s.shardID) }) {
+// discardFiles deletes the files that no replica uses.
+func (s *staging) discardFiles() {
+	if s.updateIfValid(func() { delete(s.table.byShard, s.shardID) }) {
 		s.receiver.Close()
 	}
 }

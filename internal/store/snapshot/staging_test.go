@@ -31,7 +31,7 @@ func runWithSource(t *testing.T, bulkBytes int64, test func(*testing.T, *rateFix
 }
 
 func (f *rateFixture) offerFrom(nodeID uint64) error {
-	s, _, err := f.table.begin(table.Origin{TreeID: 1, NodeID: nodeID}, f.bulkBytes, &transfer.Receiver{}, func(uint64) bool { return true })
+	s, _, err := f.table.beginTransfer(table.Origin{TreeID: 1, NodeID: nodeID}, f.bulkBytes, &transfer.Receiver{}, func(uint64) bool { return true })
 	if err == nil {
 		f.current = s
 	}

@@ -6,7 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -78,5 +78,5 @@ func cutEntry(chunk []byte) (key, value, rest []byte, err error) {
 			return chunk[:keyLength], chunk[keyLength:][:valueLength], chunk[keyLength+valueLength:], nil
 		}
 	}
-	return nil, nil, nil, errors.New("snapshot chunk is malformed")
+	return nil, nil, nil, fmt.Errorf("snapshot chunk has a malformed entry in its last %d bytes", len(chunk))
 }

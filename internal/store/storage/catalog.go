@@ -121,7 +121,7 @@ func (c *Catalog) Commit(edit *CatalogEdit) error {
 	if err := c.log.Write(edit.updates, true); err != nil {
 		return err
 	}
-	// Log entries and run files are deleted on the strength of this edit.
+	// Log entries and run files are deleted once this edit is committed.
 	if err := c.log.MarkTail(); err != nil {
 		return err
 	}

@@ -108,7 +108,7 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 func (e *Engine) Close() error { return errors.Join(e.Catalog.close(), e.Directory.Close()) }
 
 // CheckError stops the node after a failed read or write of its disk. A
-// write that the disk budget refused has not failed, and can be repeated, as can a transfer.
+// write that the disk budget rejected has not failed, and can be repeated, as can a transfer.
 func (e *Engine) CheckError(err error) error {
 	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || errors.Is(err, table.ErrIncompleteTransfer) {
 		return err

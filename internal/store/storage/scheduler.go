@@ -143,7 +143,7 @@ func (s *Scheduler) startCompactions(shards []shardStatus) {
 			start(shard.Shard, shard.wasCollecting, shard.inspectPartitions)
 		}
 	}
-	// A collection makes a merge needless, and so comes first. But it takes long, so the two
+	// A collection makes a merge unnecessary, and so comes first. But it takes long, so the two
 	// alternate in a replica, and one slot stays free for merges.
 	collectionSlotCount := cap(s.compactionSlots) - 1
 	if s.garbageShare == criticalDiskGarbageShare {
@@ -193,7 +193,7 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 	s.engine.totals.Store(&totals)
 }
 
-// compactionTotals sums a survey, for the metrics.
+// compactionTotals sums the statistics of all shards, for the metrics.
 type compactionTotals struct{ partitionCount, diskBytes, garbageBytes, unexaminedBytes, pendingBytes int64 }
 
 func (t *compactionTotals) addPartition(p compaction.PartitionStatus) {

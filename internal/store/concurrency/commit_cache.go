@@ -5,18 +5,18 @@ import (
 	"time"
 )
 
-// A generation of the history ends after this long or this many entries. Two are
+// A generation of the commit cache ends after this long or this many entries. Two are
 // kept, so a transaction shorter than one never has to consult the engine.
 const (
 	historyGenerationDuration = 3 * time.Second
 	historyGenerationSize     = 200_000
 )
 
-// commitHistory remembers a shard's recent commits by cell, and its recent
+// commitCache remembers a shard's recent commits by cell, and its recent
 // outcomes by transaction, so that a prewrite does not have to read the engine.
-type commitHistory struct {
+type commitCache struct {
 	// lowWaterMark is at or above every commit timestamp, and the start timestamp
-	// of every outcome, that the history lacks.
+	// of every outcome, that the commit cache lacks.
 	lowWaterMark      uint64
 	current, previous historyGeneration
 }
@@ -28,20 +28,20 @@ type historyGeneration struct {
 	startTime time.Time
 }
 
-// hashOutcome returns the entry that stands for a transaction's outcome record.
+// hashOutcome returns the entry that represents a transaction's outcome record.
 func hashOutcome(startTimestamp uint64) cellHash {
 	return cellHash(maphash.Comparable(cellSeed, startTimestamp))
 }
 
-// isComplete reports whether the history has every commit above startTimestamp,
+// isComplete reports whether the commit cache has every commit above startTimestamp,
 // and the outcome of that transaction if it has one.
-func (h *commitHistory) isComplete(startTimestamp uint64) bool {
+func (h *commitCache) isComplete(startTimestamp uint64) bool {
 	return startTimestamp > h.lowWaterMark
 }
 
 // findSince returns the last timestamp recorded for cell if it is at or above
 // minTimestamp, and otherwise zero.
-func (h *commitHistory) findSince(cell cellHash, minTimestamp uint64) uint64 {
+func (h *commitCache) findSince(cell cellHash, minTimestamp uint64) uint64 {
 	for _, generation := range [...]*historyGeneration{&h.current, &h.previous} {
 		if generation.maxTimestamp >= minTimestamp {
 			if timestamp := generation.timestamps.get(cell); timestamp >= minTimestamp {
@@ -52,9 +52,9 @@ func (h *commitHistory) findSince(cell cellHash, minTimestamp uint64) uint64 {
 	return 0
 }
 
-func (h *commitHistory) record(timestamp uint64, cells ...cellHash) {
+func (h *commitCache) recordCells(timestamp uint64, cells ...cellHash) {
 	if h.current.timestamps.count >= historyGenerationSize {
-		h.rotate(time.Time{})
+		h.rotateGenerations(time.Time{})
 	}
 	h.current.timestamps.reserve(h.previous.timestamps.count)
 	h.current.timestamps.set(cells, timestamp)
@@ -63,23 +63,23 @@ func (h *commitHistory) record(timestamp uint64, cells ...cellHash) {
 
 // recordReadLocks keeps the greatest timestamp of each cell. Unlike its writers, the
 // readers of a cell are released in any order.
-func (h *commitHistory) recordReadLocks(timestamp uint64, cells []cellHash) {
+func (h *commitCache) recordReadLocks(timestamp uint64, cells []cellHash) {
 	for _, cell := range cells {
 		if h.findSince(cell.asReadLock(), timestamp) == 0 {
-			h.record(timestamp, cell.asReadLock())
+			h.recordCells(timestamp, cell.asReadLock())
 		}
 	}
 }
 
-func (h *commitHistory) rotateIfOld(now time.Time) {
+func (h *commitCache) rotateIfOld(now time.Time) {
 	if h.current.startTime.IsZero() {
 		h.current.startTime = now
 	} else if now.Sub(h.current.startTime) >= historyGenerationDuration {
-		h.rotate(now)
+		h.rotateGenerations(now)
 	}
 }
 
-func (h *commitHistory) rotate(now time.Time) {
+func (h *commitCache) rotateGenerations(now time.Time) {
 	h.lowWaterMark = max(h.lowWaterMark, h.previous.maxTimestamp)
 	h.previous, h.current = h.current, historyGeneration{startTime: now}
 }
