@@ -4,7 +4,7 @@
 // of two moments or two trees, so a collection during the transfer costs only time.
 //
 // A file number names nothing across restarts, since a crash or a restored disk frees numbers. So
-// each sender proves each copy by the SHA-256 of its content, and the receiver uses no other.
+// each sender verifies each copy by the SHA-256 of its content, and the receiver uses no other.
 package transfer
 
 import (

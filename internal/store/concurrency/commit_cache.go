@@ -8,8 +8,8 @@ import (
 // A generation of the commit cache ends after this long or this many entries. Two are
 // kept, so a transaction shorter than one never has to consult the engine.
 const (
-	historyGenerationDuration = 3 * time.Second
-	historyGenerationSize     = 200_000
+	cacheGenerationDuration = 3 * time.Second
+	cacheGenerationSize     = 200_000
 )
 
 // commitCache remembers a shard's recent commits by cell, and its recent
@@ -18,10 +18,10 @@ type commitCache struct {
 	// lowWaterMark is at or above every commit timestamp, and the start timestamp
 	// of every outcome, that the commit cache lacks.
 	lowWaterMark      uint64
-	current, previous historyGeneration
+	current, previous cacheGeneration
 }
 
-type historyGeneration struct {
+type cacheGeneration struct {
 	timestamps   cellTable[uint64]
 	maxTimestamp uint64
 	// startTime is zero until the first call of rotateIfOld.
@@ -42,7 +42,7 @@ func (h *commitCache) isComplete(startTimestamp uint64) bool {
 // findSince returns the last timestamp recorded for cell if it is at or above
 // minTimestamp, and otherwise zero.
 func (h *commitCache) findSince(cell cellHash, minTimestamp uint64) uint64 {
-	for _, generation := range [...]*historyGeneration{&h.current, &h.previous} {
+	for _, generation := range [...]*cacheGeneration{&h.current, &h.previous} {
 		if generation.maxTimestamp >= minTimestamp {
 			if timestamp := generation.timestamps.get(cell); timestamp >= minTimestamp {
 				return timestamp
@@ -53,7 +53,7 @@ func (h *commitCache) findSince(cell cellHash, minTimestamp uint64) uint64 {
 }
 
 func (h *commitCache) recordCells(timestamp uint64, cells ...cellHash) {
-	if h.current.timestamps.count >= historyGenerationSize {
+	if h.current.timestamps.count >= cacheGenerationSize {
 		h.rotateGenerations(time.Time{})
 	}
 	h.current.timestamps.reserve(h.previous.timestamps.count)
@@ -74,12 +74,12 @@ func (h *commitCache) recordReadLocks(timestamp uint64, cells []cellHash) {
 func (h *commitCache) rotateIfOld(now time.Time) {
 	if h.current.startTime.IsZero() {
 		h.current.startTime = now
-	} else if now.Sub(h.current.startTime) >= historyGenerationDuration {
+	} else if now.Sub(h.current.startTime) >= cacheGenerationDuration {
 		h.rotateGenerations(now)
 	}
 }
 
 func (h *commitCache) rotateGenerations(now time.Time) {
 	h.lowWaterMark = max(h.lowWaterMark, h.previous.maxTimestamp)
-	h.previous, h.current = h.current, historyGeneration{startTime: now}
+	h.previous, h.current = h.current, cacheGeneration{startTime: now}
 }

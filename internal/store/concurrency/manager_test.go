@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-func TestLaterCommitConflictsInHistoryAndInEngine(t *testing.T) {
+func TestLaterCommitConflictsInCommitCacheAndInEngine(t *testing.T) {
 	f := newFixture(t)
 	f.prewrite(10, "a", "=a").expectSteps("lock a-a").applyChange()
 	f.commit(10, "a", 20).expectSteps("commit").applyChange()

@@ -40,7 +40,7 @@ func (s *Set) getMaintenanceDelay() time.Duration {
 	return pacing.GetAlignedDelay(time.Now(), IdleInterval)
 }
 
-// getStableUpdateDelay aligns the passes of all stores: a query of many shards finds them
+// getStableUpdateDelay aligns the updates of all stores: a query of many shards finds them
 // equally fresh, and the oracle confirms its leadership once for many stores.
 func (s *Set) getStableUpdateDelay() time.Duration {
 	if s.activePassesLeft.Load() > 0 {

@@ -30,13 +30,13 @@ func (l *Leader) ServeWrite(c Call) {
 		c.Stream.Respond(c, nil, err)
 		return
 	}
-	l.runOperation(c, operation, l.newWriteResponder(c, operation))
+	l.runOperation(c, operation, newWriteResponder(c, operation, l.set.Events))
 }
 
 // newWriteResponder takes a copy of c, which would otherwise move to the heap.
-func (l *Leader) newWriteResponder(c Call, operation concurrency.Operation) func(concurrency.Step) {
+func newWriteResponder(c Call, operation concurrency.Operation, counters *events.Counters) func(concurrency.Step) {
 	return func(last concurrency.Step) {
-		recordWriteEvent(l.set.Events, c.Request, last)
+		recordWriteEvent(counters, c.Request, last)
 		response := &pb.Response{Decide: last.Outcome}
 		if write, isConditional := operation.(*concurrency.ConditionalWrite); isConditional {
 			response.ConditionalWrite = write.Response

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/reshard"
+	"github.com/cutwater/cutwater/internal/store/scan"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -91,7 +92,7 @@ var handlers = map[reflect.Type]handler{
 	}},
 
 	reflect.TypeFor[*pb.Request_CutRange](): {scopeShard, func(c call, response *pb.Response) (err error) {
-		response.CutRange, err = c.leader.CutRange(c.Call, c.GetCutRange())
+		response.CutRange, err = scan.CutRange(c.leader, c.Call, c.GetCutRange())
 		return err
 	}},
 	reflect.TypeFor[*pb.Request_BulkScan](): {scopeScan, func(c call, response *pb.Response) (err error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/reshard"
+	"github.com/cutwater/cutwater/internal/store/scan"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -40,14 +41,14 @@ type Config struct {
 type Server struct {
 	Config
 	pb.UnimplementedStoreServer
-	scanner          *leader.Scanner
+	scanner          *scan.Scanner
 	heldResponses    heldResponses
 	requestDurations requestDurations
 }
 
 // New returns a server without streams.
 func New(config Config) *Server {
-	return &Server{Config: config, scanner: leader.NewScanner(runtime.GOMAXPROCS(0)), requestDurations: newRequestDurations()}
+	return &Server{Config: config, scanner: scan.NewScanner(config.Replicas, runtime.GOMAXPROCS(0)), requestDurations: newRequestDurations()}
 }
 
 // AllocateTimestamps implements pb.StoreServer.

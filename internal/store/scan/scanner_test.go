@@ -1,4 +1,4 @@
-package leader
+package scan
 
 import (
 	"context"
@@ -16,7 +16,7 @@ func TestBulkScansLeaveMostCoresToABusyStore(t *testing.T) {
 		countAdmittedScans := func(coreCount int, isStoreBusy bool) (scanCount int) {
 			ctx, cancel := context.WithTimeout(t.Context(), timing.StoreWaitTimeout)
 			defer cancel()
-			for scans := NewScanner(coreCount); ; scanCount++ {
+			for scans := NewScanner(nil, coreCount); ; scanCount++ {
 				if _, err := scans.acquirePermits(ctx, isStoreBusy); err != nil {
 					require.ErrorIs(t, err, pb.ErrPending)
 					return scanCount

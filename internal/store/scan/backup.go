@@ -1,33 +1,34 @@
-package leader
+package scan
 
 import (
 	"math"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // ReadBackupChunk returns the next chunk of the call's rows, or of their notifications if the
 // request has no timestamp.
-func (b *Scanner) ReadBackupChunk(l *Leader, c Call, request *pb.BackupRequest) (*pb.BackupResponse, error) {
-	release, err := b.admitBulkScan(l, c, max(request.SinceTimestamp, request.Timestamp))
+func (s *Scanner) ReadBackupChunk(l *leader.Leader, c leader.Call, request *pb.BackupRequest) (*pb.BackupResponse, error) {
+	release, err := s.admitBulkScan(l, c, max(request.SinceTimestamp, request.Timestamp))
 	if err != nil {
 		return nil, err
 	}
 	defer release()
 	if request.Timestamp == 0 {
-		return l.listPendingNotifications(c, request.ColumnKey)
+		return listPendingNotifications(l, c, request.ColumnKey)
 	}
 	response := &pb.BackupResponse{}
 	return response, l.ReadEngine(c.Start, c.End, max(request.SinceTimestamp, 1), func(reader *mvcc.Reader) {
 		response.Chunk, response.Resume = reader.ReadBackupChunk(mvcc.BackupOptions{
 			Timestamp: request.Timestamp, Since: request.SinceTimestamp, Observed: l.Replica.GetState().ObservedColumns,
-			ColumnKey: request.ColumnKey, MaxBytes: MaxResponseBytes,
+			ColumnKey: request.ColumnKey, MaxBytes: leader.MaxResponseBytes,
 		})
 	})
 }
 
-func (l *Leader) listPendingNotifications(c Call, columnKey []byte) (*pb.BackupResponse, error) {
+func listPendingNotifications(l *leader.Leader, c leader.Call, columnKey []byte) (*pb.BackupResponse, error) {
 	first := &pb.InspectedEntry{}
 	if err := first.UnmarshalVT(columnKey); err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "backup: column_key %.100q is not of the first pass: %v", columnKey, err)

@@ -1,4 +1,6 @@
-package leader
+// Package scan serves the reads of whole tables, for exports, verification and backups, on a
+// bounded share of a store's cores.
+package scan
 
 import (
 	"bytes"
@@ -16,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/internal/reduce"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -39,49 +42,50 @@ var scanBufferPool = sync.Pool{New: func() any { return new(rowcodec.Batch) }}
 // Scanner is what the scans for whole-table work share. They run on three quarters of
 // the cores, and on one quarter while the store commits writes.
 type Scanner struct {
+	replicas    *replica.Set
 	permitCount int64
 	permits     *semaphore.Weighted
 	reducers    reduce.Cache
 }
 
 // NewScanner returns the scanner of a store with coreCount cores.
-func NewScanner(coreCount int) *Scanner {
+func NewScanner(replicas *replica.Set, coreCount int) *Scanner {
 	permitCount := int64(max(coreCount*3/4, 1))
-	return &Scanner{permitCount: permitCount, permits: semaphore.NewWeighted(permitCount)}
+	return &Scanner{replicas: replicas, permitCount: permitCount, permits: semaphore.NewWeighted(permitCount)}
 }
 
 // acquirePermits fails with pb.ErrPending if ctx ends first.
-func (b *Scanner) acquirePermits(ctx context.Context, isStoreBusy bool) (release func(), err error) {
+func (s *Scanner) acquirePermits(ctx context.Context, isStoreBusy bool) (release func(), err error) {
 	weight := int64(1)
 	if isStoreBusy {
-		weight = min(busyScanWeight, b.permitCount)
+		weight = min(busyScanWeight, s.permitCount)
 	}
-	if b.permits.Acquire(ctx, weight) != nil {
+	if s.permits.Acquire(ctx, weight) != nil {
 		return nil, pb.ErrPending
 	}
-	return func() { b.permits.Release(weight) }, nil
+	return func() { s.permits.Release(weight) }, nil
 }
 
 // admitBulkScan requires the stable timestamp, and waits for no single lock. Up to it,
 // every change has its version and its notification, even on a deposed leader.
-func (b *Scanner) admitBulkScan(l *Leader, c Call, timestamp uint64) (release func(), err error) {
+func (s *Scanner) admitBulkScan(l *leader.Leader, c leader.Call, timestamp uint64) (release func(), err error) {
 	stable := l.GetStableTimestamp()
 	if stable < timestamp {
 		return nil, pb.ErrPending
 	}
 	ctx, cancel := context.WithDeadline(c.Context, c.Deadline)
 	defer cancel()
-	return b.acquirePermits(ctx, slices.ContainsFunc(l.set.Replicas.ListReplicas(), func(r *replica.Replica) bool {
+	return s.acquirePermits(ctx, slices.ContainsFunc(s.replicas.ListReplicas(), func(r *replica.Replica) bool {
 		return r.GetState().MaxTimestamp+uint64(writeRecency.Milliseconds())<<pb.TimestampCounterBits > stable
 	}))
 }
 
 // ScanRows returns the next page of the call's rows, or the reduction of several pages.
-func (b *Scanner) ScanRows(l *Leader, c Call, request *pb.BulkScanRequest) (*pb.BulkScanResponse, error) {
+func (s *Scanner) ScanRows(l *leader.Leader, c leader.Call, request *pb.BulkScanRequest) (*pb.BulkScanResponse, error) {
 	if request.Timestamp == 0 || bytes.Compare(c.Start, c.End) >= 0 {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "bulk scan: timestamp %d is zero or range [%q, %q) is empty", request.Timestamp, c.Start, c.End)
 	}
-	release, err := b.admitBulkScan(l, c, request.Timestamp)
+	release, err := s.admitBulkScan(l, c, request.Timestamp)
 	if err != nil {
 		return nil, err
 	}
@@ -90,11 +94,11 @@ func (b *Scanner) ScanRows(l *Leader, c Call, request *pb.BulkScanRequest) (*pb.
 	buffer := scanBufferPool.Get().(*rowcodec.Batch)
 	defer scanBufferPool.Put(buffer)
 	if !response.IsReduced {
-		err := l.readNextRows(c, response, buffer, scanPageBytes)
+		err := readNextRows(l, c, response, buffer, scanPageBytes)
 		response.Content = bytes.Clone(*buffer)
 		return response, err
 	}
-	reducePages, err := b.reducers.GetFunction(request.Reducer, request.ArgumentHash, request.Argument)
+	reducePages, err := s.reducers.GetFunction(request.Reducer, request.ArgumentHash, request.Argument)
 	if errors.Is(err, reduce.ErrArgumentMissing) {
 		return &pb.BulkScanResponse{NeedsArgument: true}, nil
 	} else if err != nil {
@@ -104,7 +108,7 @@ func (b *Scanner) ScanRows(l *Leader, c Call, request *pb.BulkScanRequest) (*pb.
 	deadline := time.Now().Add(reductionDuration)
 	response.Content, err = reducePages(func(yield func([]byte) bool) {
 		for {
-			readError = l.readNextRows(c, response, buffer, scanPageBytes)
+			readError = readNextRows(l, c, response, buffer, scanPageBytes)
 			if readError != nil || !yield(*buffer) || bytes.Equal(response.End, c.End) || time.Now().After(deadline) {
 				return
 			}
@@ -117,7 +121,7 @@ func (b *Scanner) ScanRows(l *Leader, c Call, request *pb.BulkScanRequest) (*pb.
 
 // readNextRows replaces the content of buffer by the rows from response.End on, and
 // extends the response over them.
-func (l *Leader) readNextRows(c Call, response *pb.BulkScanResponse, buffer *rowcodec.Batch, maxBytes int) error {
+func readNextRows(l *leader.Leader, c leader.Call, response *pb.BulkScanResponse, buffer *rowcodec.Batch, maxBytes int) error {
 	request := c.GetBulkScan()
 	var result mvcc.RowScanResult
 	var scanError error
@@ -134,7 +138,7 @@ func (l *Leader) readNextRows(c Call, response *pb.BulkScanResponse, buffer *row
 }
 
 // CutRange divides the call's rows into key ranges of similar size.
-func (l *Leader) CutRange(c Call, request *pb.CutRangeRequest) (*pb.CutRangeResponse, error) {
+func CutRange(l *leader.Leader, c leader.Call, request *pb.CutRangeRequest) (*pb.CutRangeResponse, error) {
 	response := &pb.CutRangeResponse{}
 	return response, l.ReadEngine(c.Start, c.End, 0, func(reader *mvcc.Reader) {
 		response.Pieces = reader.CutRange(request.MinPieceBytes, max(request.MaxPieceCount, 1))
