@@ -132,7 +132,7 @@ func (b *writeBuffer) appendWrite(operation rowcodec.Operation, key Key, value [
 		b.growArena(length)
 	}
 	b.writes = append(b.writes, write{uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
-	b.arena = append(append(appendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
+	b.arena = append(append(rowcodec.AppendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
 }
 
 // minReferencedBytes is the size from which a reference is cheaper than a value.

@@ -5,15 +5,11 @@ import (
 	"context"
 	"fmt"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// minPieceBytes takes a store about 50 ms to scan, which is worth a request.
-const minPieceBytes = 32 << 20
 
 // SizedRange is a range with an estimate of its uncompressed size on disk.
 type SizedRange struct {
@@ -29,7 +25,7 @@ func (c *Client) CutRange(ctx context.Context, rows Range, maxPiecesPerShard int
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := c.cutSpan(ctx, start, end, maxPiecesPerShard)
+	pieces, err := c.router.CutSpan(ctx, start, end, maxPiecesPerShard)
 	ranges := make([]SizedRange, len(pieces))
 	for index, piece := range pieces {
 		if ranges[index] = (SizedRange{rows, piece.ByteCount}); index > 0 {
@@ -37,17 +33,7 @@ func (c *Client) CutRange(ctx context.Context, rows Range, maxPiecesPerShard int
 			ranges[index-1].End, ranges[index].Start, ranges[index].StartColumn = boundary, boundary, ""
 		}
 	}
-	return ranges, err
-}
-
-func (c *Client) cutSpan(ctx context.Context, start, end []byte, maxPiecesPerShard int) (pieces []*pb.RangeSize, err error) {
-	body := &pb.Request_CutRange{CutRange: &pb.CutRangeRequest{MinPieceBytes: minPieceBytes, MaxPieceCount: int64(maxPiecesPerShard)}}
-	err = c.router.CallSpan(ctx, start, end, &pb.Request{Body: body}, func(response *pb.Response) { pieces = append(pieces, response.CutRange.Pieces...) })
-	if err != nil {
-		return nil, convertError(err)
-	}
-	slices.SortFunc(pieces, func(first, second *pb.RangeSize) int { return bytes.Compare(first.Start, second.Start) })
-	return pieces, nil
+	return ranges, convertError(err)
 }
 
 // RowPage is some consecutive whole rows, not yet decoded.
@@ -76,7 +62,7 @@ func (p RowPage) All() iter.Seq[*Entry] {
 		for rowKey, mutations := range p.rows.All() {
 			tableLength := len(entry.Table)
 			if tableLength == 0 {
-				tableLength = bytes.IndexByte(rowKey, tableSeparator)
+				tableLength = bytes.IndexByte(rowKey, rowcodec.TableSeparator)
 			}
 			entry.Table, entry.Row = rowKey[:tableLength], rowKey[tableLength+1:]
 			for mutation := range mutations.All() {

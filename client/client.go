@@ -34,7 +34,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/sealed"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -61,6 +63,7 @@ type Config struct {
 // Client is a connection to a cluster. It is safe for concurrent use, and a
 // process needs only one: concurrent calls share messages.
 type Client struct {
+	sealedInternals
 	router *routing.Router
 	// cleanups has one unit acquired for each finished transaction that is unlocking its
 	// rows. It is not a mutex, because a wait for one stops the clock of testing/synctest.
@@ -81,7 +84,9 @@ func Open(config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64), slowCallPin: newSlowCallPin(router)}, nil
+	c := &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64), slowCallPin: newSlowCallPin(router)}
+	c.sealedInternals = sealed.NewValue(internals{c})
+	return c, nil
 }
 
 // Close ends all calls. Committed transactions stay committed.
@@ -114,6 +119,11 @@ func (c *Client) AllocateTimestamp(ctx context.Context) (Timestamp, error) {
 // oldest first. It never repeats a transaction that may have committed: that is
 // an *UndeterminedError.
 func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Timestamp, error) {
+	return c.UpdateWithOptions(ctx, WriteOptions{}, update)
+}
+
+// UpdateWithOptions is Update with options for each commit.
+func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, update func(ReadWriter) error) (Timestamp, error) {
 	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	// contendedKey is the cell on which the previous attempt lost.
 	var contendedKey Key
@@ -128,7 +138,7 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 			return 0, err
 		}
 		writesContendedKey := firstStart != 0 && transaction.writes.hasCellWrite(contendedKey)
-		timestamp, err := transaction.Commit(ctx)
+		timestamp, err := transaction.CommitWithOptions(ctx, options)
 		conflict, isConflict := errors.AsType[*ConflictError](err)
 		if !isConflict {
 			return timestamp, err
@@ -155,6 +165,6 @@ func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, 
 	request := &pb.AwaitRetryRequest{
 		Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds()), ReservesCell: reservesCell,
 	}
-	_, err := c.router.CallRow(ctx, encodeRowKey(key.Table, key.Row), &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: request}})
+	_, err := c.router.CallRow(ctx, rowcodec.EncodeRowKey(key.Table, key.Row), &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: request}})
 	return err
 }

@@ -30,6 +30,7 @@ var errPrewriteTimeout = fmt.Errorf("%w: the transaction could not lock its rows
 // take a commit timestamp, commit the primary row, and then the others.
 type commit struct {
 	*encodedRows
+	options                         WriteOptions
 	client                          *Client
 	timeline                        Timeline
 	startTimestamp, commitTimestamp uint64
@@ -114,10 +115,10 @@ func (c *commit) prewrite(ctx context.Context) error {
 		}
 		request := &pb.PrewriteRequest{
 			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
-			UsesDiskReserve: usesDiskReserve(ctx), DrainedObservers: getDrainedObservers(ctx), FreesSpace: c.freesSpace,
+			UsesDiskReserve: c.options.UsesDiskReserve, DrainedObservers: c.options.DrainedObservers, FreesSpace: c.freesSpace,
 			TransactionBytes: transactionBytes,
 		}
-		return &pb.Request{Body: &pb.Request_Prewrite{Prewrite: request}}
+		return &pb.Request{IsPaced: c.options.IsPaced, Body: &pb.Request_Prewrite{Prewrite: request}}
 	}
 	return c.client.router.CallRows(ctx, call)
 }
@@ -136,7 +137,8 @@ func (c *commit) sendAction(ctx context.Context, action pb.DecideRequest_Action)
 	if action == pb.DecideRequest_COMMIT {
 		request.CommitTimestamp = c.commitTimestamp
 	}
-	return c.client.router.Decide(ctx, c.primaryRow, request)
+	response, err := c.client.router.CallRow(ctx, c.primaryRow, &pb.Request{IsPaced: c.options.IsPaced, Body: &pb.Request_Decide{Decide: request}})
+	return response.GetDecide(), err
 }
 
 // decide commits the primary row. A repeated request finds the outcome record of
@@ -186,7 +188,7 @@ func (c *commit) rollBack(ctx context.Context) {
 
 func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64) {
 	body := &pb.Request_Resolve{Resolve: &pb.ResolveRequest{StartTimestamp: c.startTimestamp, CommitTimestamp: commitTimestamp}}
-	call := routing.RowsCall{Rows: c.rows, Build: func(int, int) *pb.Request { return &pb.Request{Body: body} }}
+	call := routing.RowsCall{Rows: c.rows, Build: func(int, int) *pb.Request { return &pb.Request{IsPaced: c.options.IsPaced, Body: body} }}
 	// A store ignores the primary row here, so it is left out only where that
 	// can save a request.
 	if c.primaryIndex == 0 {

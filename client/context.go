@@ -9,32 +9,9 @@ import (
 )
 
 type (
-	diskReserveKey      struct{}
-	drainedObserversKey struct{}
-	pinPurposeKey       struct{}
-	batchReadLimitKey   struct{}
+	pinPurposeKey     struct{}
+	batchReadLimitKey struct{}
 )
-
-// WithDiskReserve returns a context whose commits may use the stores' disk reserve, and so
-// succeed for a while after others fail with ErrDiskFull. It is for writes that free space.
-// Observers, and transactions that only delete, have it implicitly.
-func WithDiskReserve(ctx context.Context) context.Context {
-	return context.WithValue(ctx, diskReserveKey{}, true)
-}
-
-func usesDiskReserve(ctx context.Context) bool { return ctx.Value(diskReserveKey{}) != nil }
-
-// WithDrainedObservers returns a context whose transactions are exempt from the backlog
-// limits of the observers with names. It is for transactions without which those backlogs
-// cannot shrink. The runs of an observer have it implicitly.
-func WithDrainedObservers(ctx context.Context, names ...string) context.Context {
-	return context.WithValue(ctx, drainedObserversKey{}, names)
-}
-
-func getDrainedObservers(ctx context.Context) []string {
-	names, _ := ctx.Value(drainedObserversKey{}).([]string)
-	return names
-}
 
 // WithBatchReadLimit returns a context in which a BatchGet fails with ErrTooLarge once it has
 // received more than maxBytes of values. It cannot raise MaxBatchReadBytes.

@@ -1,8 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"fmt"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // The limits on keys and transactions, in bytes.
@@ -17,9 +18,6 @@ const (
 	// MaxBatchReadBytes limits the values that one BatchGet returns.
 	MaxBatchReadBytes = 128 << 20
 )
-
-// tableSeparator follows the table name in a row key. No name contains it.
-const tableSeparator = ':'
 
 // Key addresses a cell or a counter. The two are separate column families, so a
 // cell and a counter can have the same Key.
@@ -116,24 +114,16 @@ func (k Key) validate() error {
 	}
 }
 
-func appendRowKey(buffer []byte, table, row string) []byte {
-	return append(append(append(buffer, table...), tableSeparator), row...)
-}
-
-func encodeRowKey(table, row string) []byte {
-	return appendRowKey(make([]byte, 0, len(table)+1+len(row)), table, row)
-}
-
 func decodeKey(rowKey, column []byte) Key {
-	table, row, _ := bytes.Cut(rowKey, []byte{tableSeparator})
+	table, row := rowcodec.SplitRowKey(rowKey)
 	return Key{Table: string(table), Row: string(row), Column: string(column)}
 }
 
 // getSpan returns the range as row keys.
 func (r Range) getSpan() (start, end []byte, err error) {
-	end = encodeRowKey(r.Table, r.End)
+	end = rowcodec.EncodeRowKey(r.Table, r.End)
 	if r.End == "" {
 		end[len(end)-1]++
 	}
-	return encodeRowKey(r.Table, r.Start), end, validateTable(r.Table)
+	return rowcodec.EncodeRowKey(r.Table, r.Start), end, validateTable(r.Table)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
@@ -62,17 +63,17 @@ func TestRowAboveMessageLimitIsScannedAndRestored(t *testing.T) {
 	require.Equal(t, slices.Replace(slices.Clone(expected), 1, 2, columns[1]+"+"), scanColumns(transaction, table))
 
 	target := clustertest.Start(t, clustertest.Options{MemoryBytes: 1 << 30}).NewClient()
-	require.NoError(t, target.BeginRestore(ctx, client.RestoreOptions{BackupID: "backup", Snapshot: snapshot.Timestamp(), MetadataTable: "metadata"}))
-	cursors, err := source.ListBackupCursors(ctx)
+	require.NoError(t, admin.New(target).BeginRestore(ctx, admin.RestoreOptions{BackupID: "backup", Snapshot: snapshot.Timestamp(), MetadataTable: "metadata"}))
+	cursors, err := admin.New(source).ListBackupCursors(ctx)
 	require.NoError(t, err)
 	for _, cursor := range cursors {
 		for cursor != nil {
 			var chunk []byte
-			chunk, cursor, err = source.ReadBackupChunk(ctx, cursor, since, snapshot.Timestamp())
+			chunk, cursor, err = admin.New(source).ReadBackupChunk(ctx, cursor, since, snapshot.Timestamp())
 			require.NoError(t, err)
-			require.Eventually(t, func() bool { return target.ImportBackupChunk(ctx, "backup", chunk, false) == nil }, testTimeout, pollInterval)
+			require.Eventually(t, func() bool { return admin.New(target).ImportBackupChunk(ctx, "backup", chunk, false) == nil }, testTimeout, pollInterval)
 		}
 	}
-	require.NoError(t, target.FinishRestore(ctx, "backup", nil))
+	require.NoError(t, admin.New(target).FinishRestore(ctx, "backup", nil))
 	require.Equal(t, expected, scanColumns(beginTransaction(t, target), table))
 }

@@ -25,7 +25,7 @@ func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
 
 // hasCellWrite reports whether the buffer sets, copies or deletes the cell of key.
 func (b *writeBuffer) hasCellWrite(key Key) bool {
-	row := encodeRowKey(key.Table, key.Row)
+	row := rowcodec.EncodeRowKey(key.Table, key.Row)
 	return slices.ContainsFunc(b.writes, func(w write) bool {
 		mutation := b.getMutation(w)
 		return mutation.WritesCell() && string(mutation.Column) == key.Column && bytes.Equal(b.getRow(w), row)

@@ -55,7 +55,7 @@ func (c *Client) GetRowProgress(ctx context.Context, subscription Subscription, 
 	if _, _, err := subscription.getSpan(); err != nil {
 		return Progress{}, err
 	}
-	start := encodeRowKey(subscription.Table, row)
+	start := rowcodec.EncodeRowKey(subscription.Table, row)
 	return c.getSpanProgress(ctx, subscription.Observer, start, rowcodec.GetSuccessor(start))
 }
 

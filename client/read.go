@@ -26,8 +26,8 @@ type reader struct {
 	checkedToken Token
 	// writes, if set, are laid over what the stores return.
 	writes *writeBuffer
-	// round, if set, has cells that need no request.
-	round *Round
+	// takeCells, if set, fills in the cells of keys that have been fetched already.
+	takeCells func(keys []Key, cells []*pb.Cell)
 }
 
 // Get returns a cell.
@@ -137,8 +137,8 @@ func getFirst[T any](results []T, err error) (first T, _ error) {
 func getAll[T any](ctx context.Context, r *reader, keys []Key, family rowcodec.Family, maxValueBytes uint32, convert func(Key, *pb.Cell) T) ([]T, error) {
 	addresses := make([]pb.Cell, len(keys))
 	stored := make([]*pb.Cell, len(keys))
-	if r.round != nil && family == rowcodec.FamilyCell {
-		r.round.takeCells(keys, stored)
+	if r.takeCells != nil && family == rowcodec.FamilyCell {
+		r.takeCells(keys, stored)
 	}
 	// order has the indexes of the keys to request.
 	order := make([]int, 0, len(keys))
@@ -146,7 +146,7 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family rowcodec.F
 		if err := key.validate(); err != nil {
 			return nil, err
 		}
-		addresses[index].Row, addresses[index].Column = encodeRowKey(key.Table, key.Row), []byte(key.Column)
+		addresses[index].Row, addresses[index].Column = rowcodec.EncodeRowKey(key.Table, key.Row), []byte(key.Column)
 		if stored[index] == nil {
 			order = append(order, index)
 		}

@@ -81,7 +81,12 @@ type SetResult struct {
 // ErrSnapshotTooOld if a new history begins, or if the coordinators are out of reach for
 // longer than the retention.
 func (c *Client) SetIfNewer(ctx context.Context, column VersionedColumn, values []RowValue, report func([]SetResult)) {
-	s := &conditionalSet{router: c.router, column: column, report: report, pin: c.slowCallPin, endPin: func() {}}
+	c.SetIfNewerWithOptions(ctx, WriteOptions{}, column, values, report)
+}
+
+// SetIfNewerWithOptions is SetIfNewer with options for each value.
+func (c *Client) SetIfNewerWithOptions(ctx context.Context, options WriteOptions, column VersionedColumn, values []RowValue, report func([]SetResult)) {
+	s := &conditionalSet{router: c.router, options: options.addContextOptions(ctx), column: column, report: report, pin: c.slowCallPin, endPin: func() {}}
 	sorted := make([]conditionalRow, len(values))
 	for index, value := range values {
 		sorted[index] = conditionalRow{RowValue: value, index: index}
@@ -116,20 +121,12 @@ func (c VersionedColumn) validateValue(value RowValue, isRepeated bool) error {
 	}
 }
 
-type bulkPriorityKey struct{}
-
-// WithBulkPriority returns a context whose SetIfNewer calls use only the capacity of
-// observers that other writes leave. A value that has waited a second for that fails with
-// ErrOverloaded.
-func WithBulkPriority(ctx context.Context) context.Context {
-	return context.WithValue(ctx, bulkPriorityKey{}, true)
-}
-
 // conditionalSet is one call of SetIfNewer.
 type conditionalSet struct {
-	router *routing.Router
-	column VersionedColumn
-	report func([]SetResult)
+	router  *routing.Router
+	options WriteOptions
+	column  VersionedColumn
+	report  func([]SetResult)
 	// startTimestamp is allocated before the first request, and so separates the commits of
 	// this call from those of earlier ones. It is never replaced: with a later one, a value that
 	// an unanswered request has written could be written again after its deletion.
@@ -161,7 +158,7 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 	}
 	call := routing.RowsCall{
 		Rows:  make([][]byte, len(rows)),
-		Build: func(low, high int) *pb.Request { return s.buildRequest(ctx, rows[low:high]) },
+		Build: func(low, high int) *pb.Request { return s.buildRequest(rows[low:high]) },
 		Handle: func(low, high int, response *pb.Response) (int, error) {
 			s.reportOutcomes(ctx, rows[low:high], response.ConditionalWrite)
 			// The store holds a request of which every row is locked.
@@ -171,7 +168,7 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 		HandleError: func(low, high int, err error) { s.handleError(ctx, rows[low:high], err) },
 	}
 	for index, row := range rows {
-		call.Rows[index] = encodeRowKey(s.column.Table, row.Row)
+		call.Rows[index] = rowcodec.EncodeRowKey(s.column.Table, row.Row)
 	}
 	for low := 0; low < len(rows); call.Cuts = append(call.Cuts, low) {
 		low += queue.CountPrefix(rows[low:min(low+maxConditionalRowCount, len(rows))], rpc.MaxBatchBytes, s.countBytes)
@@ -186,7 +183,7 @@ func (s *conditionalSet) countBytes(row conditionalRow) int {
 	return len(s.column.Table) + len(row.Row) + len(s.column.Column) + len(row.Value) + maxConditionalFramingBytes
 }
 
-func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow) *pb.Request {
+func (s *conditionalSet) buildRequest(rows []conditionalRow) *pb.Request {
 	byteCount := 0
 	for index := range rows {
 		rows[index].unanswered.add(rows[0].Row)
@@ -196,14 +193,14 @@ func (s *conditionalSet) buildRequest(ctx context.Context, rows []conditionalRow
 	var mutations rowcodec.Mutations
 	batch, column := make(rowcodec.Batch, 0, byteCount), []byte(s.column.Column)
 	for _, row := range rows {
-		key, previousKey = appendRowKey(previousKey[:0], s.column.Table, row.Row), key
+		key, previousKey = rowcodec.AppendRowKey(previousKey[:0], s.column.Table, row.Row), key
 		mutations = mutations[:0].Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: row.Value})
 		batch = batch.Append(previousKey, key, mutations)
 	}
-	return &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{
+	return &pb.Request{IsPaced: s.options.IsPaced, Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{
 		Rows: batch, VersionOffset: uint32(s.column.VersionOffset), FormatLength: uint32(s.column.FormatLength),
 		StartTimestamp:  s.startTimestamp,
-		UsesDiskReserve: usesDiskReserve(ctx), IsBulk: ctx.Value(bulkPriorityKey{}) != nil,
+		UsesDiskReserve: s.options.UsesDiskReserve, IsBulk: s.options.IsBulk,
 	}}}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -75,7 +76,7 @@ func (s *conditionalSet) resolveWriters(ctx context.Context, ambiguous []ambiguo
 func (s *conditionalSet) isOwnWrite(ctx context.Context, key writeKey) (bool, error) {
 	request := &pb.DecideRequest{Action: pb.DecideRequest_ROLL_BACK, StartTimestamp: uint64(key.commitTimestamp)}
 	for {
-		response, err := s.router.Decide(ctx, encodeRowKey(s.column.Table, key.primaryRow), request)
+		response, err := s.router.Decide(ctx, rowcodec.EncodeRowKey(s.column.Table, key.primaryRow), request)
 		switch {
 		case errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, timing.RenewalInterval) == nil:
 		case err != nil:

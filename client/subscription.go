@@ -139,7 +139,7 @@ func (c *Client) collectRegistrations(ctx context.Context, start, end []byte, re
 // buildColumn returns the column of a call at now. BackfillTimestamp, if set, replaces registrationTimestamp.
 func (s Subscription) buildColumn(registrationTimestamp, now Timestamp) *pb.ObservedColumn {
 	column := &pb.ObservedColumn{
-		Observer: s.Observer, TablePrefix: encodeRowKey(s.Table, ""), Column: []byte(s.Column),
+		Observer: s.Observer, TablePrefix: rowcodec.EncodeRowKey(s.Table, ""), Column: []byte(s.Column),
 		BackfillTimestamp: uint64(s.BackfillTimestamp), BackfillColumn: []byte(s.BackfillColumn), ThrottlesWrites: s.ThrottlesWrites,
 		RegistrationTimestamp: uint64(cmp.Or(s.BackfillTimestamp, registrationTimestamp)), LastCallTimestamp: uint64(now),
 	}

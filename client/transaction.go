@@ -110,6 +110,11 @@ func (t *Transaction) LockForRead(key Key) {
 // returns, or none of them. A transaction without writes returns its start
 // timestamp. Only after an *UndeterminedError is the outcome unknown.
 func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
+	return t.CommitWithOptions(ctx, WriteOptions{})
+}
+
+// CommitWithOptions is Commit with options.
+func (t *Transaction) CommitWithOptions(ctx context.Context, options WriteOptions) (Timestamp, error) {
 	if t.isFinished {
 		return 0, errors.New("transaction has already finished")
 	}
@@ -126,8 +131,9 @@ func (t *Transaction) Commit(ctx context.Context) (Timestamp, error) {
 	}
 	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.rows[encoded.primaryIndex]), startTimestamp: uint64(t.StartTimestamp())}
 	c.timeline, c.firstStartTimestamp = t.timeline, uint64(t.firstStartTimestamp)
+	c.options = options.addContextOptions(ctx)
 	// An observer uses the reserve for any run, but frees space only with one that sets no value.
-	c.freesSpace = !t.hasSetValue || (usesDiskReserve(ctx) && len(getDrainedObservers(ctx)) == 0)
+	c.freesSpace = !t.hasSetValue || (c.options.UsesDiskReserve && len(options.DrainedObservers) == 0)
 	c.ownsBuffer.Store(true)
 	timestamp, err := c.run(ctx)
 	// Settle needs the rows of an undetermined commit, at any later time.

@@ -77,7 +77,7 @@ func TestBlockFinishesBesideBacklogOfExhaustedDisk(t *testing.T) {
 // The page's new version adds a link, so the disk refuses to index it.
 func TestBlockHidesLinkOfPageWhoseNewVersionIsRefused(t *testing.T) {
 	runExhaustedDiskTest(t, func(ctx context.Context, t *testing.T, f *fixture, disk *vfs.MemFS) {
-		_, err := f.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+		_, err := f.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 			transaction.Set(client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(sourceA), Column: schema.SourceColumn}, schema.EncodePage(parseChange(t, sourceA, 2, `"links":["https://new.com/"]`)))
 			return nil
 		})

@@ -100,7 +100,7 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	err = indexwait.RetryWhileTooOld(ctx, func() (err error) {
 		for {
 			isSinglePage := rows.Limit == 1
-			commitTimestamp, err = x.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
+			commitTimestamp, err = x.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) (err error) {
 				result, err = expireRange(ctx, transaction, rows)
 				// A crawler can write some page of a long step during every attempt.
 				rows.Limit = max(rows.Limit/2, 1)

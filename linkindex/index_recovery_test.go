@@ -8,6 +8,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -45,12 +46,12 @@ func TestRepairRecreatesMetadataThatANewHistoryLacks(t *testing.T) {
 func (f *fixture) dropNotification(url string) {
 	f.t.Helper()
 	ctx, subscription := f.t.Context(), client.Subscription{Observer: ObserverName, Table: schema.PageTable, Column: schema.SourceColumn}
-	storeIDs, err := f.cluster.ListStores(ctx)
+	storeIDs, err := workerclient.New(f.cluster).ListStores(ctx)
 	require.NoError(f.t, err)
-	claim, err := f.cluster.ClaimRows(ctx, storeIDs[0], subscription, schema.MaxBatchPages)
+	claim, err := workerclient.New(f.cluster).ClaimRows(ctx, storeIDs[0], subscription, schema.MaxBatchPages)
 	require.NoError(f.t, err)
 	defer claim.Finish()
-	require.NoError(f.t, claim.Report(ctx, []client.RowResult{{Row: schema.EncodeURLKey(url), ProcessedThrough: f.takeSnapshot().Timestamp()}}))
+	require.NoError(f.t, claim.Report(ctx, []workerclient.RowResult{{Row: schema.EncodeURLKey(url), ProcessedThrough: f.takeSnapshot().Timestamp()}}))
 }
 
 // The earlier notification of another page holds the watermark below the lost one.

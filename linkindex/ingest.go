@@ -81,20 +81,19 @@ func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult
 			cellVersions = append(cellVersions, version.getNotModifiedRecord())
 		}
 	}
-	result, err := x.writeVersions(ctx, cellVersions)
+	result, err := x.writeVersions(ctx, client.WriteOptions{}, cellVersions)
 	result.IsWritten = result.IsWritten[:min(len(result.IsWritten), len(versions))]
 	return result, err
 }
 
 // writeVersions writes one cell for each version.
-func (x *Index) writeVersions(ctx context.Context, versions []Version) (WriteResult, error) {
+func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, versions []Version) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
 	}
-	ctx = withReserveForDeletions(ctx, versions)
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
-	commitTimestamp, err := x.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+	commitTimestamp, err := x.cluster.UpdateWithOptions(ctx, allowReserveForDeletions(options, versions), func(transaction client.ReadWriter) error {
 		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
 		if err != nil {
 			return err
@@ -126,12 +125,12 @@ func (x *Index) writeVersions(ctx context.Context, versions []Version) (WriteRes
 	return result, nil
 }
 
-// withReserveForDeletions lets versions use the disk reserve if they are all deletions.
-func withReserveForDeletions(ctx context.Context, versions []Version) context.Context {
-	if slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
-		return ctx
+// allowReserveForDeletions lets versions use the disk reserve if they are all deletions.
+func allowReserveForDeletions(options client.WriteOptions, versions []Version) client.WriteOptions {
+	if !slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
+		options.UsesDiskReserve = true
 	}
-	return client.WithDiskReserve(ctx)
+	return options
 }
 
 // readComparableCells returns enough of each stored version to order it against the

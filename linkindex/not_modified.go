@@ -43,7 +43,7 @@ type versionGroup struct {
 }
 
 // submitWithNotModifiedRecords is SubmitPages for versions of both columns.
-func (x *Index) submitWithNotModifiedRecords(ctx context.Context, versions []Version, report func([]PageResult)) {
+func (x *Index) submitWithNotModifiedRecords(ctx context.Context, options client.WriteOptions, versions []Version, report func([]PageResult)) {
 	var pages, notModifiedRecords, combined versionGroup
 	var attachedNotModifiedRecords []Version
 	for index, version := range versions {
@@ -57,7 +57,7 @@ func (x *Index) submitWithNotModifiedRecords(ctx context.Context, versions []Ver
 	}
 	attachedResults := make([]PageResult, len(versions))
 	submitGroup := func(group versionGroup) {
-		x.submitColumn(ctx, group.versions, func(results []PageResult) {
+		x.submitColumn(ctx, options, group.versions, func(results []PageResult) {
 			for position, result := range results {
 				index := group.indexes[result.Index]
 				attached := attachedResults[index]
@@ -70,7 +70,7 @@ func (x *Index) submitWithNotModifiedRecords(ctx context.Context, versions []Ver
 	defer others.Wait()
 	others.Go(func() { submitGroup(pages) })
 	others.Go(func() { submitGroup(notModifiedRecords) })
-	x.submitColumn(ctx, attachedNotModifiedRecords, func(results []PageResult) {
+	x.submitColumn(ctx, options, attachedNotModifiedRecords, func(results []PageResult) {
 		for _, result := range results {
 			attachedResults[combined.indexes[result.Index]] = result
 		}

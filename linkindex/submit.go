@@ -32,15 +32,20 @@ type PageResult struct {
 // concurrently. SubmitPages keeps no version that it has reported, and returns after the
 // last. It retries a shard that has no leader until ctx ends.
 func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func([]PageResult)) {
+	x.SubmitPagesWithOptions(ctx, client.WriteOptions{}, versions, report)
+}
+
+// SubmitPagesWithOptions is SubmitPages with options for each write.
+func (x *Index) SubmitPagesWithOptions(ctx context.Context, options client.WriteOptions, versions []Version, report func([]PageResult)) {
 	if slices.ContainsFunc(versions, Version.hasNotModifiedRecord) {
-		x.submitWithNotModifiedRecords(ctx, versions, report)
+		x.submitWithNotModifiedRecords(ctx, options, versions, report)
 	} else {
-		x.submitColumn(ctx, versions, report)
+		x.submitColumn(ctx, options, versions, report)
 	}
 }
 
 // submitColumn writes versions, which all belong to one column, if their fetch times are later.
-func (x *Index) submitColumn(ctx context.Context, versions []Version, report func([]PageResult)) {
+func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, versions []Version, report func([]PageResult)) {
 	if len(versions) == 0 {
 		return
 	}
@@ -54,19 +59,19 @@ func (x *Index) submitColumn(ctx context.Context, versions []Version, report fun
 		report(results)
 		return
 	}
-	ctx = withReserveForDeletions(ctx, versions)
-	s := &pageSubmission{index: x, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}
+	s := &pageSubmission{index: x, options: options, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}
 	values := make([]client.RowValue, len(keys))
 	for index, page := range s.pages {
 		values[index] = client.RowValue{Row: page.winner.row, Value: page.winner.value}
 	}
-	x.cluster.SetIfNewer(ctx, column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
+	x.cluster.SetIfNewerWithOptions(ctx, allowReserveForDeletions(options, versions), column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
 	s.transactions.Wait()
 }
 
 // pageSubmission is one call of SubmitPages.
 type pageSubmission struct {
 	index        *Index
+	options      client.WriteOptions
 	report       func([]PageResult)
 	pages        []submittedPage
 	tieSlots     chan struct{}
@@ -131,6 +136,6 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 func (s *pageSubmission) writeInTransaction(ctx context.Context, page *submittedPage) {
 	s.tieSlots <- struct{}{}
 	defer func() { <-s.tieSlots }()
-	result, err := s.index.writeVersions(ctx, []Version{page.winner})
+	result, err := s.index.writeVersions(ctx, s.options, []Version{page.winner})
 	s.report(page.appendResults(nil, PageResult{Timestamp: result.Timestamp, IsWritten: err == nil && result.IsWritten[0], Err: err}))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 
 // claimedRow is a notified row with the claim that holds it.
 type claimedRow struct {
-	client.NotifiedRow
+	workerclient.NotifiedRow
 	claim *storeClaim
 }
 
@@ -82,7 +83,7 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 		}
 		results = nil
 		for _, row := range rows {
-			results = append(results, client.RowResult{Row: row.Row, Err: err})
+			results = append(results, workerclient.RowResult{Row: row.Row, Err: err})
 		}
 		if errors.Is(err, client.ErrUnavailable) {
 			rows[0].claim.source.recordFailure()
@@ -113,8 +114,8 @@ func (r *batchRunner) partitionByConflict(rows []claimedRow, err error) (conflic
 }
 
 // reportResults reports results[i] to the claim of rows[i], in parallel for all claims.
-func (r *batchRunner) reportResults(ctx context.Context, rows []claimedRow, results []client.RowResult) {
-	resultsByClaim := map[*storeClaim][]client.RowResult{}
+func (r *batchRunner) reportResults(ctx context.Context, rows []claimedRow, results []workerclient.RowResult) {
+	resultsByClaim := map[*storeClaim][]workerclient.RowResult{}
 	for index, row := range rows {
 		resultsByClaim[row.claim] = append(resultsByClaim[row.claim], results[index])
 	}
@@ -136,7 +137,7 @@ func isRetryable(err error) bool {
 }
 
 // runTransaction repeats a large run that was refused once it has a slot of largeRunSlots.
-func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows []claimedRow) ([]client.RowResult, error) {
+func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows []claimedRow) ([]workerclient.RowResult, error) {
 	admission := &runAdmission{worker: r.worker}
 	defer admission.releaseSlot()
 	if results, err := r.attemptTransaction(ctx, admission, begin, rows); !errors.Is(err, errNoLargeRunSlot) {
@@ -146,14 +147,14 @@ func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows 
 		return r.attemptTransaction(ctx, admission, r.client.Begin, rows)
 	}
 	// A result without a timestamp or an error returns its row to the end of the store's queue.
-	results := make([]client.RowResult, len(rows))
+	results := make([]workerclient.RowResult, len(rows))
 	for index, row := range rows {
 		results[index].Row = row.Row
 	}
 	return results, ctx.Err()
 }
 
-func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmission, begin beginFunc, rows []claimedRow) (_ []client.RowResult, err error) {
+func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmission, begin beginFunc, rows []claimedRow) (_ []workerclient.RowResult, err error) {
 	defer func(startTime time.Time) {
 		if !errors.Is(err, errNoLargeRunSlot) {
 			r.metrics.recordRun(startTime, len(rows), err)
@@ -169,11 +170,11 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 	if err != nil {
 		return nil, classifyClusterError(err)
 	}
-	results := make([]client.RowResult, len(rows))
+	results := make([]workerclient.RowResult, len(rows))
 	var changedRows []string
 	for index, row := range rows {
 		// A skipped row keeps any notification that its last run did not see.
-		results[index] = client.RowResult{Row: row.Row, ProcessedThrough: acks[index]}
+		results[index] = workerclient.RowResult{Row: row.Row, ProcessedThrough: acks[index]}
 		if row.Timestamp > acks[index] {
 			results[index].ProcessedThrough = transaction.StartTimestamp()
 			changedRows = append(changedRows, row.Row)
@@ -203,7 +204,7 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 			transaction.Set(r.observer.getAckKey(row), ack)
 		}
 	}
-	_, err = transaction.Commit(client.WithDrainedObservers(client.WithDiskReserve(ctx), r.listDrainedObservers(rows)...))
+	_, err = transaction.CommitWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true, DrainedObservers: r.listDrainedObservers(rows), IsPaced: rows[0].claim.IsPaced})
 	r.isObserverBound.Store(err == nil && 3*observeTime > 2*time.Since(startTime))
 	return results, classifyClusterError(err)
 }

@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
 const (
@@ -33,7 +32,7 @@ type gatherer struct {
 	signal chan struct{}
 
 	mutex   sync.Mutex
-	sources map[client.StoreID]*source
+	sources map[workerclient.StoreID]*source
 	// claims wait for the next batch. The current round waits for the stores in awaited.
 	claims  []*storeClaim
 	awaited map[*source]struct{}
@@ -47,7 +46,7 @@ type gatherer struct {
 
 // storeClaim is a claim with the store that granted it.
 type storeClaim struct {
-	*client.Claim
+	*workerclient.Claim
 	source *source
 }
 
@@ -62,10 +61,10 @@ func newGatherer(w *worker, observer Observer) *gatherer {
 
 // setStores replaces the assignment. A request to a store that is no longer assigned
 // runs to its end: rows that it leases would otherwise wait for the claim to expire.
-func (g *gatherer) setStores(storeIDs []client.StoreID) {
+func (g *gatherer) setStores(storeIDs []workerclient.StoreID) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	sources := make(map[client.StoreID]*source, len(storeIDs))
+	sources := make(map[workerclient.StoreID]*source, len(storeIDs))
 	for _, storeID := range storeIDs {
 		if sources[storeID] = g.sources[storeID]; sources[storeID] == nil {
 			sources[storeID] = &source{storeID: storeID}
@@ -86,16 +85,17 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 			return
 		}
 		<-g.slots
-		transactionContext := workContext
-		if isPaced := g.awaitRound(ctx, workContext); isPaced {
-			transactionContext = pacing.WithPacing(workContext)
-		}
+		isPaced := g.awaitRound(ctx, workContext)
 		round, err := g.client.BeginRound(ctx)
 		if err != nil {
 			_ = rpc.Sleep(ctx, claimRetryDelay)
 			continue
 		}
-		g.startRound(transactionContext, round, g.gatherClaims(ctx, workContext, round))
+		claims := g.gatherClaims(ctx, workContext, round)
+		for _, claim := range claims {
+			claim.IsPaced = isPaced
+		}
+		g.startRound(workContext, round, claims)
 	}
 }
 
@@ -126,7 +126,7 @@ func (g *gatherer) pollIdleSources(ctx context.Context) (hasWork bool) {
 			hasWork = true
 		default:
 			maxRowCount := (g.maxBatchRows-1)/len(g.sources) + 1
-			g.startClaim(ctx, s, func() (*client.Claim, error) {
+			g.startClaim(ctx, s, func() (*workerclient.Claim, error) {
 				return g.client.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount)
 			})
 		}
@@ -152,7 +152,7 @@ func (g *gatherer) finishPolls(ctx context.Context) {
 
 // gatherClaims claims from each store that had rows in the last round, and returns all
 // claims that have arrived.
-func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *client.Round) (claims []*storeClaim) {
+func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *workerclient.Round) (claims []*storeClaim) {
 	ctx, cancel := context.WithTimeout(ctx, gatherTimeout)
 	defer cancel()
 	g.mutex.Lock()
@@ -175,7 +175,7 @@ func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *client.
 
 // startRoundClaims divides a batch for each free slot among the stores by their demand, and
 // half as much again evenly, since a store's rate varies. The caller holds the mutex.
-func (g *gatherer) startRoundClaims(ctx context.Context, round *client.Round) {
+func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Round) {
 	roundRowCount, totalDemand := g.maxBatchRows*min(max(cap(g.slots)-len(g.slots), 1), maxRoundBatchCount), 0
 	for _, s := range g.sources {
 		totalDemand += s.claimedCount + s.remainingCount
@@ -186,14 +186,14 @@ func (g *gatherer) startRoundClaims(ctx context.Context, round *client.Round) {
 		}
 		maxRowCount := min(roundRowCount*(s.claimedCount+s.remainingCount)/totalDemand+roundRowCount/(2*len(g.sources))+1, roundRowCount)
 		g.awaited[s] = struct{}{}
-		g.startClaim(ctx, s, func() (*client.Claim, error) {
+		g.startClaim(ctx, s, func() (*workerclient.Claim, error) {
 			return round.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount, g.observer.listClaimedColumns())
 		})
 	}
 }
 
 // startClaim runs claimRows in the background. The caller holds the mutex.
-func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (*client.Claim, error)) {
+func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (*workerclient.Claim, error)) {
 	s.isPolling = true
 	g.pollCount++
 	g.tasks.Go(func() {
@@ -225,7 +225,7 @@ func (g *gatherer) stopAwaiting(s *source) {
 
 // startRound runs each claim of rows that have failed before apart from the others. round
 // may be nil.
-func (g *gatherer) startRound(ctx context.Context, round *client.Round, claims []*storeClaim) {
+func (g *gatherer) startRound(ctx context.Context, round *workerclient.Round, claims []*storeClaim) {
 	var freshClaims []*storeClaim
 	for _, claim := range claims {
 		if claim.IsRetry {
@@ -239,7 +239,7 @@ func (g *gatherer) startRound(ctx context.Context, round *client.Round, claims [
 
 // startBatches runs the rows of claims in equal batches, and returns once each has a slot.
 // Rows that have changed since the snapshot of round need a later one.
-func (g *gatherer) startBatches(ctx context.Context, round *client.Round, claims []*storeClaim) {
+func (g *gatherer) startBatches(ctx context.Context, round *workerclient.Round, claims []*storeClaim) {
 	var roundRows, laterRows []claimedRow
 	for _, row := range mergeRows(claims) {
 		if round != nil && row.Timestamp <= round.GetTimestamp() {

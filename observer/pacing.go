@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
 const (
@@ -31,7 +31,7 @@ const (
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.
 type source struct {
-	storeID   client.StoreID
+	storeID   workerclient.StoreID
 	isPolling bool
 	// claimedCount and remainingCount are the rows that the last claim took and left.
 	claimedCount, remainingCount int
@@ -44,7 +44,7 @@ type source struct {
 
 func (s *source) recordFailure() { s.failureTime.Store(time.Now().UnixNano()) }
 
-func (s *source) recordClaim(claim *client.Claim, now time.Time) {
+func (s *source) recordClaim(claim *workerclient.Claim, now time.Time) {
 	s.claimedCount, s.remainingCount = len(claim.Rows), claim.RemainingRowCount
 	s.rowsPerSecond, s.rateTime = s.getRate(now)+float64(len(claim.Rows))/rateWindow.Seconds(), now
 }
@@ -90,7 +90,7 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 
 // measureLoads returns the load of each store: 1 is batchesPerWorker batches of the target
 // size in each round.
-func (g *gatherer) measureLoads(now time.Time) (loads []client.StoreLoad) {
+func (g *gatherer) measureLoads(now time.Time) (loads []workerclient.StoreLoad) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	fullRate := float64(batchesPerWorker*g.getTargetBatchRows()) / g.client.GetSchedule().GetPeriod().Seconds()
@@ -103,7 +103,7 @@ func (g *gatherer) measureLoads(now time.Time) (loads []client.StoreLoad) {
 		if isSaturated {
 			load = max(load, saturatedLoad/float64(len(g.sources)))
 		}
-		loads = append(loads, client.StoreLoad{StoreID: s.storeID, Load: load, IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory})
+		loads = append(loads, workerclient.StoreLoad{StoreID: s.storeID, Load: load, IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory})
 	}
 	return loads
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
 func TestWorkerAsksForHelpOnlyIfItsObserverIsTheLimit(t *testing.T) {
@@ -14,8 +15,8 @@ func TestWorkerAsksForHelpOnlyIfItsObserverIsTheLimit(t *testing.T) {
 	c, err := client.Open(client.Config{Coordinators: []string{"127.0.0.1:0"}})
 	require.NoError(t, err)
 	defer c.Close()
-	g, now := newGatherer(&worker{client: c, slots: make(chan struct{}, 1)}, Observer{}), time.Now()
-	g.setStores([]client.StoreID{1})
+	g, now := newGatherer(&worker{client: workerclient.New(c), slots: make(chan struct{}, 1)}, Observer{}), time.Now()
+	g.setStores([]workerclient.StoreID{1})
 	g.sources[1].remainingCount = 100_000
 	g.setSlotWaitStart(now.Add(-2 * stallTimeout))
 	require.Zero(t, g.measureLoads(now)[0].Load, "the slot is waiting for a commit")

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
 const (
@@ -56,7 +57,7 @@ func (o Options) getConcurrency() int {
 type worker struct {
 	id     uint64
 	name   string
-	client *client.Client
+	client *workerclient.Client
 	logger *slog.Logger
 	// slots has an element for each batch in progress.
 	slots chan struct{}
@@ -75,7 +76,7 @@ type worker struct {
 func Run(ctx context.Context, c *client.Client, options Options, observers ...Observer) error {
 	w := &worker{
 		id:     rand.Uint64(),
-		client: c,
+		client: workerclient.New(c),
 		logger: cmp.Or(options.Logger, slog.Default()),
 		slots:  make(chan struct{}, options.getConcurrency()),
 	}
@@ -132,7 +133,7 @@ func registerOnActivation(ctx context.Context, c *client.Client, observer Observ
 // closes activated when the first stores are assigned. While no coordinator
 // answers, the last assignment stays.
 func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct{}) error {
-	report := client.WorkerReport{WorkerID: g.id, Name: g.name, Observer: g.observer.Name}
+	report := workerclient.WorkerReport{WorkerID: g.id, Name: g.name, Observer: g.observer.Name}
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 		defer cancel()

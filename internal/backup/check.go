@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -106,26 +105,21 @@ func decodeChunk(content []byte) (*pb.BackupChunk, error) {
 
 func countChunk(chunk *pb.BackupChunk, rows *linkindex.RangeCounter) {
 	for rowKey, mutations := range rowcodec.Batch(chunk.Cells).All() {
-		table, row := splitRowKey(rowKey)
+		table, row := rowcodec.SplitRowKey(rowKey)
 		for mutation := range mutations.All() {
 			rows.AddCell(table, row, mutation.Column, mutation.Value, mutation.Operation == rowcodec.OperationCopy)
 		}
 	}
 	var values rowcodec.Vector
 	for rowKey, mutations := range rowcodec.Batch(chunk.Counters).All() {
-		table, _ := splitRowKey(rowKey)
+		table, _ := rowcodec.SplitRowKey(rowKey)
 		for mutation := range mutations.All() {
 			values = values[:0].AddEncoded(mutation.Value)
 			rows.AddCounter(table, mutation.Column, values)
 		}
 	}
 	for _, notification := range chunk.Notifications {
-		table, row := splitRowKey(notification.Row)
+		table, row := rowcodec.SplitRowKey(notification.Row)
 		rows.AddNotification(notification.Observer, table, row)
 	}
-}
-
-func splitRowKey(rowKey []byte) (table, row []byte) {
-	table, row, _ = bytes.Cut(rowKey, []byte(":"))
-	return table, row
 }

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/linkindex"
@@ -33,7 +33,7 @@ type counterTracker struct {
 	processes []trackedProcess
 	indexes   map[processKey]int
 	// gateway is the one that answered the last status.
-	gateway client.ProcessUsage
+	gateway admin.ProcessUsage
 }
 
 type processKey struct {
@@ -43,7 +43,7 @@ type processKey struct {
 
 type trackedProcess struct {
 	role   launcher.Role
-	usage  client.ProcessUsage
+	usage  admin.ProcessUsage
 	events map[string]uint64
 }
 
@@ -72,7 +72,7 @@ func (s *session) readStatus(ctx context.Context) *api.StatusResponse {
 }
 
 // recordProcess ignores totals that are older than the ones it has.
-func (t *counterTracker) recordProcess(role launcher.Role, usage client.ProcessUsage, events map[string]uint64) {
+func (t *counterTracker) recordProcess(role launcher.Role, usage admin.ProcessUsage, events map[string]uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key, process := processKey{role, usage.ProcessID}, trackedProcess{role, usage, events}
@@ -88,7 +88,7 @@ func (t *counterTracker) recordProcess(role launcher.Role, usage client.ProcessU
 	}
 }
 
-func (t *counterTracker) getGatewayUsage() client.ProcessUsage {
+func (t *counterTracker) getGatewayUsage() admin.ProcessUsage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.gateway
@@ -109,7 +109,7 @@ func (t *counterTracker) sumEvents() map[string]int64 {
 func (t *counterTracker) getUsage() usageSnapshot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	snapshot := usageSnapshot{processes: map[int]processUsage{}, loadGeneratorTime: time.Duration(client.ReadProcessUsage().CPUMicroseconds) * time.Microsecond}
+	snapshot := usageSnapshot{processes: map[int]processUsage{}, loadGeneratorTime: time.Duration(admin.ReadProcessUsage().CPUMicroseconds) * time.Microsecond}
 	for index, process := range t.processes {
 		usage := process.usage
 		snapshot.processes[index] = processUsage{

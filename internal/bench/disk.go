@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 )
 
 // DiskSample sums the files of the live stores.
@@ -19,7 +19,7 @@ type DiskSample struct {
 	ReplicasPerShard float64 `json:"replicas_per_shard"`
 }
 
-func summarizeDisks(status *client.Status, flushedBytes int64) DiskSample {
+func summarizeDisks(status *admin.Status, flushedBytes int64) DiskSample {
 	sample := DiskSample{FlushedBytes: flushedBytes}
 	for _, store := range status.Stores {
 		if store.Disk != nil && isStoreRunning(store) {

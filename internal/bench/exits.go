@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
@@ -38,13 +38,13 @@ func (s *session) checkReportedExits(ctx context.Context) {
 	}
 }
 
-func isStoreRunning(store client.StoreStatus) bool {
+func isStoreRunning(store admin.StoreStatus) bool {
 	return !slices.Contains([]string{"suspect", "dead", "lost"}, store.State)
 }
 
 // countExits counts the tracked processes that status does not show running. A status
 // lists no gateways, so each one beyond the first gatewayCount counts as a restart.
-func (t *counterTracker) countExits(status *client.Status, gatewayCount int64) (countByRole map[launcher.Role]int, total int) {
+func (t *counterTracker) countExits(status *admin.Status, gatewayCount int64) (countByRole map[launcher.Role]int, total int) {
 	isRunning := map[processKey]bool{}
 	for _, coordinator := range status.Coordinators {
 		isRunning[processKey{launcher.RoleCoordinator, coordinator.Usage.ProcessID}] = coordinator.State != "down"

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
@@ -29,15 +29,15 @@ func TestStaleSpansAndQueryFailuresAreReported(t *testing.T) {
 
 func TestExitsBehindEndpointAreCounted(t *testing.T) {
 	t.Parallel()
-	first, second := client.ProcessUsage{ProcessID: "first", CPUMicroseconds: 1}, client.ProcessUsage{ProcessID: "second", CPUMicroseconds: 1}
+	first, second := admin.ProcessUsage{ProcessID: "first", CPUMicroseconds: 1}, admin.ProcessUsage{ProcessID: "second", CPUMicroseconds: 1}
 	var tracker counterTracker
 	for _, role := range []launcher.Role{launcher.RoleCoordinator, launcher.RoleStore, launcher.RoleWorker, launcher.RoleGateway} {
 		tracker.recordProcess(role, first, nil)
 	}
-	status := &client.Status{
-		Coordinators: []client.CoordinatorStatus{{State: "leader", Usage: first}},
-		Stores:       []client.StoreStatus{{State: "live", Usage: first}},
-		Workers:      []client.WorkerStatus{{Usage: first}},
+	status := &admin.Status{
+		Coordinators: []admin.CoordinatorStatus{{State: "leader", Usage: first}},
+		Stores:       []admin.StoreStatus{{State: "live", Usage: first}},
+		Workers:      []admin.WorkerStatus{{Usage: first}},
 	}
 	_, total := tracker.countExits(status, 1)
 	require.Zero(t, total)

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
@@ -35,7 +36,7 @@ func runKillStore(ctx context.Context, s *session) error {
 		if err != nil {
 			return nil, err
 		}
-		busiest := slices.MaxFunc(status.Stores, func(first, second client.StoreStatus) int { return cmp.Compare(first.LeaderCount, second.LeaderCount) })
+		busiest := slices.MaxFunc(status.Stores, func(first, second admin.StoreStatus) int { return cmp.Compare(first.LeaderCount, second.LeaderCount) })
 		return []string{busiest.Name}, nil
 	})
 }
@@ -64,7 +65,7 @@ func (s *session) listWorkerNames() []string {
 	return s.listNodeNames(func(process launcher.Process) bool { return process.Role == launcher.RoleWorker })
 }
 
-func listActiveWorkers(status *client.Status) (names []string) {
+func listActiveWorkers(status *admin.Status) (names []string) {
 	for _, worker := range status.Workers {
 		if worker.StoreCount > 0 {
 			names = append(names, worker.Name)

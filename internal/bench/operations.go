@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/security"
@@ -152,7 +153,7 @@ func (r *operationResult) getBusiestCoreCount(role launcher.Role) (coreCount flo
 }
 
 // getClusterStatus fails if the gateway cannot describe the cluster.
-func (s *session) getClusterStatus(ctx context.Context) (*client.Status, error) {
+func (s *session) getClusterStatus(ctx context.Context) (*admin.Status, error) {
 	status, _, err := retryRequest(ctx, s.gateway.GetStatus)
 	if err != nil {
 		return nil, fmt.Errorf("get the cluster's status: %w", err)
@@ -160,7 +161,7 @@ func (s *session) getClusterStatus(ctx context.Context) (*client.Status, error) 
 	return status.Cluster, nil
 }
 
-func listCoordinatorAddresses(status *client.Status) (addresses []string) {
+func listCoordinatorAddresses(status *admin.Status) (addresses []string) {
 	for _, coordinator := range status.Coordinators {
 		addresses = append(addresses, coordinator.Address)
 	}
@@ -168,7 +169,7 @@ func listCoordinatorAddresses(status *client.Status) (addresses []string) {
 }
 
 // openRouter returns a connection to the cluster for calls that package client lacks.
-func (s *session) openRouter(status *client.Status) (*routing.Router, error) {
+func (s *session) openRouter(status *admin.Status) (*routing.Router, error) {
 	options, err := security.LoadDialOptions(s.TLSDirectory)
 	if err != nil {
 		return nil, err

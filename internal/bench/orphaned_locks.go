@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/timing"
 )
 
@@ -109,11 +110,11 @@ func (r *orphanRun) signalAll(names []string, signal syscall.Signal) error {
 // a lock, or none after stopTime.
 func (r *orphanRun) waitForCommittingWorkers(ctx context.Context, stopTime time.Time) ([]string, error) {
 	for time.Now().Before(stopTime) {
-		status, err := r.storage.GetStatus(ctx)
+		status, err := admin.New(r.storage).GetStatus(ctx)
 		if err != nil {
 			return nil, err
 		}
-		isLocked := slices.ContainsFunc(status.Shards, func(shard client.ShardStatus) bool {
+		isLocked := slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool {
 			return strings.HasPrefix(shard.Start, viewShardPrefix) && shard.LockCount > 0
 		})
 		if names := listActiveWorkers(status); isLocked && len(names) > 0 {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
@@ -18,7 +18,7 @@ type crawlResult struct {
 	CountLatencies, InlinkLatencies                                      []time.Duration
 	Timeline                                                             []TimelineEntry
 	// Gateway is the last usage of the partition's gateway.
-	Gateway client.ProcessUsage
+	Gateway admin.ProcessUsage
 }
 
 // probeResult holds times since the start of the load, so that no two clocks are compared.

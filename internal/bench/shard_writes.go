@@ -10,10 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 )
 
 // getShardProbeKey returns a cell at the start of shard that nothing else uses.
-func getShardProbeKey(shard client.ShardStatus) (client.Key, error) {
+func getShardProbeKey(shard admin.ShardStatus) (client.Key, error) {
 	start, err := strconv.Unquote(`"` + shard.Start + `"`)
 	table, row, _ := strings.Cut(start, ":")
 	// The first shard has an empty start, and no table name sorts before "0".
@@ -22,7 +23,7 @@ func getShardProbeKey(shard client.ShardStatus) (client.Key, error) {
 
 // commitToEachShard returns once every shard has committed a transaction of its own. Each
 // deletes a cell that does not exist, and so changes no answer.
-func commitToEachShard(ctx context.Context, storage *client.Client, shards []client.ShardStatus) error {
+func commitToEachShard(ctx context.Context, storage *client.Client, shards []admin.ShardStatus) error {
 	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
 	defer cancel()
 	group, ctx := errgroup.WithContext(ctx)

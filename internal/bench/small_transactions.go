@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
@@ -97,7 +98,7 @@ func runSmallTransactions(ctx context.Context, s *session) error {
 
 // spreadShards lets the coordinator move the shards of a new table, which all begin on
 // the stores of one shard: first by their number, and then by an unmeasured run of load.
-func (s *session) spreadShards(ctx context.Context, status *client.Status, load operationLoad) error {
+func (s *session) spreadShards(ctx context.Context, status *admin.Status, load operationLoad) error {
 	s.Logf("Spreading the shards over %d stores", len(status.Stores))
 	if s.Partition.isFirst() {
 		router, err := s.openRouter(status)

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -276,7 +277,7 @@ func TestBackupUnderLoadSurvivesSplitsFailoversAndGarbageCollection(t *testing.T
 	unpinned := source.takeSnapshot(t).Timestamp()
 	injectFaults := sync.OnceFunc(func() {
 		require.Eventually(t, func() bool {
-			status, err := source.client.GetStatus(t.Context())
+			status, err := admin.New(source.client).GetStatus(t.Context())
 			return err == nil && status.SafePoint >= unpinned
 		}, conditionTimeout, pollInterval)
 		require.NoError(t, source.client.Split(t.Context(), "pg", "example.source/s/00100"))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -48,7 +48,7 @@ func addObserverRows(rows table, status *api.StatusResponse) {
 			return "no worker is running"
 		}
 	}
-	indexWorkers := slices.DeleteFunc(slices.Clone(status.Cluster.Workers), func(worker client.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
+	indexWorkers := slices.DeleteFunc(slices.Clone(status.Cluster.Workers), func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
 	rows.addRow("workers", describeWorkers(len(indexWorkers)))
 	if status.ObserversError != "" {
 		rows.addRow("observers", "unknown: "+status.ObserversError)

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/test/tokentest"
 )
@@ -44,7 +44,7 @@ func TestVerifyNamesDifferencesAndFails(t *testing.T) {
 	t.Parallel()
 	proxy := startGateway(t).respondWith(t, "/v1/verify", api.VerifyStepResponse{Result: &api.VerifyResponse{
 		Differences:       []api.Difference{{View: "inlink_counts", Row: testTarget, Expected: "2", Actual: "3"}, {View: "inlinks", Row: "a\x1bb", Expected: "anchor"}},
-		ReplicaMismatches: []client.ReplicaMismatch{{ShardID: 7, Checksums: map[string]string{"store-2": "bb", "store-1": "aa"}}},
+		ReplicaMismatches: []admin.ReplicaMismatch{{ShardID: 7, Checksums: map[string]string{"store-2": "bb", "store-1": "aa"}}},
 		Snapshot:          api.Snapshot{Token: tokentest.NewToken(1, 42)},
 	}})
 	result := proxy.runCommand(t, "verify", "--replicas").requireExitCode(t, exitFailure)
@@ -59,10 +59,10 @@ replicas: shard 7: checksums differ: store-1 has aa, store-2 has bb
 func TestStatusShowsUnavailableShardsAndBlockedPages(t *testing.T) {
 	t.Parallel()
 	proxy := startGateway(t).respondWith(t, "/v1/status", api.StatusResponse{
-		Cluster: &client.Status{
-			Coordinators: []client.CoordinatorStatus{{Address: "127.0.0.1:1", State: "leader"}},
-			Stores:       []client.StoreStatus{{Name: "store-1", Address: "127.0.0.1:2", State: "suspect", ReplicaCount: 2, LeaderCount: 1}},
-			Shards: []client.ShardStatus{
+		Cluster: &admin.Status{
+			Coordinators: []admin.CoordinatorStatus{{Address: "127.0.0.1:1", State: "leader"}},
+			Stores:       []admin.StoreStatus{{Name: "store-1", Address: "127.0.0.1:2", State: "suspect", ReplicaCount: 2, LeaderCount: 1}},
+			Shards: []admin.ShardStatus{
 				{ID: 1, Leader: "store-1", Available: true, SizeBytes: 1 << 20, LockCount: 4},
 				{ID: 2, Start: "page:" + strings.Repeat("x", 40), Replicas: []string{"store-1"}, Learners: []string{"store-2"}},
 			},

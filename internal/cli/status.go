@@ -12,7 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -78,7 +78,7 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 }
 
 // addDiskRows adds the pins that hold the safe point back, and the stores that lack space.
-func addDiskRows(rows table, cluster *client.Status) {
+func addDiskRows(rows table, cluster *admin.Status) {
 	for _, pin := range cluster.Pins {
 		rows.addRow("pinned", fmt.Sprintf("%s by %s", formatTimestamp(pin.Snapshot), pin.Holder))
 	}
@@ -90,7 +90,7 @@ func addDiskRows(rows table, cluster *client.Status) {
 	}
 }
 
-func addNodeRows(rows table, cluster *client.Status) {
+func addNodeRows(rows table, cluster *admin.Status) {
 	rows.addRow()
 	rows.addRow("COORDINATOR", "STATE")
 	for _, coordinator := range cluster.Coordinators {
@@ -119,7 +119,7 @@ func addNodeRows(rows table, cluster *client.Status) {
 }
 
 // addLinkRows lists the links that are cut and the stores that are slow, if any.
-func addLinkRows(rows table, cluster *client.Status) {
+func addLinkRows(rows table, cluster *admin.Status) {
 	if len(cluster.LinkFaults) > 0 {
 		rows.addRow()
 		rows.addRow("CUT LINK FROM", "TO", "STATE", "THROUGH")
@@ -127,7 +127,7 @@ func addLinkRows(rows table, cluster *client.Status) {
 	for _, fault := range cluster.LinkFaults {
 		rows.addRow(fault.From, fault.To, fault.State, cmp.Or(fault.Through, "-"))
 	}
-	slowStores := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store client.StoreStatus) bool { return store.SlowCause == "" })
+	slowStores := slices.DeleteFunc(slices.Clone(cluster.Stores), func(store admin.StoreStatus) bool { return store.SlowCause == "" })
 	if len(slowStores) > 0 {
 		rows.addRow()
 		rows.addRow("SLOW STORE", "CAUSE")
@@ -137,8 +137,8 @@ func addLinkRows(rows table, cluster *client.Status) {
 	}
 }
 
-func addShardRows(rows table, shards []client.ShardStatus, listsAllShards bool) {
-	shards = slices.DeleteFunc(slices.Clone(shards), func(shard client.ShardStatus) bool { return shard.Available && !listsAllShards })
+func addShardRows(rows table, shards []admin.ShardStatus, listsAllShards bool) {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard admin.ShardStatus) bool { return shard.Available && !listsAllShards })
 	if len(shards) == 0 {
 		return
 	}

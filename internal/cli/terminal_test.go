@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -63,11 +63,11 @@ func TestErrorCausesCannotControlTheTerminal(t *testing.T) {
 	t.Parallel()
 	gateway := startGateway(t)
 	blockedRows := []api.BlockedRow{{URL: controlText, Cause: controlText}}
-	cluster := &client.Status{
-		Stores: []client.StoreStatus{{Name: controlText, FailureDomain: controlText}}, Shards: []client.ShardStatus{{Replicas: []string{controlText}}},
+	cluster := &admin.Status{
+		Stores: []admin.StoreStatus{{Name: controlText, FailureDomain: controlText}}, Shards: []admin.ShardStatus{{Replicas: []string{controlText}}},
 	}
 	gateway.respondWith(t, "/v1/status", api.StatusResponse{Cluster: cluster, Index: &api.IndexStatus{BlockedRows: blockedRows}}).requirePlainOutput(t, "status")
-	gateway.respondWith(t, "/v1/status", api.StatusResponse{Cluster: &client.Status{}, IndexError: controlText}).requirePlainOutput(t, "status")
+	gateway.respondWith(t, "/v1/status", api.StatusResponse{Cluster: &admin.Status{}, IndexError: controlText}).requirePlainOutput(t, "status")
 	gateway.respondWith(t, "/v1/verify", api.VerifyStepResponse{Result: &api.VerifyResponse{Differences: []api.Difference{{Row: controlText, Expected: controlText, Actual: controlText}}}}).
 		requirePlainOutput(t, "verify")
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -27,7 +28,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 	}
 	// The requests for chunks take the pin over, on whichever gateway they arrive.
 	s.releaseAfter(cursorPinTimeout, release)
-	cursors, err := s.cluster.ListBackupCursors(ctx)
+	cursors, err := admin.New(s.cluster).ListBackupCursors(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -61,7 +62,7 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 		return nil, newInvalidRequestError("parameter cursor is not a backup cursor: %v", err)
 	}
 	s.cursorPins.extendJobPin(since)
-	chunk, nextCursor, err := s.cluster.ReadBackupChunk(ctx, cursor, since, snapshot)
+	chunk, nextCursor, err := admin.New(s.cluster).ReadBackupChunk(ctx, cursor, since, snapshot)
 	if err == nil {
 		// A rejection must precede the headers.
 		err = incoming.recheckTokens()
@@ -109,7 +110,7 @@ func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (an
 	if !linkindex.IsSupportedSchema(schemaVersion) {
 		return nil, newError(api.CodeRestoreRefused, "the backup has link index schema version %.20q; this release reads versions up to %q", schemaVersion, linkindex.SchemaVersion)
 	}
-	return struct{}{}, s.cluster.BeginRestore(ctx, client.RestoreOptions{BackupID: backupID, Snapshot: snapshot, MetadataTable: linkindex.MetadataTable})
+	return struct{}{}, admin.New(s.cluster).BeginRestore(ctx, admin.RestoreOptions{BackupID: backupID, Snapshot: snapshot, MetadataTable: linkindex.MetadataTable})
 }
 
 func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (any, error) {
@@ -122,7 +123,7 @@ func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, newInvalidRequestError("request body is not a Zstandard frame of at most %d bytes: %v", api.MaxChunkBytes, err)
 	}
-	return struct{}{}, s.cluster.ImportBackupChunk(ctx, backupID, chunk, startsShard)
+	return struct{}{}, admin.New(s.cluster).ImportBackupChunk(ctx, backupID, chunk, startsShard)
 }
 
 // readBackupBody cuts the body at api.MaxChunkBytes, which makes a longer one malformed.
@@ -153,8 +154,8 @@ func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (a
 		}
 		subscriptions = append(subscriptions, subscription)
 	}
-	if err := s.cluster.FinishRestore(ctx, backupID, subscriptions); err != nil {
+	if err := admin.New(s.cluster).FinishRestore(ctx, backupID, subscriptions); err != nil {
 		return nil, err
 	}
-	return struct{}{}, cmp.Or(s.index.Reload(ctx), s.cluster.DeleteRestoreReceipts(ctx, newRestoreOptions(backupID)))
+	return struct{}{}, cmp.Or(s.index.Reload(ctx), admin.New(s.cluster).DeleteRestoreReceipts(ctx, newRestoreOptions(backupID)))
 }

@@ -8,8 +8,10 @@ import (
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/plan"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -41,7 +43,7 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 			if partition.Index > 0 {
 				return shared, newError(api.CodeOverloaded, "partition 1/%d with min_snapshot %s has not chosen its snapshot yet", partition.Count, minimum)
 			}
-			pieces, err := s.cluster.CutBackupRange(ctx, client.Range{}, backupFilesPerShard)
+			pieces, err := admin.New(s.cluster).CutBackupRange(ctx, client.Range{}, backupFilesPerShard)
 			return sharedBackupPlan{since, snapshot, plan.JoinPieces(pieces, partition.Count)}, err
 		})
 		if err != nil {
@@ -58,15 +60,15 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 		return response, nil
 	}
 	share := shared.Shares[partition.Index]
-	pieces, err := s.cluster.CutBackupRange(ctx, client.Range{Start: string(share.Start), End: string(share.End)}, backupFilesPerShard)
+	pieces, err := admin.New(s.cluster).CutBackupRange(ctx, client.Range{Start: string(share.Start), End: string(share.End)}, backupFilesPerShard)
 	for _, piece := range pieces {
-		response.Segments = append(response.Segments, api.Segment{Range: base64.RawURLEncoding.EncodeToString(client.EncodeBackupCursor(piece.Range)), ByteCount: piece.ByteCount})
+		response.Segments = append(response.Segments, api.Segment{Range: base64.RawURLEncoding.EncodeToString(admin.EncodeBackupCursor(piece.Range)), ByteCount: piece.ByteCount})
 	}
 	return response, err
 }
 
-func newRestoreOptions(backupID string) client.RestoreOptions {
-	return client.RestoreOptions{BackupID: backupID, MetadataTable: linkindex.MetadataTable}
+func newRestoreOptions(backupID string) admin.RestoreOptions {
+	return admin.RestoreOptions{BackupID: backupID, MetadataTable: linkindex.MetadataTable}
 }
 
 func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any, error) {
@@ -80,7 +82,7 @@ func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any,
 	if len(name) > maxNameBytes || len(value) > maxValueBytes {
 		return nil, newInvalidRequestError("parameter name has %d bytes and the body %d; the limits are %d and %d", len(name), len(value), maxNameBytes, maxValueBytes)
 	}
-	return struct{}{}, s.cluster.AddRestoreReceipt(ctx, newRestoreOptions(backupID), name, string(value))
+	return struct{}{}, admin.New(s.cluster).AddRestoreReceipt(ctx, newRestoreOptions(backupID), name, string(value))
 }
 
 func (s *service) handleListReceipts(ctx context.Context, incoming *request) (any, error) {
@@ -88,19 +90,19 @@ func (s *service) handleListReceipts(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := s.cluster.ListRestoreReceipts(ctx, newRestoreOptions(backupID))
+	receipts, err := admin.New(s.cluster).ListRestoreReceipts(ctx, newRestoreOptions(backupID))
 	if err != nil {
 		return nil, err
 	}
 	progress := api.RestoreProgress{Receipts: receipts}
 	if len(receipts) == 0 {
-		if err := s.cluster.CheckRestore(ctx, newRestoreOptions(backupID)); errors.Is(err, client.ErrRestoreRefused) {
+		if err := admin.New(s.cluster).CheckRestore(ctx, newRestoreOptions(backupID)); errors.Is(err, admin.ErrRestoreRefused) {
 			progress.Refusal = err.Error()
 		} else if err != nil {
 			return nil, err
 		}
 	}
-	stores, err := s.cluster.ListStores(ctx)
+	stores, err := workerclient.New(s.cluster).ListStores(ctx)
 	progress.StoreCount = len(stores)
 	return progress, err
 }

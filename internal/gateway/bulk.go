@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
 )
@@ -17,8 +16,8 @@ const bulkWaitTimeout = 10 * time.Second
 // one. The stores decide how fast its pages are admitted. It has a queue of its own, so
 // that pages which wait for that never crowd out live ones.
 func newBulkBatcher(ctx context.Context, config ingest.Config) *ingest.Batcher {
-	config.MaxBlockedBytes, config.RetryTimeout = 0, bulkWaitTimeout
-	return ingest.NewBatcher(client.WithBulkPriority(ctx), config)
+	config.MaxBlockedBytes, config.RetryTimeout, config.IsBulk = 0, bulkWaitTimeout, true
+	return ingest.NewBatcher(ctx, config)
 }
 
 // ingestBulkBody bounds the bodies of the bulk requests in progress. Until a request is

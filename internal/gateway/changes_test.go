@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -149,7 +150,7 @@ func (f *retentionFixture) newToken(timestamp client.Timestamp) client.Token {
 }
 
 func (f *retentionFixture) getSafePoint() client.Timestamp {
-	status, err := f.cluster.GetStatus(f.t.Context())
+	status, err := admin.New(f.cluster).GetStatus(f.t.Context())
 	require.NoError(f.t, err)
 	return status.SafePoint
 }

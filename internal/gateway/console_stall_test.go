@@ -6,7 +6,7 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -49,7 +49,7 @@ func TestConsoleNamesStalledCoordinator(t *testing.T) {
 // Failure: the badge says Healthy while a disk refuses writes.
 func TestConsoleNamesStoreWithoutDiskSpace(t *testing.T) {
 	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
-		overview.Stores[0].Name, overview.Stores[0].Disk = "store-a", &client.DiskStatus{Level: "full"}
+		overview.Stores[0].Name, overview.Stores[0].Disk = "store-a", &admin.DiskStatus{Level: "full"}
 	})
 	browser.waitForText("#health, .alert", `^1 store without disk space\|.*store-a: disk full\.`)
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/observer"
@@ -135,7 +136,7 @@ func TestConsoleShowsCrawledTextAsText(t *testing.T) {
 			return
 		}
 		writeJSON(writer, http.StatusOK, api.OverviewResponse{
-			RefreshAfterMilliseconds: 1e6, Samples: []api.Sample{{}}, Stores: []api.StoreOverview{}, Coordinators: []client.CoordinatorStatus{}, Workers: []client.WorkerStatus{},
+			RefreshAfterMilliseconds: 1e6, Samples: []api.Sample{{}}, Stores: []api.StoreOverview{}, Coordinators: []admin.CoordinatorStatus{}, Workers: []admin.WorkerStatus{},
 			Shards: api.ShardTotals{CountByState: map[string]int{}}, Index: &api.IndexStatus{BlockedRows: []api.BlockedRow{blockedRow}},
 		})
 	})))

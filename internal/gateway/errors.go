@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -66,9 +67,9 @@ func classifyError(ctx context.Context, err error) *api.Error {
 		code = api.CodeSuperseded
 	case errors.Is(err, linkindex.ErrExpiryStepUnavailable):
 		code = api.CodeStepUnavailable
-	case errors.Is(err, client.ErrRestoreRefused):
+	case errors.Is(err, admin.ErrRestoreRefused):
 		code = api.CodeRestoreRefused
-	case errors.Is(err, client.ErrFutureTimestamp), errors.Is(err, client.ErrMalformedBackup), errors.Is(err, client.ErrTooLarge), errors.Is(err, linkindex.ErrInvalidURL), errors.Is(err, linkindex.ErrInvalidBlock),
+	case errors.Is(err, client.ErrFutureTimestamp), errors.Is(err, admin.ErrMalformedBackup), errors.Is(err, client.ErrTooLarge), errors.Is(err, linkindex.ErrInvalidURL), errors.Is(err, linkindex.ErrInvalidBlock),
 		errors.Is(err, linkindex.ErrInvalidCheckpoint), errors.Is(err, linkindex.ErrInvalidFilter), errors.Is(err, linkindex.ErrInvalidExpiry):
 		code = api.CodeInvalidRequest
 	case isTransientError(err):

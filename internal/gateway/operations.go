@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -25,7 +25,7 @@ func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
 }
 
 func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
-	response := &api.StatusResponse{Ingest: s.getIngestStatus(), Usage: client.ReadProcessUsage()}
+	response := &api.StatusResponse{Ingest: s.getIngestStatus(), Usage: admin.ReadProcessUsage()}
 	var group sync.WaitGroup
 	group.Go(func() {
 		var err error
@@ -41,8 +41,8 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 			response.ObserversError = err.Error()
 		}
 	})
-	group.Go(func() { response.RecoveryWaits = s.cluster.ListRecoveryWaits(ctx) })
-	cluster, err := s.cluster.GetStatusWithCoordinatorTimeout(ctx, statusCoordinatorTimeout)
+	group.Go(func() { response.RecoveryWaits = admin.New(s.cluster).ListRecoveryWaits(ctx) })
+	cluster, err := admin.New(s.cluster).GetStatusWithCoordinatorTimeout(ctx, statusCoordinatorTimeout)
 	group.Wait()
 	if err != nil {
 		return nil, fmt.Errorf("read cluster status: %w", err)
@@ -81,18 +81,18 @@ func (s *service) handleDrain(ctx context.Context, incoming *request) (any, erro
 		return nil, err
 	}
 	if !isDryRun {
-		return s.runStoreCommand(ctx, incoming, s.cluster.Drain)
+		return s.runStoreCommand(ctx, incoming, admin.New(s.cluster).Drain)
 	}
 	var response api.DrainResponse
 	_, err = s.runStoreCommand(ctx, incoming, func(ctx context.Context, storeName string) (err error) {
-		response.Store, err = s.cluster.ResolveStoreName(ctx, storeName)
+		response.Store, err = admin.New(s.cluster).ResolveStoreName(ctx, storeName)
 		return err
 	})
 	return response, err
 }
 
 func (s *service) handleDeclareLost(ctx context.Context, incoming *request) (any, error) {
-	return s.runStoreCommand(ctx, incoming, s.cluster.DeclareLost)
+	return s.runStoreCommand(ctx, incoming, admin.New(s.cluster).DeclareLost)
 }
 
 func (s *service) runStoreCommand(ctx context.Context, incoming *request, command func(context.Context, string) error) (any, error) {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -95,7 +95,7 @@ func newShardFilter(text string) shardFilter {
 	return shardFilter{text, parseRowKey(text)}
 }
 
-func (f shardFilter) matchesShard(shard *client.ShardStatus) bool {
+func (f shardFilter) matchesShard(shard *admin.ShardStatus) bool {
 	return strings.HasPrefix(shard.Start, f.text) || strconv.FormatUint(shard.ID, 10) == f.text ||
 		slices.Contains(shard.Replicas, f.text) || slices.Contains(shard.Learners, f.text) ||
 		(f.rowKey != "" && parseRowKey(shard.Start) <= f.rowKey && f.rowKey < parseRowKey(shard.End))

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -127,14 +128,14 @@ func TestShardFilterFindsTheShardThatHoldsAKey(t *testing.T) {
 }
 
 func TestLostStoreIsNotMistakenForItsReplacement(t *testing.T) {
-	newShard := func(isAvailable bool, storeID string, learners ...string) client.ShardStatus {
-		return client.ShardStatus{
+	newShard := func(isAvailable bool, storeID string, learners ...string) admin.ShardStatus {
+		return admin.ShardStatus{
 			Available: isAvailable, Leader: "a", Replicas: []string{"a"}, ReplicaStoreIDs: []string{storeID}, Learners: learners, SizeBytes: 10, RowsPerSecond: 1,
 		}
 	}
-	overview, shards := summarizeStatus(&api.StatusResponse{Cluster: &client.Status{
-		Stores: []client.StoreStatus{{ID: "1", Name: "a", State: "lost"}, {ID: "2", Name: "a", State: "live"}},
-		Shards: []client.ShardStatus{newShard(false, "2"), newShard(true, "1", "b"), newShard(true, "2", "b"), newShard(true, "2")},
+	overview, shards := summarizeStatus(&api.StatusResponse{Cluster: &admin.Status{
+		Stores: []admin.StoreStatus{{ID: "1", Name: "a", State: "lost"}, {ID: "2", Name: "a", State: "live"}},
+		Shards: []admin.ShardStatus{newShard(false, "2"), newShard(true, "1", "b"), newShard(true, "2", "b"), newShard(true, "2")},
 	}})
 	for index, shard := range shards {
 		require.Equal(t, shardStates[index], shard.State)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -17,7 +18,7 @@ func (s *service) explainStatusFailure(ctx context.Context, failure *api.Error) 
 	if s == nil || (failure.Code != api.CodeUnavailable && failure.Code != api.CodeTimeout) {
 		return
 	}
-	waits := s.cluster.ListRecoveryWaits(ctx)
+	waits := admin.New(s.cluster).ListRecoveryWaits(ctx)
 	for _, wait := range waits[:min(len(waits), maxNamedRecoveryWaits)] {
 		failure.Message += "; " + wait.Description
 	}

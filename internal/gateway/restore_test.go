@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -14,7 +15,7 @@ func TestExportsAndFeedsGetStatus503DuringRestore(t *testing.T) {
 	gateway, cluster := startSystem(t)
 	options := newRestoreOptions("backup")
 	options.Snapshot = gateway.indexLines().Token.Timestamp()
-	require.NoError(t, cluster.NewClient().BeginRestore(t.Context(), options))
+	require.NoError(t, admin.New(cluster.NewClient()).BeginRestore(t.Context(), options))
 	targets := []string{"/v1/export", "/v1/export/pages.parquet", "/v1/export/inlinks.jsonl?domain=a.com", "/v1/changes", "/v1/changes?until=now&url_prefix=http://a.com/"}
 	for _, fileName := range api.ListExportFiles() {
 		targets = append(targets, "/v1/export/"+fileName)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
@@ -21,11 +21,11 @@ func TestTimeoutOfRestoreChunkStartsAfterItsUpload(t *testing.T) {
 	waitUntil(t, func() bool { return gateway.CheckReady(t.Context()) == nil })
 	snapshot, err := source.AllocateTimestamp(t.Context())
 	require.NoError(t, err)
-	cursors, err := source.ListBackupCursors(t.Context())
+	cursors, err := admin.New(source).ListBackupCursors(t.Context())
 	require.NoError(t, err)
-	chunk, _, err := source.ReadBackupChunk(t.Context(), cursors[0], 0, snapshot)
+	chunk, _, err := admin.New(source).ReadBackupChunk(t.Context(), cursors[0], 0, snapshot)
 	require.NoError(t, err)
-	require.NoError(t, source.BeginRestore(t.Context(), client.RestoreOptions{BackupID: "b", Snapshot: snapshot, MetadataTable: linkindex.MetadataTable}))
+	require.NoError(t, admin.New(source).BeginRestore(t.Context(), admin.RestoreOptions{BackupID: "b", Snapshot: snapshot, MetadataTable: linkindex.MetadataTable}))
 
 	body, upload := io.Pipe()
 	time.AfterFunc(timeout+time.Second, func() {

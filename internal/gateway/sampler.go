@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -76,7 +76,7 @@ func newClusterSample(status *api.StatusResponse, startTime time.Time, previous 
 	interval := max(minSampleInterval, time.Duration(len(status.Cluster.Shards))*sampleIntervalPerShard)
 	sample := &clusterSample{expiry: startTime.Add(interval)}
 	sample.overview, sample.shards = summarizeStatus(status)
-	sample.overview.Workers = slices.DeleteFunc(status.Cluster.Workers, func(worker client.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
+	sample.overview.Workers = slices.DeleteFunc(status.Cluster.Workers, func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
 	sample.overview.IntervalMilliseconds = interval.Milliseconds()
 
 	point := api.Sample{UnixMilliseconds: startTime.UnixMilli()}
@@ -105,8 +105,8 @@ func listSamplesAfter(samples []api.Sample, unixMilliseconds int64) []api.Sample
 // computeRates divides each store's events by its own uptime, so that the timing
 // of heartbeats and samples adds no noise. It returns nil if no store has sent a
 // heartbeat in between, or if one that is in touch has no earlier counts.
-func computeRates(previous []api.StoreOverview, current []client.StoreStatus) *api.Rates {
-	previousByID := make(map[string]client.StoreStatus, len(previous))
+func computeRates(previous []api.StoreOverview, current []admin.StoreStatus) *api.Rates {
+	previousByID := make(map[string]admin.StoreStatus, len(previous))
 	for _, store := range previous {
 		previousByID[store.ID] = store.StoreStatus
 	}
@@ -120,7 +120,7 @@ func computeRates(previous []api.StoreOverview, current []client.StoreStatus) *a
 			// The coordinator's leader was new, and had not heard from the store.
 			return nil
 		case hasRestarted(earlier, store):
-			earlier = client.StoreStatus{}
+			earlier = admin.StoreStatus{}
 		}
 		seconds := float64(max(store.UptimeMilliseconds-earlier.UptimeMilliseconds, 1)) / 1000
 		getRate := func(event string) float64 { return float64(store.Events[event]-earlier.Events[event]) / seconds }
@@ -135,7 +135,7 @@ func computeRates(previous []api.StoreOverview, current []client.StoreStatus) *a
 	return rates
 }
 
-func hasRestarted(earlier, later client.StoreStatus) bool {
+func hasRestarted(earlier, later admin.StoreStatus) bool {
 	for event, count := range earlier.Events {
 		if later.Events[event] < count {
 			return true

@@ -10,12 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-func newStoreStatus(id string, uptimeMilliseconds int64, notifiedCount uint64) client.StoreStatus {
-	return client.StoreStatus{ID: id, UptimeMilliseconds: uptimeMilliseconds, Events: map[string]uint64{
+func newStoreStatus(id string, uptimeMilliseconds int64, notifiedCount uint64) admin.StoreStatus {
+	return admin.StoreStatus{ID: id, UptimeMilliseconds: uptimeMilliseconds, Events: map[string]uint64{
 		"notified_changes.links": notifiedCount, "notified_changes.other": 7 * notifiedCount,
 	}}
 }
@@ -23,19 +23,19 @@ func newStoreStatus(id string, uptimeMilliseconds int64, notifiedCount uint64) c
 func TestRatesFollowEachStoresOwnClock(t *testing.T) {
 	earlier := newStoreStatus("a", 10_000, 500)
 	for name, testCase := range map[string]struct {
-		previous, current []client.StoreStatus
+		previous, current []admin.StoreStatus
 		expected          *api.Rates
 	}{
 		"heartbeats at different times": {
-			[]client.StoreStatus{earlier, newStoreStatus("b", 3000, 0)},
-			[]client.StoreStatus{newStoreStatus("a", 10_500, 550), newStoreStatus("b", 4500, 30)}, &api.Rates{Ingested: 120},
+			[]admin.StoreStatus{earlier, newStoreStatus("b", 3000, 0)},
+			[]admin.StoreStatus{newStoreStatus("a", 10_500, 550), newStoreStatus("b", 4500, 30)}, &api.Rates{Ingested: 120},
 		},
-		"restart":                       {[]client.StoreStatus{earlier}, []client.StoreStatus{newStoreStatus("a", 500, 600)}, &api.Rates{Ingested: 1200}},
-		"restart with a greater uptime": {[]client.StoreStatus{earlier}, []client.StoreStatus{newStoreStatus("a", 20_000, 100)}, &api.Rates{Ingested: 5}},
-		"silent store and new store":    {[]client.StoreStatus{earlier}, []client.StoreStatus{earlier, newStoreStatus("b", 500, 5)}, &api.Rates{Ingested: 10}},
-		"no heartbeat":                  {[]client.StoreStatus{earlier}, []client.StoreStatus{earlier}, nil},
-		"new coordinator":               {[]client.StoreStatus{earlier}, []client.StoreStatus{{ID: "a"}}, nil},
-		"first heartbeat to it":         {[]client.StoreStatus{{ID: "a"}}, []client.StoreStatus{earlier}, nil},
+		"restart":                       {[]admin.StoreStatus{earlier}, []admin.StoreStatus{newStoreStatus("a", 500, 600)}, &api.Rates{Ingested: 1200}},
+		"restart with a greater uptime": {[]admin.StoreStatus{earlier}, []admin.StoreStatus{newStoreStatus("a", 20_000, 100)}, &api.Rates{Ingested: 5}},
+		"silent store and new store":    {[]admin.StoreStatus{earlier}, []admin.StoreStatus{earlier, newStoreStatus("b", 500, 5)}, &api.Rates{Ingested: 10}},
+		"no heartbeat":                  {[]admin.StoreStatus{earlier}, []admin.StoreStatus{earlier}, nil},
+		"new coordinator":               {[]admin.StoreStatus{earlier}, []admin.StoreStatus{{ID: "a"}}, nil},
+		"first heartbeat to it":         {[]admin.StoreStatus{{ID: "a"}}, []admin.StoreStatus{earlier}, nil},
 	} {
 		var previous []api.StoreOverview
 		for _, store := range testCase.previous {
@@ -54,8 +54,8 @@ func TestSamplerReadsOnlyOnRequestAndOncePerInterval(t *testing.T) {
 			readCount++
 			time.Sleep(10 * time.Millisecond)
 			uptime := time.Since(startTime).Milliseconds()
-			return &api.StatusResponse{Cluster: &client.Status{
-				Stores: []client.StoreStatus{newStoreStatus("a", uptime, uint64(uptime))}, Shards: make([]client.ShardStatus, shardCount),
+			return &api.StatusResponse{Cluster: &admin.Status{
+				Stores: []admin.StoreStatus{newStoreStatus("a", uptime, uint64(uptime))}, Shards: make([]admin.ShardStatus, shardCount),
 			}}, readErr
 		}}
 		listSamplesIn := func(delay time.Duration) []api.Sample {

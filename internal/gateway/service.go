@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/changefeed"
 	"github.com/cutwater/cutwater/internal/gateway/ingest"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -63,8 +64,8 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	}
 	newConfig := func() ingest.Config {
 		return ingest.Config{
-			Limits: limits.Limits, SubmitPages: index.SubmitPages, Expansion: ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress),
-			GetSchedule: cluster.GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
+			Limits: limits.Limits, SubmitPages: index.SubmitPagesWithOptions, Expansion: ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress),
+			GetSchedule: workerclient.New(cluster).GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
 		}
 	}
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())

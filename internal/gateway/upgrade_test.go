@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/linkindex"
@@ -17,8 +18,8 @@ import (
 // readBackupChunks returns the chunks of the metadata rows [startRow, endRow).
 func readBackupChunks(t *testing.T, source *client.Client, snapshot client.Timestamp, startRow, endRow string) (chunks [][]byte) {
 	t.Helper()
-	for cursor := client.EncodeBackupCursor(client.Range{Start: linkindex.MetadataTable + ":" + startRow, End: linkindex.MetadataTable + ":" + endRow}); cursor != nil; {
-		chunk, nextCursor, err := source.ReadBackupChunk(t.Context(), cursor, snapshot, snapshot)
+	for cursor := admin.EncodeBackupCursor(client.Range{Start: linkindex.MetadataTable + ":" + startRow, End: linkindex.MetadataTable + ":" + endRow}); cursor != nil; {
+		chunk, nextCursor, err := admin.New(source).ReadBackupChunk(t.Context(), cursor, snapshot, snapshot)
 		require.NoError(t, err)
 		chunks, cursor = append(chunks, chunk), nextCursor
 	}
@@ -40,10 +41,10 @@ func TestGatewayThatStartsDuringRestoreUpgradesTheSchema(t *testing.T) {
 		target, _ := openTestIndex(t, cluster)
 		importRows := func(startRow, endRow string) {
 			for _, chunk := range readBackupChunks(t, source, snapshot, startRow, endRow) {
-				require.NoError(t, target.ImportBackupChunk(ctx, "backup", chunk, false))
+				require.NoError(t, admin.New(target).ImportBackupChunk(ctx, "backup", chunk, false))
 			}
 		}
-		require.NoError(t, target.BeginRestore(ctx, client.RestoreOptions{BackupID: "backup", Snapshot: snapshot, MetadataTable: linkindex.MetadataTable}))
+		require.NoError(t, admin.New(target).BeginRestore(ctx, admin.RestoreOptions{BackupID: "backup", Snapshot: snapshot, MetadataTable: linkindex.MetadataTable}))
 		importRows("suffix_list", "t")
 		gateway := &service{logger: slog.New(slog.DiscardHandler)}
 		gateway.cluster, gateway.index = openTestIndex(t, cluster)
@@ -54,7 +55,7 @@ func TestGatewayThatStartsDuringRestoreUpgradesTheSchema(t *testing.T) {
 		// In virtual time, the first check is then complete.
 		time.Sleep(upgradeCheckInterval)
 		importRows("schema_version", "suffix_list")
-		require.NoError(t, target.FinishRestore(ctx, "backup", nil))
+		require.NoError(t, admin.New(target).FinishRestore(ctx, "backup", nil))
 		require.Eventually(t, func() bool {
 			current, err := gateway.cluster.NewSnapshot(ctx)
 			if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -115,7 +116,7 @@ func (s *service) runVerification(ctx context.Context, incoming *request, verify
 		Repaired:             convertDifferences(report.Repaired),
 	}
 	if compareReplicas {
-		if response.ReplicaMismatches, err = s.cluster.CompareReplicas(ctx); err != nil {
+		if response.ReplicaMismatches, err = admin.New(s.cluster).CompareReplicas(ctx); err != nil {
 			return nil, fmt.Errorf("compare replicas: %w", err)
 		}
 	}

@@ -9,7 +9,7 @@
 //	       is sent (pages)                 (locks)   (commits)
 //
 // Gateways send their pages at [PhaseIngest], and workers claim them at [PhaseClaim]. Their
-// writes are paced (see [WithPacing]): a store holds them until the next tick, so that one
+// writes are paced (see client.WriteOptions): a store holds them until the next tick, so that one
 // log entry, one append and one fsync carry everyone's rows. Work that is late takes a
 // later tick, and does not wait for the next round.
 //
@@ -18,7 +18,6 @@
 package pacing
 
 import (
-	"context"
 	"time"
 )
 
@@ -83,11 +82,3 @@ func (s Schedule) GetPhaseDelay(now time.Time, phase Phase) time.Duration {
 func GetAlignedDelay(now time.Time, interval time.Duration) time.Duration {
 	return interval - time.Duration(now.UnixNano())%interval
 }
-
-type pacedKey struct{}
-
-// WithPacing returns a context whose writes the stores may hold until their next tick.
-func WithPacing(ctx context.Context) context.Context { return context.WithValue(ctx, pacedKey{}, true) }
-
-// IsPaced reports whether ctx derives from WithPacing.
-func IsPaced(ctx context.Context) bool { return ctx.Value(pacedKey{}) != nil }

@@ -38,3 +38,22 @@ func GetLesserRow(first, second []byte) []byte {
 
 // GetGreatestRow returns the greatest of at least one row key.
 func GetGreatestRow(rows ...[]byte) []byte { return slices.MaxFunc(rows, bytes.Compare) }
+
+// TableSeparator follows the table name in a row key. No name contains it.
+const TableSeparator = ':'
+
+// AppendRowKey appends the row key of a row of table.
+func AppendRowKey(buffer []byte, table, row string) []byte {
+	return append(append(append(buffer, table...), TableSeparator), row...)
+}
+
+// EncodeRowKey returns the row key of a row of table.
+func EncodeRowKey(table, row string) []byte {
+	return AppendRowKey(make([]byte, 0, len(table)+1+len(row)), table, row)
+}
+
+// SplitRowKey is the inverse of EncodeRowKey. The results alias rowKey.
+func SplitRowKey(rowKey []byte) (table, row []byte) {
+	table, row, _ = bytes.Cut(rowKey, []byte{TableSeparator})
+	return table, row
+}

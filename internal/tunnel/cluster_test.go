@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/tunnel"
@@ -64,14 +65,14 @@ func TestClusterStaysFreshWhileAnyLinkIsCut(t *testing.T) {
 					_ = observeChange(t.Context(), c)
 				}
 				require.NoError(t, observeChange(t.Context(), c), "%s is cut off from %s", first, second)
-				status, err := c.GetStatus(t.Context())
+				status, err := admin.New(c).GetStatus(t.Context())
 				require.NoError(t, err)
 				for _, store := range status.Stores {
 					require.Equal(t, "live", store.State, "%s is cut off from %s", first, second)
 				}
 				unblock()
 				time.Sleep(2 * recoveryDuration)
-				status, err = c.GetStatus(t.Context())
+				status, err = admin.New(c).GetStatus(t.Context())
 				require.NoError(t, err)
 				require.Empty(t, status.LinkFaults)
 			}
@@ -88,7 +89,7 @@ func TestFollowersTakeOverFromStoreWithSlowLink(t *testing.T) {
 		cluster.StartWorker(runCounter)
 		c := cluster.NewClient()
 		time.Sleep(recoveryDuration)
-		status, err := c.GetStatus(t.Context())
+		status, err := admin.New(c).GetStatus(t.Context())
 		require.NoError(t, err)
 		slowName := status.Shards[0].Leader
 		for range recoveryDuration / (100 * time.Millisecond) {
@@ -97,7 +98,7 @@ func TestFollowersTakeOverFromStoreWithSlowLink(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 		}
 		require.NoError(t, observeChange(t.Context(), c))
-		status, err = c.GetStatus(t.Context())
+		status, err = admin.New(c).GetStatus(t.Context())
 		require.NoError(t, err)
 		for _, store := range status.Stores {
 			require.Equal(t, store.Name == slowName, strings.Contains(store.SlowCause, "network link"), "%+v", store)

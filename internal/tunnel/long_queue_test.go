@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/test/knownbug"
@@ -77,7 +78,7 @@ func startClusterForSlowLeader(t *testing.T, network *memnet.Network) (c *client
 	cluster.StartWorker(runCounter)
 	c = cluster.NewClient()
 	time.Sleep(recoveryDuration)
-	status, err := c.GetStatus(t.Context())
+	status, err := admin.New(c).GetStatus(t.Context())
 	require.NoError(t, err)
 	return c, []string{status.Shards[0].Leader}, []string{clientName, "coordinator-1", "store-1", "store-2", "store-3", "store-4"}
 }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
@@ -30,7 +30,7 @@ func (d *deployment) ingestCrawl(changeCount int64) {
 	d.runClient(d.t, nil, "wait")
 }
 
-func (d *deployment) getStatus() *client.Status {
+func (d *deployment) getStatus() *admin.Status {
 	return decodeJSON[api.StatusResponse](d.t, d.runClient(d.t, nil, "status")).Cluster
 }
 
@@ -55,8 +55,8 @@ func (d *deployment) recoverShards(flags ...string) (string, error) {
 func (d *deployment) waitForReplication() {
 	waitUntil(d.t, "every shard has three replicas", func() bool {
 		status := d.getStatus()
-		return !slices.ContainsFunc(status.Stores, func(store client.StoreStatus) bool { return store.State != "live" }) &&
-			!slices.ContainsFunc(status.Shards, func(shard client.ShardStatus) bool { return !shard.Available || len(shard.Replicas) != 3 })
+		return !slices.ContainsFunc(status.Stores, func(store admin.StoreStatus) bool { return store.State != "live" }) &&
+			!slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return !shard.Available || len(shard.Replicas) != 3 })
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/test/faults/network"
 	"github.com/cutwater/cutwater/test/faults/operator"
@@ -56,7 +57,7 @@ func (r *run) injectDiskFault(faultContext context.Context, p *process, f fault)
 	}
 	if f.Kind == faultDrain {
 		r.logger.Info("drain begins", "process", p.config.Name)
-		if err := r.waitForProgress("drain", func(ctx context.Context) error { return r.client.Drain(ctx, p.config.Name) }); err != nil {
+		if err := r.waitForProgress("drain", func(ctx context.Context) error { return admin.New(r.client).Drain(ctx, p.config.Name) }); err != nil {
 			return err
 		}
 	}
@@ -108,7 +109,7 @@ func (r *run) replaceDisk(faultContext context.Context, p *process, f fault) err
 	case faultForeignDisk:
 		err = r.requireForeignDiskRefusal(p)
 	case faultDeclareLost:
-		err = r.waitForProgress("declare lost", func(ctx context.Context) error { return r.client.DeclareLost(ctx, p.config.Name) })
+		err = r.waitForProgress("declare lost", func(ctx context.Context) error { return admin.New(r.client).DeclareLost(ctx, p.config.Name) })
 		err = errors.Join(err, os.RemoveAll(p.config.DataDirectory))
 	default:
 		err = os.RemoveAll(p.config.DataDirectory)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/cutwater/cutwater/client/admin"
 )
 
 // fullDiskBytes of free space reject new work only. A store of a run has little data, and so a
@@ -76,7 +78,7 @@ func (r *run) checkOneFullDisk() error {
 }
 
 func (r *run) checkEvacuated(ctx context.Context, storeName string) error {
-	status, err := r.client.GetStatus(ctx)
+	status, err := admin.New(r.client).GetStatus(ctx)
 	if err != nil {
 		return err
 	}

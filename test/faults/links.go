@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/test/faults/network"
 	"github.com/cutwater/cutwater/test/faults/operator"
@@ -81,14 +81,14 @@ func (r *run) checkLinkCut(roles [2]role, mode cutMode) (err error) {
 
 // checkLinkBusy returns errLinkIdle if first is a worker without stores, or second a store without leaders.
 // Stores and coordinators use their links in any case.
-func checkLinkBusy(status *client.Status, firstRole role, first, second string) error {
+func checkLinkBusy(status *admin.Status, firstRole role, first, second string) error {
 	if firstRole == roleStore || firstRole == roleCoordinator {
 		return nil
 	}
-	isStandby := slices.ContainsFunc(status.Workers, func(w client.WorkerStatus) bool {
+	isStandby := slices.ContainsFunc(status.Workers, func(w admin.WorkerStatus) bool {
 		return w.Name == first && w.Observer == linkindex.ObserverName && w.StoreCount == 0
 	})
-	if isStandby || slices.ContainsFunc(status.Stores, func(s client.StoreStatus) bool { return s.Name == second && s.LeaderCount == 0 }) {
+	if isStandby || slices.ContainsFunc(status.Stores, func(s admin.StoreStatus) bool { return s.Name == second && s.LeaderCount == 0 }) {
 		return fmt.Errorf("%w: from %s to %s", errLinkIdle, first, second)
 	}
 	return nil
@@ -116,8 +116,8 @@ func (r *run) cutBusiestLink(roles [2]role, mode cutMode) error {
 	address := r.cluster.processes[second].config.Address
 	var idleError error
 	err = r.waitForProgress("report the link", func(ctx context.Context) error {
-		status, err := r.client.GetStatus(ctx)
-		if err == nil && !slices.ContainsFunc(status.LinkFaults, func(f client.LinkFault) bool { return f.From == first && (f.To == second || f.To == address) }) {
+		status, err := admin.New(r.client).GetStatus(ctx)
+		if err == nil && !slices.ContainsFunc(status.LinkFaults, func(f admin.LinkFault) bool { return f.From == first && (f.To == second || f.To == address) }) {
 			if idleError = checkLinkBusy(status, roles[0], first, second); idleError == nil {
 				return fmt.Errorf("expected a link fault from %s to %s, actual %+v", first, second, status.LinkFaults)
 			}
@@ -129,8 +129,8 @@ func (r *run) cutBusiestLink(roles [2]role, mode cutMode) error {
 
 // checkLinksDirect keeps the reroute of one cut from hiding the next.
 func (r *run) checkLinksDirect(ctx context.Context, name string) error {
-	status, err := r.client.GetStatus(ctx)
-	if err == nil && slices.ContainsFunc(status.LinkFaults, func(f client.LinkFault) bool { return f.From == name }) {
+	status, err := admin.New(r.client).GetStatus(ctx)
+	if err == nil && slices.ContainsFunc(status.LinkFaults, func(f admin.LinkFault) bool { return f.From == name }) {
 		return fmt.Errorf("expected no link fault from %s, actual %+v", name, status.LinkFaults)
 	}
 	return err
@@ -166,7 +166,7 @@ func (r *run) findBusiestProcess(processRole role, excludedName string) (name st
 }
 
 func (r *run) rankProcesses(ctx context.Context, processRole role) (names []string, err error) {
-	status, err := r.client.GetStatus(ctx)
+	status, err := admin.New(r.client).GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}

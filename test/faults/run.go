@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -268,7 +269,7 @@ func (r *run) saveDiagnostics() {
 	r.logger.Error("run failed", "error", context.Cause(r.ctx))
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	if status, err := r.client.GetStatus(ctx); err == nil {
+	if status, err := admin.New(r.client).GetStatus(ctx); err == nil {
 		_ = writeJSONFile(filepath.Join(r.directory, "status.json"), status)
 	}
 	_ = os.WriteFile(filepath.Join(r.directory, "shards.txt"), []byte(prototext.Format(r.GetLastStatus())), 0o644)

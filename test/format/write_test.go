@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -49,7 +50,7 @@ func TestWriteFixtures(t *testing.T) {
 	s.runCommand("", "wait")
 	s.restartStores()
 	require.Eventually(t, func() bool {
-		status, err := s.client.GetStatus(t.Context())
+		status, err := admin.New(s.client).GetStatus(t.Context())
 		return err == nil && status.Events["collections"] >= 3
 	}, conditionTimeout, pollInterval)
 	// From here on, the pin keeps every version.

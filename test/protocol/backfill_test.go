@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
 )
 
@@ -31,7 +32,7 @@ func TestBackfilledRowIsNotOfferedToSnapshotThatLacksItsCell(t *testing.T) {
 				require.NoError(t, f.client.Subscribe(f.ctx, backfilled))
 				claim := f.claimRows(1)
 				defer claim.Finish()
-				require.Equal(t, []client.NotifiedRow{{Row: "a", Timestamp: commitTimestamp}}, claim.Rows)
+				require.Equal(t, []workerclient.NotifiedRow{{Row: "a", Timestamp: commitTimestamp}}, claim.Rows)
 				require.Zero(t, f.getObserverProgress().Processed)
 			})
 		})

@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,17 +25,17 @@ func (f *fixture) startOverloadedWorker(c *client.Client, workerID uint64) (isAc
 	isActive = new(atomic.Bool)
 	var tasks sync.WaitGroup
 	f.t.Cleanup(tasks.Wait)
-	report := client.WorkerReport{WorkerID: workerID, Observer: "count"}
+	report := workerclient.WorkerReport{WorkerID: workerID, Observer: "count"}
 	tasks.Go(func() {
 		rpc.Repeat(f.ctx, 250*time.Millisecond, func() {
-			storeIDs, _, err := c.RequestAssignment(f.ctx, report)
+			storeIDs, _, err := workerclient.New(c).RequestAssignment(f.ctx, report)
 			if err != nil {
 				return
 			}
 			isActive.Store(len(storeIDs) > 0)
 			report.Stores = nil
 			for _, storeID := range storeIDs {
-				report.Stores = append(report.Stores, client.StoreLoad{StoreID: storeID, Load: 2})
+				report.Stores = append(report.Stores, workerclient.StoreLoad{StoreID: storeID, Load: 2})
 				tasks.Go(func() {
 					ctx, cancel := context.WithTimeout(f.ctx, time.Second)
 					defer cancel()

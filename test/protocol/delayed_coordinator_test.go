@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -111,7 +112,7 @@ func TestWorkerReportsDelayedStoreAsUnreachable(t *testing.T) {
 			_, err := f.trySetCells(worker, "x", "t:a")
 			require.NoError(t, err)
 		}
-		_, _, err := worker.RequestAssignment(f.ctx, client.WorkerReport{WorkerID: 1, Observer: "count"})
+		_, _, err := workerclient.New(worker).RequestAssignment(f.ctx, workerclient.WorkerReport{WorkerID: 1, Observer: "count"})
 		require.NoError(t, err)
 		require.NoError(t, f.router.Refresh(f.ctx, []byte("t:a")))
 		require.Contains(t, reported, f.router.GetDirectory().Stores[f.findShard("t:a").Membership.Members[0].NodeId].Address)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -46,9 +47,9 @@ func TestNotificationsAreClearedInEntriesOfBoundedSize(t *testing.T) {
 		claim := f.claimRows(rowCount)
 		defer claim.Finish()
 		require.Equal(t, rowCount, len(claim.Rows), "some notifications were spilled")
-		var results []client.RowResult
+		var results []workerclient.RowResult
 		for _, row := range claim.Rows {
-			results = append(results, client.RowResult{Row: row.Row, ProcessedThrough: row.Timestamp})
+			results = append(results, workerclient.RowResult{Row: row.Row, ProcessedThrough: row.Timestamp})
 		}
 		require.NoError(t, claim.Report(f.ctx, results))
 		f.rotateLeader("t:a")
@@ -101,6 +102,6 @@ func TestThrottlingObserverKeepsOldestAndNewestNotificationOfRowThatKeepsChangin
 		})
 		f.restartStores()
 		require.Equal(t, first-1, f.getObserverProgress().Processed)
-		require.Equal(t, []client.NotifiedRow{{Row: "a", Timestamp: last}}, f.claimRows(1).Rows)
+		require.Equal(t, []workerclient.NotifiedRow{{Row: "a", Timestamp: last}}, f.claimRows(1).Rows)
 	})
 }

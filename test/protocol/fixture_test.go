@@ -12,10 +12,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -168,7 +170,7 @@ func (f *fixture) moveOnlyReplica(row string) {
 	shard := f.findShard(row)
 	move := &pb.MoveRequest{ShardId: shard.Id, FromNodeId: shard.Membership.Members[0].NodeId}
 	f.waitUntil("another store is listed", func() bool {
-		storeIDs, _ := f.client.ListStores(f.ctx)
+		storeIDs, _ := workerclient.New(f.client).ListStores(f.ctx)
 		for _, storeID := range storeIDs {
 			if uint64(storeID) != move.FromNodeId {
 				move.ToNodeId = uint64(storeID)
@@ -226,7 +228,7 @@ func (f *fixture) waitForAllStable() {
 
 func (f *fixture) getEventCount(name string) uint64 {
 	f.t.Helper()
-	status, err := f.client.GetStatus(f.ctx)
+	status, err := admin.New(f.client).GetStatus(f.ctx)
 	require.NoError(f.t, err)
 	return status.Events[name]
 }

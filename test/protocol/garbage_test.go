@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -24,7 +25,7 @@ const shortRetention = 2 * time.Second
 
 func (f *fixture) getSafePoint() client.Timestamp {
 	f.t.Helper()
-	status, err := f.client.GetStatus(f.ctx)
+	status, err := admin.New(f.client).GetStatus(f.ctx)
 	require.NoError(f.t, err)
 	return status.SafePoint
 }
@@ -184,7 +185,7 @@ func (f *fixture) getChecksum(row string) string {
 
 func (f *fixture) getTotalSize() (byteCount int64) {
 	f.t.Helper()
-	status, err := f.client.GetStatus(f.ctx)
+	status, err := admin.New(f.client).GetStatus(f.ctx)
 	require.NoError(f.t, err)
 	for _, shard := range status.Shards {
 		byteCount += shard.SizeBytes

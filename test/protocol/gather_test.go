@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -25,8 +26,8 @@ func (f *fixture) startNamedWorker(c *client.Client, name string, o observer.Obs
 	}()
 	f.t.Cleanup(func() { require.NoError(f.t, <-result) })
 	f.waitUntil("the worker is listed", func() bool {
-		status, err := f.client.GetStatus(f.ctx)
-		return err == nil && slices.ContainsFunc(status.Workers, func(worker client.WorkerStatus) bool { return worker.Name == name })
+		status, err := admin.New(f.client).GetStatus(f.ctx)
+		return err == nil && slices.ContainsFunc(status.Workers, func(worker admin.WorkerStatus) bool { return worker.Name == name })
 	})
 	return stop
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -24,12 +25,12 @@ func (f *fixture) subscribe() {
 }
 
 // claimRows returns the next claim from any store.
-func (f *fixture) claimRows(maxRowCount int) (claim *client.Claim) {
+func (f *fixture) claimRows(maxRowCount int) (claim *workerclient.Claim) {
 	f.t.Helper()
 	f.waitUntil("rows are claimed", func() bool {
-		storeIDs, _ := f.client.ListStores(f.ctx)
+		storeIDs, _ := workerclient.New(f.client).ListStores(f.ctx)
 		for _, storeID := range storeIDs {
-			if claim, _ = f.client.ClaimRows(f.ctx, storeID, subscription, maxRowCount); claim != nil {
+			if claim, _ = workerclient.New(f.client).ClaimRows(f.ctx, storeID, subscription, maxRowCount); claim != nil {
 				return true
 			}
 		}
@@ -38,9 +39,9 @@ func (f *fixture) claimRows(maxRowCount int) (claim *client.Claim) {
 	return claim
 }
 
-func (f *fixture) reportResult(claim *client.Claim, result client.RowResult) {
+func (f *fixture) reportResult(claim *workerclient.Claim, result workerclient.RowResult) {
 	f.t.Helper()
-	require.NoError(f.t, claim.Report(f.ctx, []client.RowResult{result}))
+	require.NoError(f.t, claim.Report(f.ctx, []workerclient.RowResult{result}))
 	claim.Finish()
 }
 
@@ -65,7 +66,7 @@ func TestStrandedLockIsSweptAndNotifies(t *testing.T) {
 		f.waitForStable("u:")
 		require.Less(t, uint64(f.getObserverProgress().Processed), x.commitTimestamp)
 		f.enableResolvers()
-		require.Equal(t, []client.NotifiedRow{{Row: "m", Timestamp: client.Timestamp(x.commitTimestamp)}}, f.claimRows(10).Rows)
+		require.Equal(t, []workerclient.NotifiedRow{{Row: "m", Timestamp: client.Timestamp(x.commitTimestamp)}}, f.claimRows(10).Rows)
 	})
 }
 
@@ -84,14 +85,14 @@ func TestClearingKeepsNewerNotification(t *testing.T) {
 		f.waitForAllStable()
 		require.Equal(t, first-1, f.getObserverProgress().Processed)
 
-		f.reportResult(claim, client.RowResult{Row: "m", ProcessedThrough: runStart})
+		f.reportResult(claim, workerclient.RowResult{Row: "m", ProcessedThrough: runStart})
 		changeLeader()
 		f.waitForAllStable()
 		second := client.Timestamp(x.commitTimestamp)
 		progress := f.getObserverProgress()
 		require.Equal(t, second-1, progress.Processed)
 		require.Equal(t, 1, progress.Backlog)
-		require.Equal(t, []client.NotifiedRow{{Row: "m", Timestamp: second}}, f.claimRows(10).Rows)
+		require.Equal(t, []workerclient.NotifiedRow{{Row: "m", Timestamp: second}}, f.claimRows(10).Rows)
 	})
 }
 
@@ -106,9 +107,9 @@ func TestAbandonedClaimExpires(t *testing.T) {
 		claim := f.claimRows(10)
 		require.Equal(t, abandoned.Rows, claim.Rows)
 		// The failure of an expired claim does not block the row of the current one.
-		f.reportResult(abandoned, client.RowResult{Row: "m", Err: errors.New("stale result")})
+		f.reportResult(abandoned, workerclient.RowResult{Row: "m", Err: errors.New("stale result")})
 		require.Empty(t, f.getObserverProgress().BlockedRows)
-		f.reportResult(claim, client.RowResult{Row: "m", ProcessedThrough: committed})
+		f.reportResult(claim, workerclient.RowResult{Row: "m", ProcessedThrough: committed})
 		require.Zero(t, f.getObserverProgress().Backlog)
 	})
 }
@@ -153,8 +154,8 @@ func TestRunningClaimSurvivesPlannedLeaderChange(t *testing.T) {
 					committed := f.setCells("x", "t:n")
 					test.changeLeader(f)
 					next := f.claimRows(1)
-					f.reportResult(running, client.RowResult{Row: "m", ProcessedThrough: committed})
-					f.reportResult(next, client.RowResult{Row: "n", ProcessedThrough: committed})
+					f.reportResult(running, workerclient.RowResult{Row: "m", ProcessedThrough: committed})
+					f.reportResult(next, workerclient.RowResult{Row: "n", ProcessedThrough: committed})
 					return next.Rows[0].Row == "n"
 				})
 			})
@@ -171,7 +172,7 @@ func TestClearedNotificationsAreDeleted(t *testing.T) {
 		for range 20 {
 			committed = f.setCells("x", "t:m")
 		}
-		f.reportResult(f.claimRows(10), client.RowResult{Row: "m", ProcessedThrough: committed})
+		f.reportResult(f.claimRows(10), workerclient.RowResult{Row: "m", ProcessedThrough: committed})
 		changeLeader()
 		f.waitForAllStable()
 		progress := f.getObserverProgress()
@@ -308,7 +309,7 @@ func TestBackpressureCountsBacklogAndIgnoresBlockedRows(t *testing.T) {
 				// Retries of blocked rows stay claimed, so that they are not offered again.
 				if row := claim.Rows[0].Row; !isBlocked[row] {
 					isBlocked[row] = true
-					f.reportResult(claim, client.RowResult{Row: row, Err: failure})
+					f.reportResult(claim, workerclient.RowResult{Row: row, Err: failure})
 				}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -34,7 +35,7 @@ func (f *fixture) listSubscriptions() []client.Subscription {
 func (f *fixture) runClaimedRow() {
 	f.t.Helper()
 	claim := f.claimRows(1)
-	result := client.RowResult{Row: claim.Rows[0].Row}
+	result := workerclient.RowResult{Row: claim.Rows[0].Row}
 	_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
 		result.ProcessedThrough = transaction.StartTimestamp()
 		transaction.Set(client.Key{Table: "t", Row: result.Row, Column: "\xffcount"}, binary.BigEndian.AppendUint64(nil, uint64(result.ProcessedThrough)))
@@ -138,7 +139,7 @@ func TestListedSubscriptionIsRecreatedAfterRemoval(t *testing.T) {
 		require.NoError(t, observer.Unregister(f.ctx, f.client, newBackfilledCounter()))
 		require.NoError(t, f.client.Subscribe(f.ctx, listed))
 		commitTimestamp := f.setCells("x", "t:a")
-		require.Equal(t, []client.NotifiedRow{{Row: "a", Timestamp: commitTimestamp}}, f.claimRows(1).Rows)
+		require.Equal(t, []workerclient.NotifiedRow{{Row: "a", Timestamp: commitTimestamp}}, f.claimRows(1).Rows)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -109,7 +110,7 @@ func TestWatermarkIsZeroUntilBackfillIsProcessed(t *testing.T) {
 			claim := f.claimRows(10)
 			require.Len(t, claim.Rows, 1)
 			requireIncomplete()
-			f.reportResult(claim, client.RowResult{Row: claim.Rows[0].Row, ProcessedThrough: claim.Rows[0].Timestamp})
+			f.reportResult(claim, workerclient.RowResult{Row: claim.Rows[0].Row, ProcessedThrough: claim.Rows[0].Timestamp})
 		}
 		f.waitForObserver(newBackfilledCounter())
 	})

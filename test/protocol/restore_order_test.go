@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -34,16 +35,16 @@ func TestLateStepsDoNotCloseARestoredShard(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		var steps []*pb.RestoreState
 		restorer := f.newRecordingRestorer(&steps, func() {})
-		require.NoError(t, restorer.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, admin.New(restorer).BeginRestore(f.ctx, restoreOptions))
 		require.NoError(t, f.importCounters("t:a"))
-		require.NoError(t, restorer.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+		require.NoError(t, admin.New(restorer).FinishRestore(f.ctx, restoreOptions.BackupID, nil))
 		f.addToCounter("t:a", 1)
 		for _, step := range steps {
 			f.deliverAgain(step)
 			require.NoError(t, f.importCounters("t:a"))
 			require.EqualValues(t, 8, f.getSum("t:a"), step.Phase)
 		}
-		require.ErrorContains(t, restorer.BeginRestore(f.ctx, restoreOptions), "has already completed")
+		require.ErrorContains(t, admin.New(restorer).BeginRestore(f.ctx, restoreOptions), "has already completed")
 	})
 }
 
@@ -56,7 +57,7 @@ func TestLateStepsOfARefusedRestoreHaveNoEffect(t *testing.T) {
 				f.addToCounter("t:a", 1)
 			}
 		})
-		require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+		require.ErrorIs(t, admin.New(restorer).BeginRestore(f.ctx, restoreOptions), admin.ErrRestoreRefused)
 		closing, abort := steps[0], steps[len(steps)-1]
 		f.restartStores()
 		f.deliverAgain(closing)
@@ -65,7 +66,7 @@ func TestLateStepsOfARefusedRestoreHaveNoEffect(t *testing.T) {
 		// The abort arrives between the steps CLOSED and IMPORTING of the next attempt.
 		f.addToCounter("t:a", -1)
 		restorer = f.newRecordingRestorer(&laterSteps, func() { f.deliverAgain(abort) })
-		require.NoError(t, restorer.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, admin.New(restorer).BeginRestore(f.ctx, restoreOptions))
 		f.requireClosed("t:a")
 	})
 }
@@ -84,7 +85,7 @@ func TestConcurrentBeginsLeaveARestoreThatCanFinish(t *testing.T) {
 					sendStep(rows[1], phase)
 				}
 				importTimestamp := f.callRow(rows[1], &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}}).Occupancy.Restore.Timestamp
-				require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+				require.NoError(t, admin.New(f.client).FinishRestore(f.ctx, restoreOptions.BackupID, nil))
 				require.EqualValues(t, importTimestamp, f.client.GetHistoryStart())
 			})
 		})

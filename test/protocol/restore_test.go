@@ -7,13 +7,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-var restoreOptions = client.RestoreOptions{BackupID: "backup", Snapshot: 1, MetadataTable: "metadata"}
+var restoreOptions = admin.RestoreOptions{BackupID: "backup", Snapshot: 1, MetadataTable: "metadata"}
 
 // importCounters imports a chunk in which the counter of each of rows is 7.
 func (f *fixture) importCounters(rows ...string) error {
@@ -21,7 +22,7 @@ func (f *fixture) importCounters(rows ...string) error {
 	for _, row := range rows {
 		counters = counters.Append(nil, []byte(row), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: []byte(column), Value: rowcodec.Vector{7}.AppendEncoded(nil)}))
 	}
-	return f.client.ImportBackupChunk(f.ctx, restoreOptions.BackupID, pb.MustMarshal(&pb.BackupChunk{Counters: counters}), false)
+	return admin.New(f.client).ImportBackupChunk(f.ctx, restoreOptions.BackupID, pb.MustMarshal(&pb.BackupChunk{Counters: counters}), false)
 }
 
 func (f *fixture) requireClosed(row string) {
@@ -41,8 +42,8 @@ func TestCommitJustBeforeTheShardsCloseRefusesTheRestore(t *testing.T) {
 			}
 			return nil
 		}))
-		require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
-		require.ErrorIs(t, f.importCounters("t:a"), client.ErrRestoreRefused)
+		require.ErrorIs(t, admin.New(restorer).BeginRestore(f.ctx, restoreOptions), admin.ErrRestoreRefused)
+		require.ErrorIs(t, f.importCounters("t:a"), admin.ErrRestoreRefused)
 		f.setCells("later", "t:a")
 		require.Equal(t, "live", f.getValue("t:z"))
 	})
@@ -61,7 +62,7 @@ func TestRestoreWaitsForATransactionThatHoldsLocks(t *testing.T) {
 				}
 			}
 		}))
-		require.ErrorIs(t, restorer.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
+		require.ErrorIs(t, admin.New(restorer).BeginRestore(f.ctx, restoreOptions), admin.ErrRestoreRefused)
 		require.Equal(t, "live", f.getValue("t:a"))
 	})
 }
@@ -87,7 +88,7 @@ func TestReadDuringWhichTheShardClosesFails(t *testing.T) {
 func TestRestoreThatFinishedOnSomeShardsCanRunAgain(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
-		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, admin.New(f.client).BeginRestore(f.ctx, restoreOptions))
 		f.splitAt("t:m")
 		require.NoError(t, f.importCounters("t:a", "t:z"))
 		f.requireClosed("t:a")
@@ -100,9 +101,9 @@ func TestRestoreThatFinishedOnSomeShardsCanRunAgain(t *testing.T) {
 		f.restartStores()
 		f.requireClosed("t:z")
 
-		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, admin.New(f.client).BeginRestore(f.ctx, restoreOptions))
 		require.NoError(t, f.importCounters("t:a", "t:z"))
-		require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+		require.NoError(t, admin.New(f.client).FinishRestore(f.ctx, restoreOptions.BackupID, nil))
 		require.Equal(t, []int64{8, 7}, []int64{f.getSum("t:a"), f.getSum("t:z")})
 	})
 }
@@ -121,7 +122,7 @@ func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) 
 				}
 			}
 		}))
-		chunk, _, err := reader.ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: rowcodec.MaxRow}), timestamp, timestamp)
+		chunk, _, err := admin.New(reader).ReadBackupChunk(f.ctx, pb.MustMarshal(&pb.BackupCursor{Start: []byte("t:s"), End: rowcodec.MaxRow}), timestamp, timestamp)
 		require.NoError(t, err)
 		require.Contains(t, string(chunk), "t:secondary")
 	})
@@ -131,11 +132,11 @@ func TestBackupWaitsForATransactionThatCommittedBeforeItsSnapshot(t *testing.T) 
 func TestRestoreNeitherResumesNorFinishesInNewHistory(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
-		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, admin.New(f.client).BeginRestore(f.ctx, restoreOptions))
 		_, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: f.allocateTimestamp()})
 		require.NoError(t, err)
-		require.ErrorIs(t, f.client.BeginRestore(f.ctx, restoreOptions), client.ErrRestoreRefused)
-		require.ErrorContains(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil), "start from empty data directories")
+		require.ErrorIs(t, admin.New(f.client).BeginRestore(f.ctx, restoreOptions), admin.ErrRestoreRefused)
+		require.ErrorContains(t, admin.New(f.client).FinishRestore(f.ctx, restoreOptions.BackupID, nil), "start from empty data directories")
 		f.requireClosed("t:a")
 	})
 }
@@ -145,9 +146,9 @@ func TestViewJustAfterRestoreHasTheRestoredRows(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
 		f.waitForStable("t:a")
-		require.NoError(t, f.client.BeginRestore(f.ctx, restoreOptions))
+		require.NoError(t, admin.New(f.client).BeginRestore(f.ctx, restoreOptions))
 		require.NoError(t, f.importCounters("t:a"))
-		require.NoError(t, f.client.FinishRestore(f.ctx, restoreOptions.BackupID, nil))
+		require.NoError(t, admin.New(f.client).FinishRestore(f.ctx, restoreOptions.BackupID, nil))
 		response := f.callRow("t:a", &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
 		require.Greater(t, f.getProgress("t:a").StableTimestamp, response.Occupancy.Restore.Timestamp)
 		var sum client.Counter

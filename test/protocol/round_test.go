@@ -11,13 +11,13 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // claimInRound claims from the only store.
-func (f *fixture) claimInRound(round *client.Round) (rows []string) {
-	storeID := client.StoreID(f.findShard("t:a").Membership.Members[0].NodeId)
+func (f *fixture) claimInRound(round *workerclient.Round) (rows []string) {
+	storeID := workerclient.StoreID(f.findShard("t:a").Membership.Members[0].NodeId)
 	claim, err := round.ClaimRows(f.ctx, storeID, client.Subscription{Observer: "count", Table: "t", Column: column}, 10, []string{column})
 	require.NoError(f.t, err)
 	defer claim.Finish()
@@ -27,7 +27,7 @@ func (f *fixture) claimInRound(round *client.Round) (rows []string) {
 	return rows
 }
 
-func (f *fixture) getValueInRound(round *client.Round, row string) string {
+func (f *fixture) getValueInRound(round *workerclient.Round, row string) string {
 	transaction, err := round.Begin(f.ctx)
 	require.NoError(f.t, err)
 	cell, err := transaction.Get(f.ctx, parseKey(row))
@@ -49,7 +49,7 @@ func TestTransactionsOfRoundShareItsSnapshotAndCells(t *testing.T) {
 		f.setCells("old", "t:a", "t:b")
 		_, err := c.GetStableTimestamp(f.ctx)
 		require.NoError(t, err)
-		round, err := c.BeginRound(f.ctx)
+		round, err := workerclient.New(c).BeginRound(f.ctx)
 		require.NoError(t, err)
 		f.setCells("new", "t:b", "t:c")
 		f.waitForAllStable()
@@ -71,7 +71,7 @@ func TestClaimOmitsCellThatIsStillLocked(t *testing.T) {
 		writer := f.beginRaw("u:primary")
 		writer.prewriteEach(newSet("u:primary", "x"), newSet("t:a", "new"))
 		writer.commitPrimary()
-		round, err := f.client.BeginRound(f.ctx)
+		round, err := workerclient.New(f.client).BeginRound(f.ctx)
 		require.NoError(t, err)
 		require.Equal(t, []string{"a"}, f.claimInRound(round))
 		f.enableResolvers()
@@ -115,11 +115,11 @@ func TestPacedWritesWaitForTickAndAreVisibleOnceApplied(t *testing.T) {
 		require.NoError(t, err)
 		transaction.Set(parseKey("t:a"), []byte("new"))
 		// A request that is sent just before a tick would arrive after it.
-		time.Sleep(f.client.GetSchedule().GetTickDelay(time.Now()))
-		tickTime := time.Now().Add(f.client.GetSchedule().GetTickDelay(time.Now()))
-		timestamp, err := transaction.Commit(pacing.WithPacing(f.ctx))
+		time.Sleep(workerclient.New(f.client).GetSchedule().GetTickDelay(time.Now()))
+		tickTime := time.Now().Add(workerclient.New(f.client).GetSchedule().GetTickDelay(time.Now()))
+		timestamp, err := transaction.CommitWithOptions(f.ctx, client.WriteOptions{IsPaced: true})
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, f.getProgress("t:a").StableTimestamp, uint64(timestamp))
-		require.WithinRange(t, time.Now(), tickTime, tickTime.Add(f.client.GetSchedule().GetTick()/2))
+		require.WithinRange(t, time.Now(), tickTime, tickTime.Add(workerclient.New(f.client).GetSchedule().GetTick()/2))
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -256,7 +257,7 @@ func (m *modelTest) cutStorePower() {
 	m.fillAndDeleteGroup()
 	node.Start()
 	m.waitUntil("all replicas answer", func() bool {
-		mismatches, err := m.client.CompareReplicas(m.ctx)
+		mismatches, err := admin.New(m.client).CompareReplicas(m.ctx)
 		require.Empty(m.t, mismatches)
 		return err == nil
 	})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 )
 
 // VerifyOptions configures Client.Verify.
@@ -51,8 +52,8 @@ type VerifyResponse struct {
 	PendingPages int64        `json:"pending_pages"`
 	Differences  []Difference `json:"differences"`
 	// DifferencesTruncated reports that more rows differ than are listed.
-	DifferencesTruncated bool                     `json:"differences_truncated"`
-	ReplicaMismatches    []client.ReplicaMismatch `json:"replica_mismatches,omitempty"`
+	DifferencesTruncated bool                    `json:"differences_truncated"`
+	ReplicaMismatches    []admin.ReplicaMismatch `json:"replica_mismatches,omitempty"`
 	// RepairedCount counts the corrections of a repair, and Repaired has the first ones.
 	RepairedCount int64        `json:"repaired_count,omitempty"`
 	Repaired      []Difference `json:"repaired,omitempty"`
@@ -116,7 +117,7 @@ type IngestStatus struct {
 
 // StatusResponse describes the cluster, the index and the answering gateway.
 type StatusResponse struct {
-	Cluster *client.Status `json:"cluster"`
+	Cluster *admin.Status `json:"cluster"`
 	// Index is nil if the watermark could not be read; IndexError then says why.
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
@@ -125,9 +126,9 @@ type StatusResponse struct {
 	ObserversError string           `json:"observers_error,omitempty"`
 	Ingest         IngestStatus     `json:"ingest"`
 	// RecoveryWaits lists the restarted nodes that wait for one that does not answer.
-	RecoveryWaits []client.RecoveryWait `json:"recovery_waits,omitempty"`
+	RecoveryWaits []admin.RecoveryWait `json:"recovery_waits,omitempty"`
 	// Usage is that of the gateway that answered.
-	Usage client.ProcessUsage `json:"usage"`
+	Usage admin.ProcessUsage `json:"usage"`
 }
 
 // DrainResponse answers a drain with dry_run.

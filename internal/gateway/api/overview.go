@@ -1,6 +1,9 @@
 package api
 
-import "github.com/cutwater/cutwater/client"
+import (
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+)
 
 // Rates holds cluster-wide events per second, summed over the stores.
 type Rates struct {
@@ -37,13 +40,13 @@ const (
 
 // ShardOverview is a shard with its state.
 type ShardOverview struct {
-	client.ShardStatus
+	admin.ShardStatus
 	State string `json:"state"`
 }
 
 // StoreOverview is a store with the totals of its shards.
 type StoreOverview struct {
-	client.StoreStatus
+	admin.StoreStatus
 	// SizeBytes sums its voters, and RowsPerSecond the shards that it leads.
 	SizeBytes     int64   `json:"size_bytes"`
 	RowsPerSecond float64 `json:"rows_per_second"`
@@ -65,17 +68,17 @@ type OverviewResponse struct {
 	IntervalMilliseconds     int64 `json:"interval_ms"`
 	RefreshAfterMilliseconds int64 `json:"refresh_after_ms"`
 	// Samples is in time order. The other fields are as of the newest sample.
-	Samples      []Sample                   `json:"samples"`
-	Coordinators []client.CoordinatorStatus `json:"coordinators"`
-	Workers      []client.WorkerStatus      `json:"workers"`
-	Stores       []StoreOverview            `json:"stores"`
-	Shards       ShardTotals                `json:"shards"`
-	SafePoint    client.Timestamp           `json:"safe_point"`
+	Samples      []Sample                  `json:"samples"`
+	Coordinators []admin.CoordinatorStatus `json:"coordinators"`
+	Workers      []admin.WorkerStatus      `json:"workers"`
+	Stores       []StoreOverview           `json:"stores"`
+	Shards       ShardTotals               `json:"shards"`
+	SafePoint    client.Timestamp          `json:"safe_point"`
 	// Index is as in StatusResponse, with at most MaxOverviewBlockedRows rows,
 	// the quarantined ones first.
 	Index      *IndexStatus `json:"index"`
 	IndexError string       `json:"index_error,omitempty"`
-	// Observers is as in StatusResponse, and IsLeaderNew as in client.Status.
+	// Observers is as in StatusResponse, and IsLeaderNew as in admin.Status.
 	Observers   []ObserverStatus `json:"observers,omitempty"`
 	IsLeaderNew bool             `json:"leader_is_new"`
 }

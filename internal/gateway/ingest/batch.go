@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -37,9 +36,6 @@ func (b *batch) writePages(isPaced bool) {
 	config := &b.batcher.config
 	ctx, cancel := context.WithCancelCause(b.batcher.ctx)
 	defer cancel(nil)
-	if isPaced {
-		ctx = pacing.WithPacing(ctx)
-	}
 	versions := make([]linkindex.Version, len(b.pages))
 	timeout := config.WriteTimeout
 	for index, page := range b.pages {
@@ -61,7 +57,7 @@ func (b *batch) writePages(isPaced bool) {
 			cancel(fmt.Errorf("%w: pages that wait for such shards have reached their limit of %d bytes", client.ErrUnavailable, config.MaxBlockedBytes))
 		}
 	}).Stop()
-	config.SubmitPages(ctx, versions, func(results []linkindex.PageResult) { b.handleResults(results, context.Cause(ctx)) })
+	config.SubmitPages(ctx, client.WriteOptions{IsBulk: config.IsBulk, IsPaced: isPaced}, versions, func(results []linkindex.PageResult) { b.handleResults(results, context.Cause(ctx)) })
 }
 
 // waitWhileBacklogDrains postpones the timeout while other late pages commit. Behind a slow

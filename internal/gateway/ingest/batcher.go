@@ -46,8 +46,10 @@ type Limits struct {
 // Config has the dependencies of a Batcher.
 type Config struct {
 	Limits
-	// SubmitPages is linkindex.Index.SubmitPages.
-	SubmitPages func(context.Context, []linkindex.Version, func([]linkindex.PageResult))
+	// IsBulk is that of the client.WriteOptions of all pages.
+	IsBulk bool
+	// SubmitPages is linkindex.Index.SubmitPagesWithOptions.
+	SubmitPages func(context.Context, client.WriteOptions, []linkindex.Version, func([]linkindex.PageResult))
 	// GetSchedule returns the cluster's present schedule.
 	GetSchedule func() pacing.Schedule
 	// GetTimeoutExtension, if not nil, returns what a delayed coordinator adds to WriteTimeout,

@@ -63,9 +63,9 @@ func runBatcherTest(t *testing.T, limits Limits, test func(*testing.T, *fixture)
 	})
 }
 
-func (f *fixture) submitPages(ctx context.Context, versions []linkindex.Version, report func([]linkindex.PageResult)) {
+func (f *fixture) submitPages(ctx context.Context, options client.WriteOptions, versions []linkindex.Version, report func([]linkindex.PageResult)) {
 	f.clusterMutex.Lock()
-	f.sentBatches = append(f.sentBatches, sentBatch{time.Now(), pacing.IsPaced(ctx)})
+	f.sentBatches = append(f.sentBatches, sentBatch{time.Now(), options.IsPaced})
 	fault, timestamp := f.fault, client.Timestamp(len(f.sentBatches))
 	f.clusterMutex.Unlock()
 	time.Sleep(writeLatency)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -66,7 +67,7 @@ func (k Kind) buildKey(name string) client.Key {
 // their own would not agree. A plan is kept for as long as any earlier snapshot is readable.
 func LoadOrStore[Plan any](ctx context.Context, cluster *client.Client, kind Kind, name string, buildPlan func() (Plan, error)) (stored Plan, err error) {
 	var encoded []byte
-	_, err = cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+	_, err = cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 		cell, err := transaction.Get(ctx, kind.buildKey(name))
 		if encoded = cell.Value; err != nil || cell.Exists {
 			return err
@@ -92,7 +93,7 @@ func LoadOrStore[Plan any](ctx context.Context, cluster *client.Client, kind Kin
 }
 
 func deleteExpiredPlans(ctx context.Context, cluster *client.Client, transaction client.ReadWriter, kind Kind) error {
-	status, err := cluster.GetStatus(ctx)
+	status, err := admin.New(cluster).GetStatus(ctx)
 	if err != nil {
 		return err
 	}

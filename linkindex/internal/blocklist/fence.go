@@ -64,8 +64,7 @@ func (s *Sweeper) FenceSupersededLists(ctx context.Context) error {
 	rows := client.NewPrefixRange(schema.BlockTable, listVersionRowPrefix)
 	rows.Column = SupersededColumn
 	// The fence notifies no observer, and counts as freeing space only if it drains none.
-	ctx = client.WithDrainedObservers(ctx)
-	_, err := s.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+	_, err := s.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 		cells, err := schema.CollectRows(transaction.Scan(ctx, rows))
 		if err != nil || len(cells) == 0 {
 			return err

@@ -24,7 +24,7 @@ func (s *Sweeper) FenceReplicas(ctx context.Context, supersededCells []client.Ce
 	var group errgroup.Group
 	for _, row := range schema.URLKeyBoundaries {
 		group.Go(func() error {
-			_, err := s.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+			_, err := s.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 				bound, err := readFenceBound(ctx, transaction, row)
 				for _, cell := range supersededCells {
 					transaction.Delete(client.Key{Table: schema.PageTable, Row: row, Column: cell.Row})

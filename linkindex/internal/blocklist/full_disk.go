@@ -40,7 +40,7 @@ func (s *Sweeper) WaitUntilAttempted(ctx context.Context, through client.Timesta
 // The pages stay notified, and a concurrent run of the observer conflicts on the indexed cell.
 func (s *Sweeper) blockIndexedVersions(ctx context.Context, rows []string) error {
 	for _, row := range rows {
-		_, err := s.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		_, err := s.cluster.UpdateWithOptions(ctx, sweepWriteOptions, func(transaction client.ReadWriter) error {
 			rows := []string{row}
 			cells, err := schema.ReadVersions(ctx, transaction, rows)
 			if err != nil || bytes.Equal(cells[0].Value, cells[1].Value) {

@@ -61,7 +61,7 @@ func (m *sweepMonitor) resumeAbandonedSweeps(ctx context.Context) (err error) {
 func (m *sweepMonitor) resumeIfAbandoned(ctx context.Context, block Block) error {
 	var stored StoredBlock
 	isAbandoned := false
-	_, err := m.sweeper.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) (err error) {
+	_, err := m.sweeper.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) (err error) {
 		if stored, err = m.sweeper.readSweptBlock(ctx, transaction, block); err != nil {
 			return err
 		}

@@ -32,7 +32,7 @@ func (s *Sweeper) readSweptBlock(ctx context.Context, transaction client.ReadWri
 // RestartSweepsAfterCorrections restarts the incomplete sweeps, unless that was done after the last
 // correction of any repair.
 func RestartSweepsAfterCorrections(ctx context.Context, cluster *client.Client) error {
-	_, err := cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+	_, err := cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 		cells, err := transaction.BatchGet(ctx, []client.Key{schema.RepairMarkerKey, restartedMarkerKey})
 		if err != nil || !cells[0].Exists || cells[0].Timestamp.String() == string(cells[1].Value) {
 			return err

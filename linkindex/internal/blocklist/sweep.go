@@ -25,13 +25,14 @@ const (
 	abandonedSweepTimeout = 3 * sweepStartDelay
 )
 
+// A sweep bounds its own notifications, and a crawler that fills the backlog must not delay it.
+var sweepWriteOptions = client.WriteOptions{UsesDiskReserve: true, DrainedObservers: []string{schema.ObserverName}}
+
 func (b *StoredBlock) needsSweep() bool { return b.State == BlockApplying || b.State == BlockRemoving }
 
 // sweepBlock returns once the block of change, which is being applied or removed, has its final state.
 func (s *Sweeper) sweepBlock(ctx context.Context, change BlockStatus) error {
 	sweep := s.NewSweep(change)
-	// The sweep bounds its own notifications, and a crawler that fills the backlog must not delay it.
-	ctx = client.WithDrainedObservers(client.WithDiskReserve(ctx), schema.ObserverName)
 	for !sweep.IsComplete {
 		if err := sweep.RunStep(ctx); err != nil {
 			return fmt.Errorf("update the pages for the block of %s %s: %w", change.Kind, change.Pattern, err)
@@ -63,7 +64,7 @@ func (s *Sweeper) NewSweep(change BlockStatus) *Sweep {
 // RunStep commits at most one batch of notifications, or the final state of the block.
 func (s *Sweep) RunStep(ctx context.Context) error {
 	var stored StoredBlock
-	commitTimestamp, err := s.sweeper.cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
+	commitTimestamp, err := s.sweeper.cluster.UpdateWithOptions(ctx, sweepWriteOptions, func(transaction client.ReadWriter) (err error) {
 		if stored, err = s.sweeper.readSweptBlock(ctx, transaction, s.change.Block); err != nil || stored.State != s.change.State || stored.Timestamp != s.cellTimestamp {
 			return err
 		}

@@ -50,7 +50,7 @@ func (s *Sweeper) BeginBlockChange(ctx context.Context, block Block, state Block
 		return fmt.Errorf("%w: %q is a host in the domain %q; name that domain, or a URL prefix of the host", ErrInvalidBlock, block.Pattern, domains.GetDomain(block.Pattern))
 	}
 	// A block frees disk space.
-	_, err := s.cluster.Update(client.WithDiskReserve(ctx), func(transaction client.ReadWriter) error {
+	_, err := s.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 		blocks, err := readBlocks(ctx, transaction)
 		var previousState BlockState
 		for _, stored := range blocks {

@@ -34,6 +34,9 @@ type RepairReport struct {
 	Repaired      []Difference
 }
 
+// Quarantined pages can fill the backlog, and only a repair releases them.
+var repairWriteOptions = client.WriteOptions{DrainedObservers: []string{schema.ObserverName}}
+
 // Repair corrects and verifies the index until no difference is left.
 func (x *Verifier) Repair(ctx context.Context) (*RepairReport, error) {
 	return x.RepairWithLimit(ctx, defaultMaxCollectedRows)
@@ -41,8 +44,6 @@ func (x *Verifier) Repair(ctx context.Context) (*RepairReport, error) {
 
 // RepairWithLimit is Repair with about maxCollectedRows rows in memory at a time.
 func (x *Verifier) RepairWithLimit(ctx context.Context, maxCollectedRows int64) (*RepairReport, error) {
-	// Quarantined pages can fill the backlog, and only a repair releases them.
-	ctx = client.WithDrainedObservers(ctx, schema.ObserverName)
 	result := &RepairReport{}
 	for iterationCount := 0; iterationCount < maxRepairIterations; {
 		verification, err := x.beginRepairIteration(ctx)
@@ -136,7 +137,7 @@ func (r *repairIteration) notifyInheritedPages(ctx context.Context, pages []pend
 	historyStart := r.cluster.GetHistoryStart()
 	pages = slices.DeleteFunc(slices.Clone(pages), func(page pendingPage) bool { return page.timestamp > historyStart })
 	for batch := range slices.Chunk(pages, MaxRepairBatchRows) {
-		_, err := r.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		_, err := r.cluster.UpdateWithOptions(ctx, repairWriteOptions, func(transaction client.ReadWriter) error {
 			for _, page := range batch {
 				transaction.Notify(client.Key{Table: schema.PageTable, Row: page.row, Column: schema.SourceColumn})
 			}
@@ -159,7 +160,7 @@ func commitCorrections[Correction correction](ctx context.Context, r *repairIter
 ) error {
 	for batch := range slices.Chunk(corrections, MaxRepairBatchRows) {
 		isRetry := false
-		timestamp, err := r.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		timestamp, err := r.cluster.UpdateWithOptions(ctx, repairWriteOptions, func(transaction client.ReadWriter) error {
 			if isRetry && len(batch) > 1 {
 				return client.ErrConflict
 			}

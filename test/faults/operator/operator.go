@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -88,7 +89,7 @@ func (o *Operator) CheckStoresRepaired(ctx context.Context) error {
 	if err := o.checkMemberships(ctx); err != nil {
 		return err
 	}
-	mismatches, err := o.Client.CompareReplicas(ctx)
+	mismatches, err := admin.New(o.Client).CompareReplicas(ctx)
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (o *Operator) checkMemberships(ctx context.Context) error {
 
 // CheckUnlocked succeeds if every shard has a leader and no lock.
 func (o *Operator) CheckUnlocked(ctx context.Context) error {
-	status, err := o.Client.GetStatus(ctx)
+	status, err := admin.New(o.Client).GetStatus(ctx)
 	if err != nil {
 		return err
 	}

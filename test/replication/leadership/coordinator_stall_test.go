@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -18,7 +19,7 @@ func TestStatusNamesStalledCoordinator(t *testing.T) {
 		stalled := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
 		listStalledAddresses := func() (addresses []string) {
 			time.Sleep(fixture.ElectionDuration)
-			status, err := f.Client.GetStatus(f.Ctx)
+			status, err := admin.New(f.Client).GetStatus(f.Ctx)
 			require.NoError(t, err)
 			for _, coordinator := range status.Coordinators {
 				if coordinator.StallCause != "" {

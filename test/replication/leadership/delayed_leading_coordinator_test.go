@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -126,9 +127,9 @@ func TestCoordinatorKeepsLeadingIfNoPeerIsFaster(t *testing.T) {
 				}
 				for range 30 {
 					time.Sleep(time.Second)
-					status, err := f.Client.GetStatus(f.Ctx)
+					status, err := admin.New(f.Client).GetStatus(f.Ctx)
 					require.NoError(t, err)
-					index := slices.IndexFunc(status.Coordinators, func(coordinator client.CoordinatorStatus) bool { return coordinator.State == "leader" })
+					index := slices.IndexFunc(status.Coordinators, func(coordinator admin.CoordinatorStatus) bool { return coordinator.State == "leader" })
 					require.Equal(t, leader.Address, status.Coordinators[index].Address)
 				}
 			})

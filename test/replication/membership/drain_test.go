@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -19,7 +20,7 @@ func TestDelayedMoveGivesDrainedStoreNoReplica(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		drained := f.AddStore()
 		delayedMove := fixture.NewMove(fixture.FirstShardID, f.GetStoreID(f.StoreNodes[0]), f.GetStoreID(drained))
-		require.NoError(t, f.Client.Drain(f.Ctx, drained.Name))
+		require.NoError(t, admin.New(f.Client).Drain(f.Ctx, drained.Name))
 		fixture.RequireFailure(t, pb.Failure_INVALID, f.CallRow(fixture.LeftRow, delayedMove))
 		require.Nil(t, f.GetShard(fixture.LeftRow).Membership.FindNode(f.GetStoreID(drained)))
 	})
@@ -43,7 +44,7 @@ func TestDrainWaitsForMoveThatHasNotBeenReported(t *testing.T) {
 		})
 		f.WaitUntil("the learner is proposed", func() bool { return proposalCount.Load() > 0 })
 		f.EnableBalancer()
-		drain := fixture.StartCall(func() error { return f.Client.Drain(f.Ctx, drained.Name) })
+		drain := fixture.StartCall(func() error { return admin.New(f.Client).Drain(f.Ctx, drained.Name) })
 		f.AdvanceTime(time.Second)
 		require.Empty(t, drain)
 
@@ -64,7 +65,7 @@ func TestDrainContinuesAfterRebuild(t *testing.T) {
 		f.AdvanceTime(3 * time.Second)
 		// No store learns of the drain mark, and none reports to the rebuilt group.
 		reconnect := f.AddFilter(func(m fixture.Message) bool { return m.From == drained.Name || m.From == f.StoreNodes[1].Name })
-		drain := fixture.StartCall(func() error { return f.Client.Drain(f.Ctx, drained.Name) })
+		drain := fixture.StartCall(func() error { return admin.New(f.Client).Drain(f.Ctx, drained.Name) })
 		f.WaitUntil("the store is draining", func() bool { return f.GetStoreState(drainedID) == "draining" })
 		f.RebuildCoordinators()
 		f.AdvanceTime(10 * time.Second)
@@ -94,9 +95,9 @@ func TestDrainEndsOnceNamesakeHasReplacedItsStore(t *testing.T) {
 				}
 				f.AdvanceTime(3 * time.Second)
 				if state == "lost" {
-					f.RetryUntilSuccess("declare the store lost", func() error { return f.Client.DeclareLost(f.Ctx, replaced.Name) })
+					f.RetryUntilSuccess("declare the store lost", func() error { return admin.New(f.Client).DeclareLost(f.Ctx, replaced.Name) })
 				}
-				drain := fixture.StartCall(func() error { return f.Client.Drain(f.Ctx, replaced.Name) })
+				drain := fixture.StartCall(func() error { return admin.New(f.Client).Drain(f.Ctx, replaced.Name) })
 				f.WaitUntil("the store has the drain mark", func() bool {
 					return slices.ContainsFunc(f.GetStatus().Stores, func(status *pb.StoreStatus) bool { return status.Store.IsDraining })
 				})

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -36,9 +37,9 @@ func TestOldCoordinatorsWaitForStoresThatKnowOfTheirMove(t *testing.T) {
 		f.CoordinatorNodes, disks[2] = former, vfs.NewCrashableMem()
 		f.ConnectClients()
 		require.Zero(t, f.CountVotesAfterRestart(former, disks, func() { fixture.RestartWithDisk(ignorant, ignorantDisk) }))
-		require.Contains(t, fmt.Sprint(f.Client.ListRecoveryWaits(f.Ctx)), "waits for store-")
+		require.Contains(t, fmt.Sprint(admin.New(f.Client).ListRecoveryWaits(f.Ctx)), "waits for store-")
 		require.Zero(t, f.CountVotesAfterRestart(former, disks, func() { fixture.RestartWithDisk(f.StoreNodes[0], f.StoreNodes[0].Disk) }))
-		require.Contains(t, fmt.Sprint(f.Client.ListRecoveryWaits(f.Ctx)), "the stores know a later membership")
+		require.Contains(t, fmt.Sprint(admin.New(f.Client).ListRecoveryWaits(f.Ctx)), "the stores know a later membership")
 
 		fixture.StopNodes(former)
 		f.CoordinatorNodes, former[0].Disk = current, currentDisk

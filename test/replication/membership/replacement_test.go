@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -164,7 +165,7 @@ func TestFormerStoreDoesNotEvictItsReplacement(t *testing.T) {
 
 		// The remedy that the error names.
 		replacement.Stop()
-		f.RetryUntilSuccess("declare the replacement lost", func() error { return f.Client.DeclareLost(f.Ctx, replacement.Name) })
+		f.RetryUntilSuccess("declare the replacement lost", func() error { return admin.New(f.Client).DeclareLost(f.Ctx, replacement.Name) })
 		former.Start()
 		f.WaitUntil("the former store is registered", func() bool { return f.GetStoreID(former) == formerID })
 	})
@@ -224,8 +225,8 @@ func TestStoreWithoutNameDoesNotMarkFormerHolderOfItsAddressAsLost(t *testing.T)
 			f.AdvanceTime(3 * time.Second)
 		}
 		require.Len(t, f.GetStatus().Stores, 3)
-		require.ErrorContains(t, f.Client.DeclareLost(f.Ctx, address), "give the ID instead")
-		require.NoError(t, f.Client.DeclareLost(f.Ctx, "0000000000000001"))
+		require.ErrorContains(t, admin.New(f.Client).DeclareLost(f.Ctx, address), "give the ID instead")
+		require.NoError(t, admin.New(f.Client).DeclareLost(f.Ctx, "0000000000000001"))
 		require.Len(t, f.GetStatus().Stores, 2)
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -15,7 +16,7 @@ func TestLookupWithoutCoordinatorLeaderIsTransient(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		f.CoordinatorNodes[0].Stop()
-		_, err := f.Client.ListStores(f.Ctx)
+		_, err := workerclient.New(f.Client).ListStores(f.Ctx)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }

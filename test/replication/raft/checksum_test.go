@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -55,7 +56,7 @@ func TestRepeatedChecksumCommandReportsNoMismatch(t *testing.T) {
 		var comparison sync.WaitGroup
 		defer comparison.Wait()
 		comparison.Go(func() {
-			mismatches, err := c.CompareReplicas(f.Ctx)
+			mismatches, err := admin.New(c).CompareReplicas(f.Ctx)
 			assert.NoError(t, err)
 			assert.Empty(t, mismatches)
 		})
@@ -79,7 +80,7 @@ func TestComparisonWithStoppedStoreIsUnavailable(t *testing.T) {
 		f.Workload.VerifyReplicas()
 		f.StoreNodes[2].Stop()
 		f.SetCell(fixture.LeftRow, "first")
-		_, err := f.Client.CompareReplicas(f.Ctx)
+		_, err := admin.New(f.Client).CompareReplicas(f.Ctx)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.ErrorContains(t, err, f.StoreNodes[2].Name)
 	})
@@ -105,7 +106,7 @@ func TestComparisonSurvivesBrokenConnections(t *testing.T) {
 				}
 			}}, err
 		}))
-		mismatches, err := c.CompareReplicas(f.Ctx)
+		mismatches, err := admin.New(c).CompareReplicas(f.Ctx)
 		require.NoError(t, err)
 		require.Empty(t, mismatches)
 	})
@@ -130,7 +131,7 @@ func TestComparisonReportsEachOfTwoStoresWithOneName(t *testing.T) {
 			stream, err := open(ctx, description, connection, method, options...)
 			return checksumAlteringStream{stream, &responseCount}, err
 		}))
-		mismatches, err := c.CompareReplicas(f.Ctx)
+		mismatches, err := admin.New(c).CompareReplicas(f.Ctx)
 		require.NoError(t, err)
 		require.Len(t, mismatches, 1)
 		require.Len(t, mismatches[0].Checksums, 3)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -83,7 +84,7 @@ func TestSalvagedShardKeepsNotificationThatAnEarlierRunReports(t *testing.T) {
 		f.Workload.VerifyReplicas()
 		f.Workload.CommitTransactions(1)
 		f.RetryUntilSuccess("replicate the commit", func() error {
-			_, err := f.Client.CompareReplicas(f.Ctx)
+			_, err := admin.New(f.Client).CompareReplicas(f.Ctx)
 			return err
 		})
 		startTimestamp := f.AllocateTimestamp()

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/salvage"
@@ -22,7 +23,7 @@ func TestRebuildKeepsDrainOfRunningStore(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		drained := f.AddStore()
 		drainedID := f.GetStoreID(drained)
-		require.NoError(t, f.Client.Drain(f.Ctx, drained.Name))
+		require.NoError(t, admin.New(f.Client).Drain(f.Ctx, drained.Name))
 		f.AdvanceTime(time.Second)
 		reconnect := f.AddFilter(func(m fixture.Message) bool { return m.From == f.StoreNodes[0].Name })
 		f.RebuildCoordinators()
@@ -90,7 +91,7 @@ func TestRecoveryDuringRebuildEndsInLaterHistory(t *testing.T) {
 		f.RebuildCoordinators()
 		f.ConnectClients()
 		for _, nodeID := range lostIDs {
-			f.RetryUntilSuccess("declare the ID lost", func() error { return f.Client.DeclareLost(f.Ctx, fmt.Sprintf("%016x", nodeID)) })
+			f.RetryUntilSuccess("declare the ID lost", func() error { return admin.New(f.Client).DeclareLost(f.Ctx, fmt.Sprintf("%016x", nodeID)) })
 		}
 		_, err := salvage.Run(f.NewDeadline(20*time.Second), f.Router)
 		require.NoError(t, err)

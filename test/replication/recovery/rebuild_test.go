@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -243,7 +244,7 @@ func TestRecoveryDuringRebuildNeedsEveryStoreDeclaredLost(t *testing.T) {
 		lost.Stop()
 		down.Stop()
 		f.RebuildCoordinators()
-		f.RetryUntilSuccess("declare the ID lost", func() error { return f.Client.DeclareLost(f.Ctx, fmt.Sprintf("%016x", lostID)) })
+		f.RetryUntilSuccess("declare the ID lost", func() error { return admin.New(f.Client).DeclareLost(f.Ctx, fmt.Sprintf("%016x", lostID)) })
 		_, err := salvage.Plan(f.Ctx, f.Router)
 		require.ErrorContains(t, err, "every store must answer or be declared lost")
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/salvage"
@@ -17,13 +18,13 @@ import (
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
-var restoreOptions = client.RestoreOptions{BackupID: "backup", Snapshot: 1, MetadataTable: "metadata"}
+var restoreOptions = admin.RestoreOptions{BackupID: "backup", Snapshot: 1, MetadataTable: "metadata"}
 
 // isolateSurvivor keeps all later entries of the first shard from the third store.
 func isolateSurvivor(f *fixture.Fixture) {
 	f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
 	// Each replica has applied the log once it answers with its checksum.
-	_, err := f.Client.CompareReplicas(f.Ctx)
+	_, err := admin.New(f.Client).CompareReplicas(f.Ctx)
 	require.NoError(f.T, err)
 	f.WithholdEntries(fixture.FirstShardID, f.StoreNodes[2])
 }
@@ -31,10 +32,10 @@ func isolateSurvivor(f *fixture.Fixture) {
 func TestSalvageOpensSurvivorThatMissedTheEndOfARestore(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
-		require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
-		require.NoError(t, f.Client.AddRestoreReceipt(f.Ctx, client.RestoreOptions{BackupID: restoreOptions.BackupID, MetadataTable: "imported"}, "name", "value"))
+		require.NoError(t, admin.New(f.Client).BeginRestore(f.Ctx, restoreOptions))
+		require.NoError(t, admin.New(f.Client).AddRestoreReceipt(f.Ctx, admin.RestoreOptions{BackupID: restoreOptions.BackupID, MetadataTable: "imported"}, "name", "value"))
 		isolateSurvivor(f)
-		require.NoError(t, f.Client.FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
+		require.NoError(t, admin.New(f.Client).FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
 		f.LoseStores(f.StoreNodes[:2]...)
 		f.SetCell(fixture.LeftRow, "later")
 		snapshot, err := f.Client.NewSnapshot(f.Ctx)
@@ -55,7 +56,7 @@ func TestSalvageOpensSurvivorThatMissedTheAbortOfARestore(t *testing.T) {
 		closing := &pb.RestoreState{BackupId: restoreOptions.BackupID, MetadataPrefix: []byte("metadata:"), Timestamp: f.AllocateTimestamp()}
 		require.NoError(t, f.CallRow(fixture.LeftRow, &pb.Request{Body: &pb.Request_Restore{Restore: closing}}))
 		isolateSurvivor(f)
-		require.ErrorIs(t, f.Client.BeginRestore(f.Ctx, restoreOptions), client.ErrRestoreRefused)
+		require.ErrorIs(t, admin.New(f.Client).BeginRestore(f.Ctx, restoreOptions), admin.ErrRestoreRefused)
 		f.LoseStores(f.StoreNodes[:2]...)
 		require.Equal(t, "live", f.GetCell(fixture.LeftRow))
 	})
@@ -68,7 +69,7 @@ func TestSalvageRefusesAnIncompleteRestore(t *testing.T) {
 		t.Run(fmt.Sprintf("isRebuilt=%t", isRebuilt), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := fixture.Start(t, clustertest.Options{})
-				require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+				require.NoError(t, admin.New(f.Client).BeginRestore(f.Ctx, restoreOptions))
 				isolateSurvivor(f)
 				if isRebuilt {
 					f.RebuildCoordinators()
@@ -101,12 +102,12 @@ func TestSalvageRefusesARestoreThatHasOpenedNoIntactShard(t *testing.T) {
 			}
 			return false
 		})
-		require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+		require.NoError(t, admin.New(f.Client).BeginRestore(f.Ctx, restoreOptions))
 		require.NotZero(t, importTimestamp.Load())
 		// FinishRestore does this before it opens the shards.
 		_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: importTimestamp.Load()})
 		require.NoError(t, err)
-		_, err = f.Client.CompareReplicas(f.Ctx)
+		_, err = admin.New(f.Client).CompareReplicas(f.Ctx)
 		require.NoError(t, err)
 		for _, store := range f.StoreNodes[:2] {
 			f.MarkCrashed(store.Name)
@@ -125,9 +126,9 @@ func TestSalvageRefusesARestoreThatHasOpenedNoIntactShard(t *testing.T) {
 func TestSalvageContinuesAfterItsFenceIfSurvivorMissedTheEndOfARestore(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
-		require.NoError(t, f.Client.BeginRestore(f.Ctx, restoreOptions))
+		require.NoError(t, admin.New(f.Client).BeginRestore(f.Ctx, restoreOptions))
 		isolateSurvivor(f)
-		require.NoError(t, f.Client.FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
+		require.NoError(t, admin.New(f.Client).FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
 		// An interrupted recovery leaves this history.
 		_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.FenceStores, &pb.FenceStoresRequest{})
 		require.NoError(t, err)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -39,7 +40,7 @@ func TestShortenedAddressListExcusesNoVoterWithoutAcceptedLoss(t *testing.T) {
 		fixture.StopNodes(remaining)
 		g.CoordinatorNodes = remaining
 		require.Zero(g.T, g.CountVotesAfterRestart(remaining, []*vfs.MemFS{remaining[0].Disk, remaining[1].Disk}, func() {}))
-		require.Contains(g.T, fmt.Sprint(g.Client.ListRecoveryWaits(g.Ctx)), "with: --accept-data-loss")
+		require.Contains(g.T, fmt.Sprint(admin.New(g.Client).ListRecoveryWaits(g.Ctx)), "with: --accept-data-loss")
 	})
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -99,14 +100,14 @@ func TestNodeWithoutProofWaitsForMissingNode(t *testing.T) {
 					leader.Start()
 					g.WaitForMessages("the replica has asked for a while", 100, func(m fixture.Message) bool { return m.From == leader.Name && m.IsInGroup(g.id) })
 					require.Zero(g.T, raftCount.Load(), "%s took part in Raft", leader.Name)
-					waits := g.Client.ListRecoveryWaits(g.Ctx)
+					waits := admin.New(g.Client).ListRecoveryWaits(g.Ctx)
 					require.Len(g.T, waits, 1)
 					require.Equal(g.T, leader.Name, waits[0].WaitingNode)
 					require.Contains(g.T, waits[0].Description, g.getRemedy(down))
 				}
 				down.Start()
 				g.commit()
-				g.WaitUntil("no wait is reported", func() bool { return len(g.Client.ListRecoveryWaits(g.Ctx)) == 0 })
+				g.WaitUntil("no wait is reported", func() bool { return len(admin.New(g.Client).ListRecoveryWaits(g.Ctx)) == 0 })
 			})
 		})
 	}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -222,9 +223,9 @@ func TestThreeCoordinatorsGrowToSix(t *testing.T) {
 }
 
 func TestStatusReportsCoordinatorTolerance(t *testing.T) {
-	expected := map[int]client.FaultTolerance{3: {VoterCount: 3, DownCount: 1}, 6: {VoterCount: 6, DownCount: 2, RollbackCount: 1}}
+	expected := map[int]admin.FaultTolerance{3: {VoterCount: 3, DownCount: 1}, 6: {VoterCount: 6, DownCount: 2, RollbackCount: 1}}
 	runForGroupSizes(t, []int{3, 6}, func(g coordinatorGroup) {
-		status, err := g.Client.GetStatus(g.Ctx)
+		status, err := admin.New(g.Client).GetStatus(g.Ctx)
 		require.NoError(g.T, err)
 		require.Equal(g.T, expected[len(g.CoordinatorNodes)], status.CoordinatorTolerance)
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -242,10 +243,10 @@ func TestDrainEmptiesStoreUnderLoad(t *testing.T) {
 		splitIntoShards(f)
 		f.EnableBalancer()
 		stopLoad := f.Workload.StartLoad()
-		require.ErrorContains(t, f.Client.Drain(f.Ctx, drained.Name), "add a store first")
-		require.ErrorContains(t, f.Client.Drain(f.Ctx, "unknown"), "no store is named")
+		require.ErrorContains(t, admin.New(f.Client).Drain(f.Ctx, drained.Name), "add a store first")
+		require.ErrorContains(t, admin.New(f.Client).Drain(f.Ctx, "unknown"), "no store is named")
 		f.AddStore()
-		f.RetryUntilSuccess("drain", func() error { return f.Client.Drain(f.Ctx, drained.Name) })
+		f.RetryUntilSuccess("drain", func() error { return admin.New(f.Client).Drain(f.Ctx, drained.Name) })
 		drained.Stop()
 		stopLoad()
 		f.WaitForVoters(f.StoreNodes[1:]...)
@@ -284,7 +285,7 @@ func TestDeclareLostReleasesRestartedReplicaAndRebuilds(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		lost, restarted := f.StoreNodes[0], f.StoreNodes[1]
 		f.Workload.VerifyReplicas()
-		require.ErrorContains(t, f.Client.DeclareLost(f.Ctx, lost.Name), "is running")
+		require.ErrorContains(t, admin.New(f.Client).DeclareLost(f.Ctx, lost.Name), "is running")
 		f.TransferLeader(fixture.LeftRow, lost)
 		lost.Stop()
 		restarted.Stop()
@@ -294,7 +295,7 @@ func TestDeclareLostReleasesRestartedReplicaAndRebuilds(t *testing.T) {
 		f.WaitForMessages("the remaining replica has campaigned", 2, func(m fixture.Message) bool { return m.To == restarted.Name && m.HasType(raftpb.MsgPreVote) })
 		require.Zero(t, participationCount.Load())
 
-		f.RetryUntilSuccess("declare the store lost", func() error { return f.Client.DeclareLost(f.Ctx, lost.Name) })
+		f.RetryUntilSuccess("declare the store lost", func() error { return admin.New(f.Client).DeclareLost(f.Ctx, lost.Name) })
 		f.Workload.VerifyData()
 		f.AddStore()
 		f.EnableBalancer()

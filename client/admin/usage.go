@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"github.com/cutwater/cutwater/internal/rpc"

@@ -1,10 +1,11 @@
-package client
+package workerclient
 
 import (
 	"context"
 	"slices"
 	"sync"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -23,7 +24,7 @@ type Round struct {
 
 	mutex            sync.Mutex
 	transactionCount uint64
-	cells            map[Key]*pb.Cell
+	cells            map[client.Key]*pb.Cell
 }
 
 // BeginRound starts a round on a snapshot with everything committed before the call.
@@ -32,18 +33,18 @@ func (c *Client) BeginRound(ctx context.Context) (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Round{client: c, timestamp: timestamp, cells: map[Key]*pb.Cell{}}, nil
+	return &Round{client: c, timestamp: timestamp, cells: map[client.Key]*pb.Cell{}}, nil
 }
 
 // GetSchedule returns the instants at which the cluster's gateways and workers begin their rounds.
 func (c *Client) GetSchedule() pacing.Schedule { return c.router.GetSchedule() }
 
 // GetTimestamp returns the timestamp of the round's snapshot.
-func (r *Round) GetTimestamp() Timestamp { return Timestamp(r.timestamp) }
+func (r *Round) GetTimestamp() client.Timestamp { return client.Timestamp(r.timestamp) }
 
 // ClaimRows is Client.ClaimRows without the wait. It also fetches columns of each row. A
 // row whose Timestamp is above the round's must be processed by a later transaction.
-func (r *Round) ClaimRows(ctx context.Context, storeID StoreID, subscription Subscription, maxRowCount int, columns []string) (*Claim, error) {
+func (r *Round) ClaimRows(ctx context.Context, storeID StoreID, subscription client.Subscription, maxRowCount int, columns []string) (*Claim, error) {
 	request := &pb.ClaimRequest{MaxRowCount: uint32(maxRowCount), Timestamp: r.timestamp}
 	columns = slices.Compact(slices.Sorted(slices.Values(columns)))
 	for _, column := range columns {
@@ -53,14 +54,14 @@ func (r *Round) ClaimRows(ctx context.Context, storeID StoreID, subscription Sub
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		for index, cell := range cells {
-			r.cells[Key{Table: subscription.Table, Row: row, Column: columns[index]}] = cell
+			r.cells[client.Key{Table: subscription.Table, Row: row, Column: columns[index]}] = cell
 		}
 	})
 }
 
 // Begin starts a transaction on the round's snapshot. Once its timestamps are used up,
 // it starts one on a later snapshot.
-func (r *Round) Begin(ctx context.Context) (*Transaction, error) {
+func (r *Round) Begin(ctx context.Context) (*client.Transaction, error) {
 	r.mutex.Lock()
 	index := r.transactionCount
 	r.transactionCount++
@@ -68,14 +69,12 @@ func (r *Round) Begin(ctx context.Context) (*Transaction, error) {
 	if index >= maxRoundTransactionCount {
 		return r.client.Begin(ctx)
 	}
-	transaction := r.client.newTransaction(r.timestamp + index)
-	transaction.round = r
-	return transaction, nil
+	return r.client.internals.BeginAt(r.timestamp+index, r.takeCells), nil
 }
 
 // takeCells sets cells[i] to the fetched cell of keys[i], if there is one. Each is returned
 // once, so its caller owns the value.
-func (r *Round) takeCells(keys []Key, cells []*pb.Cell) {
+func (r *Round) takeCells(keys []client.Key, cells []*pb.Cell) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for index, key := range keys {

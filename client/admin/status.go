@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -34,7 +35,7 @@ type Status struct {
 	// running store and worker yet.
 	IsLeaderNew bool `json:"leader_is_new"`
 	// SafePoint is the oldest timestamp that can still be read.
-	SafePoint Timestamp `json:"safe_point"`
+	SafePoint client.Timestamp `json:"safe_point"`
 	// Pins has the oldest pinned snapshots that hold SafePoint back.
 	Pins []PinStatus `json:"pins,omitempty"`
 	// Events sums the Events of the stores.
@@ -107,9 +108,9 @@ type ShardStatus struct {
 	SizeBytes     int64   `json:"size_bytes"`
 	RowsPerSecond float64 `json:"rows_per_second"`
 	// Available is false if no leader answered. The later fields are then zero.
-	Available       bool      `json:"available"`
-	LockCount       int       `json:"lock_count"`
-	StableTimestamp Timestamp `json:"stable_timestamp"`
+	Available       bool             `json:"available"`
+	LockCount       int              `json:"lock_count"`
+	StableTimestamp client.Timestamp `json:"stable_timestamp"`
 }
 
 // GetStatus returns the state of every node and shard.
@@ -138,7 +139,7 @@ func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, e
 		target := &status.Shards[index]
 		target.Available = err == nil
 		target.LockCount = int(response.GetProgress().GetLockedRowCount())
-		target.StableTimestamp = Timestamp(response.GetProgress().GetStableTimestamp())
+		target.StableTimestamp = client.Timestamp(response.GetProgress().GetStableTimestamp())
 	})
 	if ctx.Err() != nil {
 		// A probe that ctx has ended says nothing about its shard.
@@ -197,7 +198,7 @@ func (s *Status) resolveStoreName(name string) string {
 
 func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
-		IsLeaderNew: cluster.IsLeaderNew, SafePoint: Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
+		IsLeaderNew: cluster.IsLeaderNew, SafePoint: client.Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
 		CoordinatorTolerance: newFaultTolerance(cluster.CoordinatorMembership),
 	}

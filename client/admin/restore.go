@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -28,7 +29,7 @@ var ErrRestoreRefused = errors.New("restore is refused")
 type RestoreOptions struct {
 	// BackupID is unique to the backup.
 	BackupID string
-	Snapshot Timestamp
+	Snapshot client.Timestamp
 	// MetadataTable may have cells already, which the backup's replace. Gets from it
 	// succeed during the restore, so that nodes can start.
 	MetadataTable string
@@ -84,11 +85,11 @@ func (c *Client) CheckRestore(ctx context.Context, options RestoreOptions) error
 }
 
 func (c *Client) newClosingStep(ctx context.Context, options RestoreOptions) (*pb.RestoreState, error) {
-	if err := validateTable(options.MetadataTable); err != nil {
+	if err := c.internals.ValidateTable(options.MetadataTable); err != nil {
 		return nil, err
 	}
 	timestamp, err := c.router.AllocateTimestamp(ctx)
-	return &pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: options.BackupID, MetadataPrefix: encodeRowKey(options.MetadataTable, ""), Timestamp: timestamp}, err
+	return &pb.RestoreState{Phase: pb.RestoreState_CLOSED, BackupId: options.BackupID, MetadataPrefix: rowcodec.EncodeRowKey(options.MetadataTable, ""), Timestamp: timestamp}, err
 }
 
 // abortRestore opens the shards that have been closed so far, and keeps steps in transit from closing any.
@@ -127,7 +128,8 @@ func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (impo
 		case restore.GetPhase() == pb.RestoreState_FINISHED && restore.BackupId == step.BackupId:
 			finishedTimestamp = max(finishedTimestamp, restore.Timestamp)
 		case len(row) > 0 && refusal == nil:
-			refusal = fmt.Errorf("%w: the cluster is not empty: table %q has data", ErrRestoreRefused, decodeKey(row, nil).Table)
+			table, _ := rowcodec.SplitRowKey(row)
+			refusal = fmt.Errorf("%w: the cluster is not empty: table %q has data", ErrRestoreRefused, table)
 		}
 	})
 	if importTimestamp != 0 {
@@ -137,18 +139,18 @@ func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (impo
 		// The caller may have been interrupted after the last step, and not know that.
 		refusal = fmt.Errorf("%w: the cluster is not empty: a restore of this backup has already completed, and later commits are kept", ErrRestoreRefused)
 	}
-	return importTimestamp, cmp.Or(convertError(err), refusal)
+	return importTimestamp, cmp.Or(c.internals.ConvertError(err), refusal)
 }
 
 func (c *Client) sendRestoreStep(ctx context.Context, step *pb.RestoreState) error {
-	return convertRestoreError(c.router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil))
+	return c.convertRestoreError(c.router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil))
 }
 
-func convertRestoreError(err error) error {
+func (c *Client) convertRestoreError(err error) error {
 	if code, _ := routing.GetFailureCode(err); code == pb.Failure_INVALID {
 		return fmt.Errorf("%w: %s", ErrRestoreRefused, err.Error())
 	}
-	return convertError(err)
+	return c.internals.ConvertError(err)
 }
 
 // ImportBackupChunk writes a result of ReadBackupChunk. Chunks may be imported in any
@@ -170,7 +172,7 @@ func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded
 			return &pb.Request{Start: start, End: next, Body: &pb.Request_Import{Import: command}}
 		})
 		if err != nil {
-			return convertRestoreError(err)
+			return c.convertRestoreError(err)
 		}
 		start = next
 	}
@@ -178,7 +180,7 @@ func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded
 		return nil
 	}
 	_, err := c.router.CallRow(ctx, first, &pb.Request{Body: &pb.Request_Split{Split: &pb.SplitRequest{}}})
-	return convertError(err)
+	return c.internals.ConvertError(err)
 }
 
 // startRestoredHistory has no effect unless a shard is importing the backup.
@@ -199,10 +201,10 @@ func (c *Client) startRestoredHistory(ctx context.Context, backupID string) erro
 
 // FinishRestore registers the backup's observers and makes the cluster serve again. Every
 // chunk of the backup must have been imported. It is safe to repeat.
-func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptions []Subscription) error {
+func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptions []client.Subscription) error {
 	step := &pb.RestoreState{Phase: pb.RestoreState_FINISHED, BackupId: backupID}
 	for _, subscription := range subscriptions {
-		if _, _, err := subscription.getSpan(); err != nil {
+		if err := c.internals.ValidateSubscription(subscription); err != nil {
 			return fmt.Errorf("%w: %w", ErrMalformedBackup, err)
 		}
 	}
@@ -211,9 +213,9 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 	}
 	// A View must not choose a stable timestamp below the restored data. A store learns
 	// of the new history with that timestamp, and so before it serves a restored row.
-	now, err := c.AllocateTimestamp(ctx)
-	for stable := Timestamp(0); err == nil && stable < now; {
-		if stable, err = c.GetStableTimestamp(ctx); err == nil && stable < now {
+	now, err := c.cluster.AllocateTimestamp(ctx)
+	for stable := client.Timestamp(0); err == nil && stable < now; {
+		if stable, err = c.cluster.GetStableTimestamp(ctx); err == nil && stable < now {
 			err = rpc.Sleep(ctx, stablePollInterval)
 		}
 	}
@@ -222,7 +224,7 @@ func (c *Client) FinishRestore(ctx context.Context, backupID string, subscriptio
 	}
 	for _, subscription := range subscriptions {
 		registrationTimestamp := min(max(subscription.RegistrationTimestamp, migration.UnknownRegistrationTimestamp), now)
-		step.ObservedColumns = append(step.ObservedColumns, subscription.buildColumn(registrationTimestamp, now))
+		step.ObservedColumns = append(step.ObservedColumns, c.internals.BuildObservedColumn(subscription, registrationTimestamp, now))
 	}
 	return c.sendRestoreStep(ctx, step)
 }

@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"bytes"
@@ -10,114 +10,20 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	drainPollInterval = 200 * time.Millisecond
 	// checksumAttemptCount allows for a replica that restarts, or catches up by
 	// snapshot, while the checksums are being computed.
 	checksumAttemptCount = 3
 	// storesPerChecksum makes about every other store hash a replica at any time.
 	storesPerChecksum = 6
 )
-
-// Split makes row the first row of a shard, and keeps that boundary for good. It
-// spreads a known load at once; shards also split by themselves, to balance the stores.
-func (c *Client) Split(ctx context.Context, table, row string) error {
-	if err := (Key{Table: table, Row: row, Column: "-"}).validate(); err != nil {
-		return err
-	}
-	_, err := c.router.CallRow(ctx, encodeRowKey(table, row), &pb.Request{Body: &pb.Request_Split{Split: &pb.SplitRequest{IsPinned: true}}})
-	return convertError(err)
-}
-
-// ListRanges cuts a table at its present shard boundaries, for parallel scans.
-// The ranges cover the table exactly once.
-func (c *Client) ListRanges(ctx context.Context, table string) ([]Range, error) {
-	start, end, err := Range{Table: table}.getSpan()
-	if err != nil {
-		return nil, err
-	}
-	boundaries, err := c.listBoundaries(ctx, start, end)
-	if err != nil {
-		return nil, err
-	}
-	ranges := []Range{{Table: table}}
-	for _, rowKey := range boundaries {
-		boundary := string(rowKey[len(start):])
-		ranges[len(ranges)-1].End = boundary
-		ranges = append(ranges, Range{Table: table, Start: boundary})
-	}
-	return ranges, nil
-}
-
-// listBoundaries returns the row keys between start and end at which a shard starts.
-func (c *Client) listBoundaries(ctx context.Context, start, end []byte) (boundaries [][]byte, err error) {
-	shards, err := c.router.ListShards(ctx, start, end)
-	for _, shard := range shards {
-		if bytes.Compare(shard.Start, start) > 0 {
-			boundaries = append(boundaries, shard.Start)
-		}
-	}
-	return boundaries, err
-}
-
-// Drain moves all replicas off a store, and returns once it has none and no move can
-// still give it one, which the leader of every shard must confirm. The store
-// takes no replica again; start it with an empty directory to reuse the machine.
-func (c *Client) Drain(ctx context.Context, storeName string) error {
-	var requestedHistoryStart Timestamp
-	// target becomes the ID, since another store can take over the name.
-	target := storeName
-	for isRequested := false; ; isRequested = true {
-		cluster, err := c.getClusterStatus(ctx)
-		if err != nil {
-			return err
-		}
-		// Coordinators that are being rebuilt list only some stores, and can lose the request.
-		// They allocate no timestamp until they have started a new history.
-		if _, err := c.AllocateTimestamp(ctx); err != nil {
-			return fmt.Errorf("drain store %q: %w", storeName, err)
-		}
-		target = cluster.resolveStoreName(target)
-		if historyStart := c.GetHistoryStart(); !isRequested || historyStart != requestedHistoryStart {
-			requestedHistoryStart = historyStart
-			if err := c.retireStore(ctx, &pb.RetireStoreRequest{Name: target}); err != nil {
-				return err
-			}
-			continue
-		}
-		if !slices.ContainsFunc(cluster.Stores, func(store StoreStatus) bool {
-			return (store.Name == target || store.ID == target) && store.State != "drained"
-		}) {
-			return nil
-		}
-		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
-			return fmt.Errorf("store %q still has replicas, or not every shard has confirmed that none is on its way: %w", storeName, err)
-		}
-	}
-}
-
-// DeclareLost tells the cluster that the disk of a store that is down will not
-// come back. Its replicas are rebuilt at once, and restarted replicas stop waiting
-// to hear from it. Data is safe as long as no other disk has been rolled back.
-func (c *Client) DeclareLost(ctx context.Context, storeName string) error {
-	return c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName, IsLost: true})
-}
-
-func (c *Client) retireStore(ctx context.Context, request *pb.RetireStoreRequest) error {
-	_, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.RetireStore, request)
-	if refusal, isStatus := status.FromError(err); err != nil && isStatus {
-		return errors.New(refusal.Message())
-	}
-	return err
-}
 
 // ReplicaMismatch is a shard whose replicas differ at the same log index.
 type ReplicaMismatch struct {
@@ -130,14 +36,14 @@ type ReplicaMismatch struct {
 // the shards whose replicas differ. It fails with ErrUnavailable if a replica cannot
 // be reached.
 func (c *Client) CompareReplicas(ctx context.Context) ([]ReplicaMismatch, error) {
-	boundaries, err := c.listBoundaries(ctx, nil, rowcodec.MaxRow)
+	boundaries, err := c.router.ListBoundaries(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
 		return nil, err
 	}
 	starts, ends := slices.Concat([][]byte{{}}, boundaries), append(boundaries, rowcodec.MaxRow)
 	mismatches := make([][]ReplicaMismatch, len(starts))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(c.CountStores()/storesPerChecksum + 1)
+	group.SetLimit(c.cluster.CountStores()/storesPerChecksum + 1)
 	for index := range starts {
 		group.Go(func() (err error) {
 			mismatches[index], err = c.compareReplicasInSpan(ctx, starts[index], ends[index])
@@ -163,7 +69,7 @@ func (c *Client) compareReplicasInSpan(ctx context.Context, start, end []byte) (
 			}
 		}
 		if err != nil {
-			return nil, convertError(err)
+			return nil, c.internals.ConvertError(err)
 		}
 		distinct := map[string]bool{}
 		for _, checksum := range checksums {
@@ -221,7 +127,7 @@ func (c *Client) collectChecksums(ctx context.Context, row []byte) (*pb.ShardDes
 			if checksums[name] = fmt.Sprintf("%x", response.GetChecksum()); callError != nil {
 				err = fmt.Errorf("checksum of shard %d on store %q: %s", started.Shard.Id, name, callError.Error())
 				if _, hasResponded := errors.AsType[*pb.Failure](callError); !hasResponded {
-					err = fmt.Errorf("%w: %w", ErrUnavailable, err)
+					err = fmt.Errorf("%w: %w", client.ErrUnavailable, err)
 				}
 			}
 		})

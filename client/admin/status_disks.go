@@ -1,8 +1,9 @@
-package client
+package admin
 
 import (
 	"strings"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -20,7 +21,7 @@ type DiskStatus struct {
 
 // PinStatus describes a pinned snapshot that is past the retention period.
 type PinStatus struct {
-	Snapshot Timestamp `json:"snapshot"`
+	Snapshot client.Timestamp `json:"snapshot"`
 	// Holder names the process, and its request or the purpose given to WithPinPurpose.
 	Holder string `json:"holder"`
 }
@@ -34,7 +35,7 @@ func convertDisk(disk *pb.DiskStatus) *DiskStatus {
 
 func convertPins(pins []*pb.PinRequest) (converted []PinStatus) {
 	for _, pin := range pins {
-		converted = append(converted, PinStatus{Timestamp(pin.Timestamp), pin.Holder})
+		converted = append(converted, PinStatus{client.Timestamp(pin.Timestamp), pin.Holder})
 	}
 	return converted
 }

@@ -1,4 +1,4 @@
-package client
+package admin
 
 import (
 	"bytes"
@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -20,7 +21,7 @@ var ErrMalformedBackup = errors.New("malformed backup data")
 
 // ListBackupCursors cuts all tables into ranges, at the present shard boundaries.
 func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
-	boundaries, err := c.listBoundaries(ctx, nil, rowcodec.MaxRow)
+	boundaries, err := c.router.ListBoundaries(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
 		return nil, err
 	}
@@ -34,18 +35,18 @@ func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
 
 // CutBackupRange is CutRange across tables: rows and the results have no Table, and their
 // bounds are opaque. The zero Range is all tables.
-func (c *Client) CutBackupRange(ctx context.Context, rows Range, maxPiecesPerShard int) ([]SizedRange, error) {
+func (c *Client) CutBackupRange(ctx context.Context, rows client.Range, maxPiecesPerShard int) ([]client.SizedRange, error) {
 	end := cmp.Or(rows.End, string(rowcodec.MaxRow))
-	pieces, err := c.cutSpan(ctx, []byte(rows.Start), []byte(end), maxPiecesPerShard)
-	ranges := make([]SizedRange, len(pieces))
+	pieces, err := c.router.CutSpan(ctx, []byte(rows.Start), []byte(end), maxPiecesPerShard)
+	ranges := make([]client.SizedRange, len(pieces))
 	for index, piece := range slices.Backward(pieces) {
-		ranges[index], end = SizedRange{Range{Start: string(piece.Start), End: end}, piece.ByteCount}, string(piece.Start)
+		ranges[index], end = client.SizedRange{Range: client.Range{Start: string(piece.Start), End: end}, ByteCount: piece.ByteCount}, string(piece.Start)
 	}
-	return ranges, err
+	return ranges, c.internals.ConvertError(err)
 }
 
 // EncodeBackupCursor returns the cursor of a result of CutBackupRange.
-func EncodeBackupCursor(rows Range) []byte {
+func EncodeBackupCursor(rows client.Range) []byte {
 	return pb.MustMarshal(&pb.BackupCursor{Start: []byte(rows.Start), End: []byte(rows.End)})
 }
 
@@ -58,18 +59,18 @@ func EncodeBackupCursor(rows Range) []byte {
 //     that snapshot, and a notification for each observed change after since.
 //
 // Any other change was processed before the first pass ended, and so before the snapshot.
-func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snapshot Timestamp) (chunk, nextCursor []byte, err error) {
+func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snapshot client.Timestamp) (chunk, nextCursor []byte, err error) {
 	var remaining pb.BackupCursor
 	if err := remaining.UnmarshalVT(cursor); err != nil || bytes.Compare(remaining.Start, remaining.End) >= 0 || bytes.Compare(remaining.End, rowcodec.MaxRow) > 0 {
 		return nil, nil, fmt.Errorf("%w: cursor %.100q is not a range of rows", ErrMalformedBackup, cursor)
 	}
-	if _, err := c.checkAllocated(ctx, max(since, snapshot)); err != nil {
+	if _, err := c.cluster.NewSnapshotAt(ctx, max(since, snapshot)); err != nil {
 		return nil, nil, err
 	}
 	body := &pb.Request_Backup{Backup: &pb.BackupRequest{SinceTimestamp: uint64(since), Timestamp: uint64(snapshot), ColumnKey: remaining.ColumnKey}}
 	response, coveredEnd, err := c.router.CallFirstShard(ctx, remaining.Start, remaining.End, &pb.Request{Body: body})
 	if err != nil {
-		return nil, nil, convertError(err)
+		return nil, nil, c.internals.ConvertError(err)
 	}
 	next := &pb.BackupCursor{Start: coveredEnd, End: remaining.End}
 	if resume := response.Backup.Resume; resume != nil {

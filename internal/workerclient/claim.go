@@ -1,4 +1,4 @@
-package client
+package workerclient
 
 import (
 	"bytes"
@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -16,7 +18,7 @@ import (
 // NotifiedRow is a row with notifications, the newest of them at Timestamp.
 type NotifiedRow struct {
 	Row       string
-	Timestamp Timestamp
+	Timestamp client.Timestamp
 }
 
 // Claim is a lease on some notified rows, renewed until Finish is called. It
@@ -29,37 +31,39 @@ type Claim struct {
 	// IsRetry reports that the rows have failed before.
 	IsRetry bool
 	// WaitingObservers names the observers whose runs a full backlog of the rows' shards has held
-	// up, directly or through others. Pass them to WithDrainedObservers, or a cycle deadlocks.
+	// up, directly or through others. Pass them as client.WriteOptions.DrainedObservers, or a cycle deadlocks.
 	WaitingObservers []string
+	// IsPaced is set by the worker. It is client.WriteOptions.IsPaced for Report.
+	IsPaced bool
 
 	client       *Client
-	subscription Subscription
+	subscription client.Subscription
 	id           uint64
 	stopRenewal  context.CancelFunc
 }
 
 // ClaimRows waits up to about a second for notified rows on one store, and returns
 // nil if there are none. The claim is renewed while ctx lasts.
-func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription Subscription, maxRowCount int) (*Claim, error) {
+func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription client.Subscription, maxRowCount int) (*Claim, error) {
 	return c.requestClaim(ctx, storeID, subscription, &pb.ClaimRequest{MaxRowCount: uint32(maxRowCount)}, nil)
 }
 
 // requestClaim calls keepCells for each row that comes with cells.
-func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell)) (*Claim, error) {
+func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription client.Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell)) (*Claim, error) {
 	request.Observer = subscription.Observer
 	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
 	if err != nil || len(response.Claim.GetRows()) == 0 {
-		return nil, convertError(err)
+		return nil, c.internals.ConvertError(err)
 	}
 	claim := &Claim{
 		RemainingRowCount: int(response.Claim.RemainingRowCount), IsRetry: response.Claim.IsRetry, WaitingObservers: response.Claim.WaitingObservers,
 		client: c, subscription: subscription, id: response.Claim.ClaimId,
 	}
-	tablePrefix := encodeRowKey(subscription.Table, "")
+	tablePrefix := rowcodec.EncodeRowKey(subscription.Table, "")
 	for _, row := range response.Claim.Rows {
 		// Shards of another table can have an observer of the same name.
 		if rowName, isInTable := bytes.CutPrefix(row.Row, tablePrefix); isInTable {
-			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: Timestamp(row.Timestamp)})
+			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: client.Timestamp(row.Timestamp)})
 			if len(row.Cells) > 0 {
 				keepCells(claim.Rows[len(claim.Rows)-1].Row, row.Cells)
 			}
@@ -81,7 +85,7 @@ type RowResult struct {
 	Row string
 	// ProcessedThrough clears the row's notifications up to this timestamp. Every
 	// change up to it must be reflected in a committed transaction.
-	ProcessedThrough Timestamp
+	ProcessedThrough client.Timestamp
 	// Err makes the row wait before it is claimed again. Unless IsTransient
 	// holds for it, it counts toward quarantine.
 	Err error
@@ -91,20 +95,20 @@ type RowResult struct {
 func (c *Claim) Report(ctx context.Context, results []RowResult) error {
 	rows := make([]*pb.NotifiedRow, len(results))
 	for index, result := range results {
-		rows[index] = &pb.NotifiedRow{Row: encodeRowKey(c.subscription.Table, result.Row), Timestamp: uint64(result.ProcessedThrough)}
+		rows[index] = &pb.NotifiedRow{Row: rowcodec.EncodeRowKey(c.subscription.Table, result.Row), Timestamp: uint64(result.ProcessedThrough)}
 		if result.Err != nil {
-			rows[index].Cause, rows[index].IsWaiting = fmt.Sprintf("%.500s", result.Err), IsTransient(result.Err)
+			rows[index].Cause, rows[index].IsWaiting = fmt.Sprintf("%.500s", result.Err), client.IsTransient(result.Err)
 		}
 	}
 	slices.SortFunc(rows, func(first, second *pb.NotifiedRow) int { return bytes.Compare(first.Row, second.Row) })
 	call := routing.RowsCall{Build: func(low, high int) *pb.Request {
 		request := &pb.FinishClaimRequest{Observer: c.subscription.Observer, ClaimId: c.id, Rows: rows[low:high]}
-		return &pb.Request{Body: &pb.Request_FinishClaim{FinishClaim: request}}
+		return &pb.Request{IsPaced: c.IsPaced, Body: &pb.Request_FinishClaim{FinishClaim: request}}
 	}}
 	for _, row := range rows {
 		call.Rows = append(call.Rows, row.Row)
 	}
-	return convertError(c.client.router.CallRows(ctx, call))
+	return c.client.internals.ConvertError(c.client.router.CallRows(ctx, call))
 }
 
 // Finish stops renewing the claim. Rows that were not reported are soon offered again.

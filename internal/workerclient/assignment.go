@@ -1,4 +1,4 @@
-package client
+package workerclient
 
 import (
 	"context"
@@ -71,7 +71,3 @@ func (c *Client) ListStores(ctx context.Context) ([]StoreID, error) {
 	}
 	return storeIDs, nil
 }
-
-// CountStores returns the number of stores that the client has heard of, lost ones included,
-// which bounds those that a transaction can touch. It sends no request.
-func (c *Client) CountStores() int { return len(c.router.GetDirectory().Stores) }

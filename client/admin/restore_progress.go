@@ -1,9 +1,10 @@
-package client
+package admin
 
 import (
 	"context"
 	"strings"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -13,8 +14,8 @@ import (
 
 const receiptColumn = "v"
 
-func (o RestoreOptions) getReceiptRows() Range {
-	rows := NewPrefixRange(o.MetadataTable, "restore/"+o.BackupID+"\x00")
+func (o RestoreOptions) getReceiptRows() client.Range {
+	rows := client.NewPrefixRange(o.MetadataTable, "restore/"+o.BackupID+"\x00")
 	// This also keeps a store from remembering the rows as empty while they are imported.
 	rows.IncludesReserved = true
 	return rows
@@ -23,18 +24,18 @@ func (o RestoreOptions) getReceiptRows() Range {
 // AddRestoreReceipt is allowed whenever ImportBackupChunk is. A name must always have the same value.
 func (c *Client) AddRestoreReceipt(ctx context.Context, options RestoreOptions, name, value string) error {
 	mutations := rowcodec.Mutations(nil).Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(receiptColumn), Value: []byte(value)})
-	cells := rowcodec.Batch(nil).Append(nil, encodeRowKey(options.MetadataTable, options.getReceiptRows().Start+name), mutations)
+	cells := rowcodec.Batch(nil).Append(nil, rowcodec.EncodeRowKey(options.MetadataTable, options.getReceiptRows().Start+name), mutations)
 	return c.ImportBackupChunk(ctx, options.BackupID, pb.MustMarshal(&pb.BackupChunk{Cells: cells}), false)
 }
 
 // ListRestoreReceipts returns the values by name. It omits those of an earlier restore.
 func (c *Client) ListRestoreReceipts(ctx context.Context, options RestoreOptions) (map[string]string, error) {
 	rows, receipts := options.getReceiptRows(), map[string]string{}
-	shard, err := c.router.CallRow(ctx, encodeRowKey(rows.Table, rows.Start), &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
+	shard, err := c.router.CallRow(ctx, rowcodec.EncodeRowKey(rows.Table, rows.Start), &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
 	if err != nil {
-		return nil, convertError(err)
+		return nil, c.internals.ConvertError(err)
 	}
-	snapshot, err := c.NewSnapshot(ctx)
+	snapshot, err := c.cluster.NewSnapshot(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (c *Client) ListRestoreReceipts(ctx context.Context, options RestoreOptions
 
 // DeleteRestoreReceipts deletes all at once. It must follow FinishRestore.
 func (c *Client) DeleteRestoreReceipts(ctx context.Context, options RestoreOptions) error {
-	_, err := c.Update(ctx, func(transaction ReadWriter) error {
+	_, err := c.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		for cell, err := range transaction.Scan(ctx, options.getReceiptRows()) {
 			if err != nil {
 				return err

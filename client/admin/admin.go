@@ -1,0 +1,44 @@
+// Package admin has the operator calls of a cluster: status, the retirement of stores, the
+// comparison of replicas, backups and restores.
+package admin
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/sealed"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Client makes operator calls over the connections of a client.Client, and has no state of its
+// own. It is safe for concurrent use.
+type Client struct {
+	cluster   transactionClient
+	internals clientInternals
+	router    *routing.Router
+}
+
+// transactionClient is the part of client.Client that operator calls use.
+type transactionClient interface {
+	AllocateTimestamp(context.Context) (client.Timestamp, error)
+	GetStableTimestamp(context.Context) (client.Timestamp, error)
+	GetHistoryStart() client.Timestamp
+	CountStores() int
+	NewSnapshot(context.Context) (*client.Snapshot, error)
+	NewSnapshotAt(context.Context, client.Timestamp) (*client.Snapshot, error)
+	Update(context.Context, func(client.ReadWriter) error) (client.Timestamp, error)
+}
+
+type clientInternals interface {
+	ConvertError(error) error
+	ValidateTable(string) error
+	ValidateSubscription(client.Subscription) error
+	BuildObservedColumn(subscription client.Subscription, registrationTimestamp, now client.Timestamp) *pb.ObservedColumn
+}
+
+// New returns a Client that is usable until cluster is closed.
+func New(cluster *client.Client) *Client {
+	internals := sealed.GetContent(cluster)
+	return &Client{cluster: cluster, internals: internals, router: internals.GetRouter()}
+}
