@@ -18,18 +18,18 @@ type SizedRange struct {
 }
 
 // CutRange cuts rows for parallel scans: at the shard boundaries, and each large shard into
-// up to maxPiecesPerShard pieces of about equal size. The results are in order, and cover
+// up to maxRangesPerShard subranges of about equal size. The results are in order, and cover
 // rows exactly once.
-func (c *Client) CutRange(ctx context.Context, rows Range, maxPiecesPerShard int) ([]SizedRange, error) {
+func (c *Client) CutRange(ctx context.Context, rows Range, maxRangesPerShard int) ([]SizedRange, error) {
 	start, end, err := rows.getSpan()
 	if err != nil {
 		return nil, err
 	}
-	pieces, err := c.router.CutSpan(ctx, start, end, maxPiecesPerShard)
-	ranges := make([]SizedRange, len(pieces))
-	for index, piece := range pieces {
-		if ranges[index] = (SizedRange{rows, piece.ByteCount}); index > 0 {
-			boundary := decodeKey(piece.Start, nil).Row
+	subranges, err := c.router.CutSpan(ctx, start, end, maxRangesPerShard)
+	ranges := make([]SizedRange, len(subranges))
+	for index, subrange := range subranges {
+		if ranges[index] = (SizedRange{rows, subrange.ByteCount}); index > 0 {
+			boundary := decodeKey(subrange.Start, nil).Row
 			ranges[index-1].End, ranges[index].Start, ranges[index].StartColumn = boundary, boundary, ""
 		}
 	}

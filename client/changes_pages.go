@@ -18,26 +18,26 @@ const (
 	maxChangePages = changeScanWindow + changeShardWindow
 )
 
-// changePiece is a range of rows, of which one request reads the first page.
-type changePiece struct {
+// changeRange is a range of rows, of which one request reads the first page.
+type changeRange struct {
 	start, end []byte
-	// startColumn is set if the piece continues inside the row start.
+	// startColumn is set if the subrange continues inside the row start.
 	startColumn *pb.ColumnAddress
-	// isUnbounded is set unless a store has estimated that the piece is about one page.
+	// isUnbounded is set unless a store has estimated that the subrange is about one page.
 	isUnbounded         bool
 	isRequested, isDone bool
 
 	// The request's goroutine sets these.
 	changes rowcodec.Batch
-	// remainingStarts cut the rows that the page lacks into pieces.
+	// remainingStarts cut the rows that the page lacks into subranges.
 	remainingStarts [][]byte
 	// resumeColumn is the startColumn of the first of them.
 	resumeColumn *pb.ColumnAddress
 	err          error
 }
 
-// readPage reads from whichever shard holds the start of the piece by now.
-func (p *changePiece) readPage(ctx context.Context, source *reader, request *pb.ReadRequest) {
+// readPage reads from whichever shard holds the start of the subrange by now.
+func (p *changeRange) readPage(ctx context.Context, source *reader, request *pb.ReadRequest) {
 	if p.startColumn != nil {
 		request = request.CloneVT()
 		request.StartColumn = p.startColumn
@@ -61,29 +61,29 @@ func (p *changePiece) readPage(ctx context.Context, source *reader, request *pb.
 	}
 }
 
-func (p *changePiece) listRemainingPieces() []*changePiece {
-	pieces := make([]*changePiece, len(p.remainingStarts))
-	for index, end := len(pieces)-1, p.end; index >= 0; index-- {
-		pieces[index], end = &changePiece{start: p.remainingStarts[index], end: end, isUnbounded: p.isUnbounded && index == len(pieces)-1}, p.remainingStarts[index]
+func (p *changeRange) listRemainingSubranges() []*changeRange {
+	subranges := make([]*changeRange, len(p.remainingStarts))
+	for index, end := len(subranges)-1, p.end; index >= 0; index-- {
+		subranges[index], end = &changeRange{start: p.remainingStarts[index], end: end, isUnbounded: p.isUnbounded && index == len(subranges)-1}, p.remainingStarts[index]
 	}
 	if p.resumeColumn != nil {
-		pieces[0].startColumn = p.resumeColumn
+		subranges[0].startColumn = p.resumeColumn
 	}
-	return pieces
+	return subranges
 }
 
-// selectPiecesToRequest selects the first piece even if pageCount, the number of pieces
+// selectSubrangesToRequest selects the first subrange even if pageCount, the number of subranges
 // that have been requested, is at its limit.
-func selectPiecesToRequest(pieces []*changePiece, pageCount int) (selected []*changePiece) {
-	// An unbounded piece may split into many. Pages read beyond it would then stay in
-	// memory, and leave those pieces to be read one at a time.
+func selectSubrangesToRequest(subranges []*changeRange, pageCount int) (selected []*changeRange) {
+	// An unbounded subrange may split into many. Pages read beyond it would then stay in
+	// memory, and leave those subranges to be read one at a time.
 	isBeyondUnbounded := false
-	for index, piece := range pieces[:min(len(pieces), changeScanWindow)] {
-		isAllowed := pageCount+len(selected) < maxChangePages && (piece.isUnbounded || !isBeyondUnbounded)
-		if !piece.isRequested && (index == 0 || isAllowed) {
-			selected = append(selected, piece)
+	for index, subrange := range subranges[:min(len(subranges), changeScanWindow)] {
+		isAllowed := pageCount+len(selected) < maxChangePages && (subrange.isUnbounded || !isBeyondUnbounded)
+		if !subrange.isRequested && (index == 0 || isAllowed) {
+			selected = append(selected, subrange)
 		}
-		isBeyondUnbounded = isBeyondUnbounded || (piece.isUnbounded && !piece.isDone)
+		isBeyondUnbounded = isBeyondUnbounded || (subrange.isUnbounded && !subrange.isDone)
 	}
 	return selected
 }
@@ -95,41 +95,41 @@ func (r *reader) visitChangePages(ctx context.Context, start, end []byte, reques
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	defer cancel()
-	// pieces cover the rows from the next page up to start.
-	var pieces []*changePiece
-	answered, pageCount := make(chan *changePiece, maxChangePages+1), 0
+	// subranges cover the rows from the next page up to start.
+	var subranges []*changeRange
+	answered, pageCount := make(chan *changeRange, maxChangePages+1), 0
 	for ctx.Err() == nil {
-		for len(pieces) < changeShardWindow && bytes.Compare(start, end) < 0 {
+		for len(subranges) < changeShardWindow && bytes.Compare(start, end) < 0 {
 			shardEnd, err := r.router.FindShardEnd(ctx, start)
 			if err != nil {
 				return err
 			}
-			piece := &changePiece{start: start, end: rowcodec.GetLesserRow(shardEnd, end), isUnbounded: true}
-			pieces, start = append(pieces, piece), piece.end
+			subrange := &changeRange{start: start, end: rowcodec.GetLesserRow(shardEnd, end), isUnbounded: true}
+			subranges, start = append(subranges, subrange), subrange.end
 		}
-		if len(pieces) == 0 {
+		if len(subranges) == 0 {
 			return nil
 		}
-		for _, piece := range selectPiecesToRequest(pieces, pageCount) {
-			piece.isRequested, pageCount = true, pageCount+1
+		for _, subrange := range selectSubrangesToRequest(subranges, pageCount) {
+			subrange.isRequested, pageCount = true, pageCount+1
 			requests.Go(func() {
-				piece.readPage(ctx, r, request)
-				answered <- piece
+				subrange.readPage(ctx, r, request)
+				answered <- subrange
 			})
 		}
-		if first := pieces[0]; first.isDone && len(answered) == 0 {
-			pieces, pageCount = slices.Delete(pieces, 0, 1), pageCount-1
+		if first := subranges[0]; first.isDone && len(answered) == 0 {
+			subranges, pageCount = slices.Delete(subranges, 0, 1), pageCount-1
 			if len(first.changes) > 0 && !visit(first.changes) {
 				return nil
 			}
 			continue
 		}
-		piece := <-answered
-		piece.isDone = true
-		if piece.err != nil {
-			return piece.err
+		subrange := <-answered
+		subrange.isDone = true
+		if subrange.err != nil {
+			return subrange.err
 		}
-		pieces = slices.Insert(pieces, slices.Index(pieces, piece)+1, piece.listRemainingPieces()...)
+		subranges = slices.Insert(subranges, slices.Index(subranges, subrange)+1, subrange.listRemainingSubranges()...)
 	}
 	return context.Cause(ctx)
 }

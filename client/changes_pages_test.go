@@ -6,14 +6,14 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyUnboundedPiecesAreRequestedBeyondUnansweredOne(t *testing.T) {
+func TestOnlyUnboundedSubrangesAreRequestedBeyondUnansweredOne(t *testing.T) {
 	t.Parallel()
 	// The second shard has answered before the first, and has been split.
-	pieces := []*changePiece{{isUnbounded: true, isRequested: true}, {isUnbounded: true, isRequested: true, isDone: true}, {}, {}, {isUnbounded: true}, {}}
-	require.Equal(t, pieces[4:5], selectPiecesToRequest(pieces, 2))
-	pieces[0].isDone = true
-	require.Equal(t, pieces[2:5], selectPiecesToRequest(pieces, 2))
-	require.Equal(t, pieces[2:3], selectPiecesToRequest(pieces, maxChangePages-1))
-	require.Empty(t, selectPiecesToRequest(pieces, maxChangePages))
-	require.Equal(t, pieces[2:3], selectPiecesToRequest(pieces[2:], maxChangePages))
+	subranges := []*changeRange{{isUnbounded: true, isRequested: true}, {isUnbounded: true, isRequested: true, isDone: true}, {}, {}, {isUnbounded: true}, {}}
+	require.Equal(t, subranges[4:5], selectSubrangesToRequest(subranges, 2))
+	subranges[0].isDone = true
+	require.Equal(t, subranges[2:5], selectSubrangesToRequest(subranges, 2))
+	require.Equal(t, subranges[2:3], selectSubrangesToRequest(subranges, maxChangePages-1))
+	require.Empty(t, selectSubrangesToRequest(subranges, maxChangePages))
+	require.Equal(t, subranges[2:3], selectSubrangesToRequest(subranges[2:], maxChangePages))
 }

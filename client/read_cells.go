@@ -14,7 +14,7 @@ import (
 const (
 	// maxKeysPerRequest bounds the time that one get occupies a store.
 	maxKeysPerRequest = 4096
-	// All shards of a get answer at once, before the size of their values is known. So they cut each
+	// All shards of a get respond concurrently, before the size of their values is known. So they cut each
 	// value to largeValueBytes, and those of that size are read again, maxParallelLargeValues at a time.
 	largeValueBytes        = 1 << 20
 	maxParallelLargeValues = 2

@@ -7,8 +7,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// Split makes row the first row of a shard, and keeps that boundary for good. It
-// spreads a known load at once; shards also split by themselves, to balance the stores.
+// Split makes row the first row of a shard, and keeps that boundary permanently. It
+// spreads a known load immediately; shards also split by themselves, to balance the stores.
 func (c *Client) Split(ctx context.Context, table, row string) error {
 	if err := (Key{Table: table, Row: row, Column: "-"}).validate(); err != nil {
 		return err
@@ -17,7 +17,7 @@ func (c *Client) Split(ctx context.Context, table, row string) error {
 	return convertError(err)
 }
 
-// ListRanges cuts a table at its present shard boundaries, for parallel scans.
+// ListRanges cuts a table at its current shard boundaries, for parallel scans.
 // The ranges cover the table exactly once.
 func (c *Client) ListRanges(ctx context.Context, table string) ([]Range, error) {
 	start, end, err := Range{Table: table}.getSpan()
@@ -37,6 +37,6 @@ func (c *Client) ListRanges(ctx context.Context, table string) ([]Range, error) 
 	return ranges, nil
 }
 
-// CountStores returns the number of stores that the client has heard of, lost ones included,
+// CountStores returns the number of stores that the client has in its directory, lost ones included,
 // which bounds those that a transaction can touch. It sends no request.
 func (c *Client) CountStores() int { return len(c.router.GetDirectory().Stores) }

@@ -19,7 +19,7 @@ import (
 // ErrMalformedBackup reports a cursor or a chunk that this package did not produce.
 var ErrMalformedBackup = errors.New("malformed backup data")
 
-// ListBackupCursors cuts all tables into ranges, at the present shard boundaries.
+// ListBackupCursors cuts all tables into ranges, at the current shard boundaries.
 func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
 	boundaries, err := c.router.ListBoundaries(ctx, nil, rowcodec.MaxRow)
 	if err != nil {
@@ -35,12 +35,12 @@ func (c *Client) ListBackupCursors(ctx context.Context) ([][]byte, error) {
 
 // CutBackupRange is CutRange across tables: rows and the results have no Table, and their
 // bounds are opaque. The zero Range is all tables.
-func (c *Client) CutBackupRange(ctx context.Context, rows client.Range, maxPiecesPerShard int) ([]client.SizedRange, error) {
+func (c *Client) CutBackupRange(ctx context.Context, rows client.Range, maxRangesPerShard int) ([]client.SizedRange, error) {
 	end := cmp.Or(rows.End, string(rowcodec.MaxRow))
-	pieces, err := c.router.CutSpan(ctx, []byte(rows.Start), []byte(end), maxPiecesPerShard)
-	ranges := make([]client.SizedRange, len(pieces))
-	for index, piece := range slices.Backward(pieces) {
-		ranges[index], end = client.SizedRange{Range: client.Range{Start: string(piece.Start), End: end}, ByteCount: piece.ByteCount}, string(piece.Start)
+	subranges, err := c.router.CutSpan(ctx, []byte(rows.Start), []byte(end), maxRangesPerShard)
+	ranges := make([]client.SizedRange, len(subranges))
+	for index, subrange := range slices.Backward(subranges) {
+		ranges[index], end = client.SizedRange{Range: client.Range{Start: string(subrange.Start), End: end}, ByteCount: subrange.ByteCount}, string(subrange.Start)
 	}
 	return ranges, c.internals.ConvertError(err)
 }

@@ -53,7 +53,7 @@ func (c *Client) CompareReplicas(ctx context.Context) ([]ReplicaMismatch, error)
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	// A shard that has merged meanwhile is in two spans.
+	// A shard that has merged concurrently is in two spans.
 	return slices.CompactFunc(slices.Concat(mismatches...), func(first, second ReplicaMismatch) bool { return first.ShardID == second.ShardID }), nil
 }
 
@@ -83,7 +83,7 @@ func (c *Client) compareReplicasInSpan(ctx context.Context, start, end []byte) (
 	return mismatches, nil
 }
 
-// awaitChecksum outlasts broken connections, since the store goes on hashing. It fails after
+// awaitChecksum outlasts broken connections, since the store continues hashing. It fails after
 // checksumAttemptCount consecutive requests without a response.
 func (c *Client) awaitChecksum(ctx context.Context, nodeID uint64, command *pb.ChecksumCommand) (*pb.Response, error) {
 	for failureCount := 0; ; {

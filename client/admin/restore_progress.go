@@ -9,28 +9,28 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// A receipt records a step of a restore in the cluster that is being restored, so that
+// A progress record notes a step of a restore in the cluster that is being restored, so that
 // another process, or another run, can continue from it. It is a cell of the metadata table.
 
-const receiptColumn = "v"
+const progressColumn = "v"
 
-func (o RestoreOptions) getReceiptRows() client.Range {
+func (o RestoreOptions) getProgressRows() client.Range {
 	rows := client.NewPrefixRange(o.MetadataTable, "restore/"+o.BackupID+"\x00")
 	// This also keeps a store from remembering the rows as empty while they are imported.
 	rows.IncludesReserved = true
 	return rows
 }
 
-// AddRestoreReceipt is allowed whenever ImportBackupChunk is. A name must always have the same value.
-func (c *Client) AddRestoreReceipt(ctx context.Context, options RestoreOptions, name, value string) error {
-	mutations := rowcodec.Mutations(nil).Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(receiptColumn), Value: []byte(value)})
-	cells := rowcodec.Batch(nil).Append(nil, rowcodec.EncodeRowKey(options.MetadataTable, options.getReceiptRows().Start+name), mutations)
+// AddRestoreRecord is allowed whenever ImportBackupChunk is. A name must always have the same value.
+func (c *Client) AddRestoreRecord(ctx context.Context, options RestoreOptions, name, value string) error {
+	mutations := rowcodec.Mutations(nil).Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(progressColumn), Value: []byte(value)})
+	cells := rowcodec.Batch(nil).Append(nil, rowcodec.EncodeRowKey(options.MetadataTable, options.getProgressRows().Start+name), mutations)
 	return c.ImportBackupChunk(ctx, options.BackupID, pb.MustMarshal(&pb.BackupChunk{Cells: cells}), false)
 }
 
-// ListRestoreReceipts returns the values by name. It omits those of an earlier restore.
-func (c *Client) ListRestoreReceipts(ctx context.Context, options RestoreOptions) (map[string]string, error) {
-	rows, receipts := options.getReceiptRows(), map[string]string{}
+// ListRestoreRecords returns the values by name. It omits those of an earlier restore.
+func (c *Client) ListRestoreRecords(ctx context.Context, options RestoreOptions) (map[string]string, error) {
+	rows, valueByName := options.getProgressRows(), map[string]string{}
 	shard, err := c.router.CallRow(ctx, rowcodec.EncodeRowKey(rows.Table, rows.Start), &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
 	if err != nil {
 		return nil, c.internals.ConvertError(err)
@@ -44,16 +44,16 @@ func (c *Client) ListRestoreReceipts(ctx context.Context, options RestoreOptions
 			return nil, err
 		}
 		if uint64(cell.Timestamp) == shard.Occupancy.Restore.GetTimestamp() {
-			receipts[strings.TrimPrefix(cell.Row, rows.Start)] = string(cell.Value)
+			valueByName[strings.TrimPrefix(cell.Row, rows.Start)] = string(cell.Value)
 		}
 	}
-	return receipts, nil
+	return valueByName, nil
 }
 
-// DeleteRestoreReceipts deletes all at once. It must follow FinishRestore.
-func (c *Client) DeleteRestoreReceipts(ctx context.Context, options RestoreOptions) error {
+// DeleteRestoreRecords deletes all in one transaction. It must follow FinishRestore.
+func (c *Client) DeleteRestoreRecords(ctx context.Context, options RestoreOptions) error {
 	_, err := c.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		for cell, err := range transaction.Scan(ctx, options.getReceiptRows()) {
+		for cell, err := range transaction.Scan(ctx, options.getProgressRows()) {
 			if err != nil {
 				return err
 			}

@@ -54,7 +54,7 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 }
 
 // DeclareLost tells the cluster that the disk of a store that is down will not
-// come back. Its replicas are rebuilt at once, and restarted replicas stop waiting
+// come back. Its replicas are rebuilt immediately, and restarted replicas stop waiting
 // to hear from it. Data is safe as long as no other disk has been rolled back.
 func (c *Client) DeclareLost(ctx context.Context, storeName string) error {
 	return c.retireStore(ctx, &pb.RetireStoreRequest{Name: storeName, IsLost: true})

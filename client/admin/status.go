@@ -31,7 +31,7 @@ type Status struct {
 	LinkFaults   []LinkFault         `json:"link_faults"`
 	// CoordinatorTolerance is what the coordinators tolerate while all their voters run.
 	CoordinatorTolerance FaultTolerance `json:"coordinator_tolerance"`
-	// IsLeaderNew reports that the coordinators' leader may not have heard from every
+	// IsLeaderNew reports that the coordinators' leader may not have received a heartbeat from every
 	// running store and worker yet.
 	IsLeaderNew bool `json:"leader_is_new"`
 	// SafePoint is the oldest timestamp that can still be read.
@@ -80,9 +80,9 @@ type StoreStatus struct {
 	State        string `json:"state"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
-	// SlowCause, unless empty, is why the store gives up its leaders.
+	// SlowCause, unless empty, is why the store transfers its leaderships.
 	SlowCause string `json:"slow_cause,omitempty"`
-	// Disk is nil until the coordinators' leader has heard from the store.
+	// Disk is nil until the coordinators' leader has received a heartbeat from the store.
 	Disk *DiskStatus `json:"disk,omitempty"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
 	Events map[string]uint64 `json:"events,omitempty"`

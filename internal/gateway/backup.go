@@ -157,5 +157,5 @@ func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (a
 	if err := admin.New(s.cluster).FinishRestore(ctx, backupID, subscriptions); err != nil {
 		return nil, err
 	}
-	return struct{}{}, cmp.Or(s.index.Reload(ctx), admin.New(s.cluster).DeleteRestoreReceipts(ctx, newRestoreOptions(backupID)))
+	return struct{}{}, cmp.Or(s.index.Reload(ctx), admin.New(s.cluster).DeleteRestoreRecords(ctx, newRestoreOptions(backupID)))
 }

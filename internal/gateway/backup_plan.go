@@ -82,7 +82,7 @@ func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any,
 	if len(name) > maxNameBytes || len(value) > maxValueBytes {
 		return nil, newInvalidRequestError("parameter name has %d bytes and the body %d; the limits are %d and %d", len(name), len(value), maxNameBytes, maxValueBytes)
 	}
-	return struct{}{}, admin.New(s.cluster).AddRestoreReceipt(ctx, newRestoreOptions(backupID), name, string(value))
+	return struct{}{}, admin.New(s.cluster).AddRestoreRecord(ctx, newRestoreOptions(backupID), name, string(value))
 }
 
 func (s *service) handleListReceipts(ctx context.Context, incoming *request) (any, error) {
@@ -90,7 +90,7 @@ func (s *service) handleListReceipts(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := admin.New(s.cluster).ListRestoreReceipts(ctx, newRestoreOptions(backupID))
+	receipts, err := admin.New(s.cluster).ListRestoreRecords(ctx, newRestoreOptions(backupID))
 	if err != nil {
 		return nil, err
 	}

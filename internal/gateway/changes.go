@@ -190,7 +190,7 @@ func (c *changeStream) bridgeInterruption(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), bridgeTimeout)
 	defer cancel()
 	// Without the pin, the checkpoint is still readable for the retention period.
-	_ = c.cluster.PinBriefly(ctx, c.checkpoint.Timestamp())
+	_ = c.cluster.PinSnapshotWithTTL(ctx, c.checkpoint.Timestamp())
 }
 
 // Write sends content, and charges the time that this takes to writeBudget.

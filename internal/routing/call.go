@@ -111,17 +111,17 @@ func (r *Router) CallFirstShard(ctx context.Context, start, end []byte, request 
 // the span exactly once, whatever splits and merges happen meanwhile.
 func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Request, handle func(*pb.Response)) error {
 	var handleMutex sync.Mutex
-	var pieces []func() error
+	var subranges []func() error
 	for bytes.Compare(start, end) < 0 {
 		route, err := r.findRoute(ctx, start)
 		if err != nil {
 			return err
 		}
-		pieceStart, pieceEnd := start, rowcodec.GetLesserRow(route.shard.End, end)
-		start = pieceEnd
-		pieces = append(pieces, func() error {
-			for bytes.Compare(pieceStart, pieceEnd) < 0 {
-				response, coveredEnd, err := r.CallFirstShard(ctx, pieceStart, pieceEnd, request)
+		subrangeStart, subrangeEnd := start, rowcodec.GetLesserRow(route.shard.End, end)
+		start = subrangeEnd
+		subranges = append(subranges, func() error {
+			for bytes.Compare(subrangeStart, subrangeEnd) < 0 {
+				response, coveredEnd, err := r.CallFirstShard(ctx, subrangeStart, subrangeEnd, request)
 				if err != nil {
 					return err
 				}
@@ -130,12 +130,12 @@ func (r *Router) CallSpan(ctx context.Context, start, end []byte, request *pb.Re
 					handle(response)
 					handleMutex.Unlock()
 				}
-				pieceStart = coveredEnd
+				subrangeStart = coveredEnd
 			}
 			return nil
 		})
 	}
-	return runAll(pieces)
+	return runAll(subranges)
 }
 
 func runAll(tasks []func() error) error {

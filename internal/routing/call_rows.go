@@ -54,18 +54,18 @@ func (c *RowsCall) handleResponse(low, high int, response *pb.Response) (int, er
 
 // CallRows sends each shard its rows, in parallel. It waits for all the requests,
 // even after an error, so that none is still on its way when the caller cleans up.
-// Only a piece that needs a second request has a goroutine.
+// Only a subrange that needs a second request has a goroutine.
 func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
-	pieces, err := r.partitionRows(ctx, &call)
+	subranges, err := r.partitionRows(ctx, &call)
 	if err != nil {
 		return err
 	}
 	var retries *retryGroup
-	done := make(chan *exchange, min(len(pieces), maxParallelCalls))
-	for sentCount, doneCount := 0, 0; doneCount < len(pieces); doneCount++ {
-		for ; sentCount < len(pieces) && sentCount-doneCount < cap(done); sentCount++ {
-			piece := pieces[sentCount]
-			r.startExchange(call.buildRequest(piece.low, piece.high), &exchange{ctx: ctx, done: done, route: piece.route, nodeID: piece.route.leaderNodeID.Load(), pieceIndex: sentCount})
+	done := make(chan *exchange, min(len(subranges), maxParallelCalls))
+	for sentCount, doneCount := 0, 0; doneCount < len(subranges); doneCount++ {
+		for ; sentCount < len(subranges) && sentCount-doneCount < cap(done); sentCount++ {
+			subrange := subranges[sentCount]
+			r.startExchange(call.buildRequest(subrange.low, subrange.high), &exchange{ctx: ctx, done: done, route: subrange.route, nodeID: subrange.route.leaderNodeID.Load(), subrangeIndex: sentCount})
 		}
 		var attempt *exchange
 		select {
@@ -73,25 +73,25 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 		case <-ctx.Done():
 		}
 		if attempt == nil {
-			err = cmp.Or(err, fmt.Errorf("call %d of %d shards: %w", len(pieces)-doneCount, len(pieces), context.Cause(ctx)))
+			err = cmp.Or(err, fmt.Errorf("call %d of %d shards: %w", len(subranges)-doneCount, len(subranges), context.Cause(ctx)))
 			break
 		}
-		piece := pieces[attempt.pieceIndex]
+		subrange := subranges[attempt.subrangeIndex]
 		failed := attempt
 		if attempt.err == nil {
-			piece.route.recordSuccess()
-			next, handleError := call.handleResponse(piece.low, piece.high, attempt.response)
+			subrange.route.recordSuccess()
+			next, handleError := call.handleResponse(subrange.low, subrange.high, attempt.response)
 			err = cmp.Or(err, handleError)
-			if handleError != nil || next == piece.high {
+			if handleError != nil || next == subrange.high {
 				continue
 			}
-			piece.low, failed = next, nil
+			subrange.low, failed = next, nil
 		}
 		if retries == nil {
 			retries = new(retryGroup)
 			retries.SetLimit(maxParallelCalls)
 		}
-		r.startRetry(ctx, retries, call, piece, failed)
+		r.startRetry(ctx, retries, call, subrange, failed)
 	}
 	if retries != nil {
 		err = cmp.Or(retries.waitForError(), err)
@@ -100,7 +100,7 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 }
 
 func (r *Router) partitionRows(ctx context.Context, call *RowsCall) ([]rowRange, error) {
-	pieces := make([]rowRange, 0, 2)
+	subranges := make([]rowRange, 0, 2)
 	for low, cuts := 0, call.Cuts; low < len(call.Rows); {
 		route, err := r.findRoute(ctx, call.Rows[low])
 		if err != nil {
@@ -110,12 +110,12 @@ func (r *Router) partitionRows(ctx context.Context, call *RowsCall) ([]rowRange,
 		if len(cuts) > 0 && cuts[0] <= high {
 			high, cuts = cuts[0], cuts[1:]
 		}
-		pieces, low = append(pieces, rowRange{low, high, route}), high
+		subranges, low = append(subranges, rowRange{low, high, route}), high
 	}
-	return pieces, nil
+	return subranges, nil
 }
 
-// retryGroup runs the pieces of a RowsCall that need a second request.
+// retryGroup runs the subranges of a RowsCall that need a second request.
 type retryGroup struct {
 	errgroup.Group
 	mutex     sync.Mutex
@@ -139,14 +139,14 @@ func (g *retryGroup) waitForError() error {
 	return err
 }
 
-// startRetry requests the rows of piece until all are handled. failed, if not nil, is
+// startRetry requests the rows of subrange until all are handled. failed, if not nil, is
 // the first attempt.
-func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCall, piece rowRange, failed *exchange) {
+func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCall, subrange rowRange, failed *exchange) {
 	group.Go(func() error {
-		for low := piece.low; low < piece.high; failed = nil {
+		for low := subrange.low; low < subrange.high; failed = nil {
 			var high int
 			response, err := r.continueCall(ctx, call.Rows[low], func(shardEnd []byte) *pb.Request {
-				high = low + countRowsBelow(call.Rows[low:piece.high], shardEnd)
+				high = low + countRowsBelow(call.Rows[low:subrange.high], shardEnd)
 				return call.buildRequest(low, high)
 			}, failed)
 			if err == nil {
@@ -154,7 +154,7 @@ func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCal
 			}
 			if err != nil {
 				if call.HandleError != nil {
-					call.HandleError(low, piece.high, err)
+					call.HandleError(low, subrange.high, err)
 				}
 				group.recordConflicts(err)
 				return err

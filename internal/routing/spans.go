@@ -8,8 +8,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// minPieceBytes takes a store about 50 ms to scan, which is worth a request.
-const minPieceBytes = 32 << 20
+// minSubrangeBytes takes a store about 50 ms to scan, which is worth a request.
+const minSubrangeBytes = 32 << 20
 
 // ListBoundaries returns the row keys between start and end at which a shard starts.
 func (r *Router) ListBoundaries(ctx context.Context, start, end []byte) (boundaries [][]byte, err error) {
@@ -23,13 +23,13 @@ func (r *Router) ListBoundaries(ctx context.Context, start, end []byte) (boundar
 }
 
 // CutSpan cuts [start, end) at the shard boundaries, and each large shard into up to
-// maxPiecesPerShard ranges of about equal size. The results are in order.
-func (r *Router) CutSpan(ctx context.Context, start, end []byte, maxPiecesPerShard int) (pieces []*pb.RangeSize, err error) {
-	body := &pb.Request_CutRange{CutRange: &pb.CutRangeRequest{MinPieceBytes: minPieceBytes, MaxPieceCount: int64(maxPiecesPerShard)}}
-	err = r.CallSpan(ctx, start, end, &pb.Request{Body: body}, func(response *pb.Response) { pieces = append(pieces, response.CutRange.Pieces...) })
+// maxRangesPerShard ranges of about equal size. The results are in order.
+func (r *Router) CutSpan(ctx context.Context, start, end []byte, maxRangesPerShard int) (subranges []*pb.RangeSize, err error) {
+	body := &pb.Request_CutRange{CutRange: &pb.CutRangeRequest{MinPieceBytes: minSubrangeBytes, MaxPieceCount: int64(maxRangesPerShard)}}
+	err = r.CallSpan(ctx, start, end, &pb.Request{Body: body}, func(response *pb.Response) { subranges = append(subranges, response.CutRange.Pieces...) })
 	if err != nil {
 		return nil, err
 	}
-	slices.SortFunc(pieces, func(first, second *pb.RangeSize) int { return bytes.Compare(first.Start, second.Start) })
-	return pieces, nil
+	slices.SortFunc(subranges, func(first, second *pb.RangeSize) int { return bytes.Compare(first.Start, second.Start) })
+	return subranges, nil
 }

@@ -78,9 +78,9 @@ type exchange struct {
 	unsent      *pb.Request
 	unsentBytes int
 	// These fields are the sender's.
-	route      *route
-	nodeID     uint64
-	pieceIndex int
+	route         *route
+	nodeID        uint64
+	subrangeIndex int
 }
 
 func (e *exchange) finish(response *pb.Response, err error) {
@@ -103,7 +103,7 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	stream, err := c.stream, c.lastError
 	if !stream.isWatched {
 		stream.isWatched = true
-		go c.watchSilence(stream)
+		go c.enforceIdleTimeout(stream)
 	}
 	if err != nil {
 		c.mutex.Unlock()
@@ -269,10 +269,10 @@ func computeSendInterval(unansweredCount, storeCount int) time.Duration {
 	return min(interval, max(time.Duration(storeCount)*sendIntervalPerStore, minSendInterval), maxSendInterval)
 }
 
-// watchSilence ends a stream to a store that is paused or cut off, and returns once
+// enforceIdleTimeout ends a stream to a store that is paused or cut off, and returns once
 // nothing is pending. It counts its own checks, so that a pause of this process is
 // not taken for silence.
-func (c *storeClient) watchSilence(stream *storeStream) {
+func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 	var silence, uploadTime time.Duration
 	for rpc.Sleep(stream.ctx, silenceCheckInterval) == nil {
 		c.mutex.Lock()

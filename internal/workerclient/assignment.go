@@ -30,7 +30,7 @@ type WorkerReport struct {
 	// Stores has the stores of the last assignment.
 	Stores           []StoreLoad
 	RepeatedRowCount uint64
-	// IsLeaving gives up the stores at once.
+	// IsLeaving releases the stores immediately.
 	IsLeaving bool
 }
 

@@ -91,7 +91,7 @@ type RowResult struct {
 	Err error
 }
 
-// Report gives back rows of the claim.
+// Report releases rows of the claim.
 func (c *Claim) Report(ctx context.Context, results []RowResult) error {
 	rows := make([]*pb.NotifiedRow, len(results))
 	for index, result := range results {

@@ -33,7 +33,7 @@ func TestSalvageOpensSurvivorThatMissedTheEndOfARestore(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		require.NoError(t, admin.New(f.Client).BeginRestore(f.Ctx, restoreOptions))
-		require.NoError(t, admin.New(f.Client).AddRestoreReceipt(f.Ctx, admin.RestoreOptions{BackupID: restoreOptions.BackupID, MetadataTable: "imported"}, "name", "value"))
+		require.NoError(t, admin.New(f.Client).AddRestoreRecord(f.Ctx, admin.RestoreOptions{BackupID: restoreOptions.BackupID, MetadataTable: "imported"}, "name", "value"))
 		isolateSurvivor(f)
 		require.NoError(t, admin.New(f.Client).FinishRestore(f.Ctx, restoreOptions.BackupID, nil))
 		f.LoseStores(f.StoreNodes[:2]...)
