@@ -6,7 +6,7 @@
 
 **Cause:** any tombstone of the shard excused the missing replica, because a replica that is deleted to be rebuilt from a snapshot left no trace of its ID. So did any log of the shard, although the removal of a log is not synced.
 
-**Fix:** a tombstone has the ID of the last replica that was deleted. It excuses only the replicas up to that one, and a log only those up to its own. The first attempt changed only the tombstone, and the test still failed on the log of the earlier replica. A tombstone of an earlier release has no such ID, and still excuses every replica.
+**Fix:** a tombstone has the ID of the last replica that was deleted. It excuses only the replicas up to that one, and a log only those up to its own. The first attempt changed only the tombstone, and the test still failed on the log of the earlier replica. A tombstone of an earlier release has no such ID, and excuses every replica until the shard's [record is complete](recovery-from-registry.md).
 
 **Test:** `TestRebootedCopyThatPredatesReturnOfItsReplicaIsRefused`.
 

@@ -6,6 +6,8 @@
 
 **Cause:** a run on a copy registers a new incarnation before its recovery fails. The current directory then lacks that incarnation, and counts as old.
 
-**Not fixed.** The registration would have to wait for the first recovered replica, and still precede every vote of that run. That changes the order on which the restart proof rests. No code was tried.
+**At first not fixed.** The registration would have to wait for the first recovered replica, and still precede every vote of that run. That changes the order on which the restart proof rests. No code was tried.
 
-**Test:** `TestCurrentDirectoriesServeAfterAllCopiesWereRefused`, marked as expected to fail.
+**Fix:** stores [have no incarnations any more](recovery-from-registry.md). A run on a refused copy commits nothing, and so leaves no trace.
+
+**Test:** `TestCurrentDirectoriesServeAfterAllCopiesWereRefused`.

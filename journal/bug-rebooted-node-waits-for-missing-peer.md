@@ -16,6 +16,6 @@
 
 The two running nodes hold the same state whether the rebooted disk is current or a copy from before a commit with the missing node. So no rule that they apply can be both safe and available. It would take a third party that records each acknowledgement, or an operator's statement, which `declare-lost` is.
 
-For shards, the [commit registry](commit-registry.md) now is such a party, so a store could recover from it and one peer. That is not built: it would first have to know that a shard's record is complete, which it is not after an upgrade, a rebuild or an accepted loss. The coordinators have no such party.
+For shards, the [commit registry](commit-registry.md) now is such a party, and stores [recover from it](recovery-from-registry.md). The coordinators have no such party.
 
-**Test.** `TestMajorityWithRebootedNodeServesWhileLeaderIsDown` (`rebooted-node-waits-for-missing-peer`) is expected to fail, for stores and for coordinators. It also checks that the commit is there once the peer returns.
+**Test.** `TestMajorityWithRebootedNodeServesWhileLeaderIsDown` (`rebooted-node-waits-for-missing-peer`) is expected to fail for coordinators. It also checks that the commit is there once the peer returns.

@@ -39,3 +39,5 @@ The stores' override, `declare-lost`, had a hole: a gateway answered 503 until i
 Each of these changes makes its test fail: trusting any winner, sending votes before the registration, and never trusting a winner.
 
 Twenty-one fault seeds (9100 to 9111, 9200 to 9208) passed. `TestMergeSurvivesLeaderChangeAtEachStep/UNFREEZE/replicated=true` timed out once, on a machine with a load average of 40, waiting for a new leader. That left no log, and about 2,600 further runs of its cases under load did not repeat it. One history fits and is within the limit above: the third store's replica of the new shard had not recovered when its leader was isolated. [library-contracts.md](library-contracts.md#the-unexplained-events) has the evidence for it.
+
+The term registry was later [replaced by the commit registry](recovery-from-registry.md).

@@ -14,7 +14,7 @@ func (c *coordinator) RegisterCommits(_ context.Context, request *pb.RegisterCom
 		return nil, err
 	}
 	if request.IsLossAccepted || slices.ContainsFunc(request.Registrations, (*pb.CommitRegistration).IsWrite) {
-		command := &pb.CoordinatorCommand{}
+		command := &pb.CoordinatorCommand{CompletesShardCommits: true}
 		if command.Commits, err = l.omitOutdatedRegistrations(request); err == nil {
 			err = l.propose(command, nil)
 		}
@@ -61,19 +61,37 @@ func (r *replica) listHeldCommits(nodeID uint64) (commits []*pb.ShardCommit) {
 	return commits
 }
 
-// applyCommits replaces records and never modifies them. request may be nil.
-func (r *replica) applyCommits(request *pb.RegisterCommitsRequest) {
+// applyCommits replaces records and never modifies them. It follows the allocation of a shard ID by command.
+func (r *replica) applyCommits(command *pb.CoordinatorCommand) {
+	request := command.Commits
 	if r.state.ShardCommits == nil {
 		r.state.ShardCommits = map[uint64]*pb.ShardCommit{}
 	}
+	if shardID := r.state.LastShardId; command.AllocatesShardId && command.CompletesShardCommits && r.state.ShardCommits[shardID] == nil {
+		r.state.ShardCommits[shardID] = &pb.ShardCommit{ShardId: shardID, IsComplete: true}
+	}
 	for _, registration := range request.GetRegistrations() {
 		if stored := r.state.ShardCommits[registration.ShardId]; stored.Admits(registration) {
-			r.state.ShardCommits[registration.ShardId] = stored.NewSuccessor(registration)
+			next := stored.NewSuccessor(registration)
+			next.IsComplete = command.CompletesShardCommits && (stored.GetIsComplete() || registration.Index != 0)
+			r.state.ShardCommits[registration.ShardId] = next
 		}
 	}
 	if request.GetIsLossAccepted() {
 		for _, stored := range r.listHeldCommits(request.HolderNodeId) {
 			r.state.ShardCommits[stored.ShardId] = &pb.ShardCommit{ShardId: stored.ShardId, GrantedTerm: stored.GrantedTerm, Nonce: stored.Nonce}
+		}
+	}
+}
+
+// removeMergedHolders drops the holders of the shards whose first row successor has taken.
+// Their registered positions stay, or a sole voter on an earlier copy could commit again.
+func (r *replica) removeMergedHolders(successor *pb.ShardDescriptor) {
+	for _, shard := range r.shards.ListOverlapping(successor) {
+		if shard.Id != successor.Id && successor.ContainsRow(shard.Start) {
+			if stored := r.state.ShardCommits[shard.Id]; stored != nil {
+				r.state.ShardCommits[shard.Id] = &pb.ShardCommit{ShardId: shard.Id, GrantedTerm: stored.GrantedTerm, Nonce: stored.Nonce, Term: stored.Term, Index: stored.Index, Checksum: stored.Checksum}
+			}
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// The coordinators are the witnesses of package restart. For a store that is their group.
+// The coordinators are the witnesses of package restart.
 // A coordinator must start while the group has no leader, so each of its peers is a
 // witness by itself. Its run without a proof takes part in Raft only after peers that intersect
 // every quorum have answered it, and it sends nothing to a peer with which it has not registered.
@@ -36,22 +36,7 @@ type witnessState struct {
 
 func newWitnessState() *witnessState { return &witnessState{fileLock: make(chan struct{}, 1)} }
 
-// RegisterStoreIncarnation implements pb.CoordinatorServer.
-func (c *coordinator) RegisterStoreIncarnation(_ context.Context, request *pb.IncarnationRequest) (*pb.IncarnationResponse, error) {
-	l, err := c.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	// A read is proposed too, so that a deposed leader cannot answer it.
-	if err := l.propose(&pb.CoordinatorCommand{StoreIncarnation: request}, nil); err != nil {
-		return nil, err
-	}
-	l.replica.mutex.RLock()
-	defer l.replica.mutex.RUnlock()
-	return &pb.IncarnationResponse{Incarnation: l.replica.state.StoreIncarnations[request.NodeId]}, nil
-}
-
-// raiseIncarnation reports whether request, which may be nil, has changed incarnations.
+// raiseIncarnation reports whether request has changed incarnations.
 func raiseIncarnation(incarnations *map[uint64]uint64, request *pb.IncarnationRequest) bool {
 	if request.GetIncarnation() <= (*incarnations)[request.GetNodeId()] {
 		return false

@@ -12,7 +12,7 @@ import (
 // needs no recovery, and could lead with a voter that lags. So until a shard has a registered
 // position, the logs that its voters have shown in the survey take the place of one.
 
-// omitOutdatedRegistrations returns request without the registrations that a surveyed voter's log
+// omitOutdatedRegistrations returns request without the registrations that a surveyed voter
 // exceeds, which are thereby refused. It fails until the survey is complete.
 func (l *leader) omitOutdatedRegistrations(request *pb.RegisterCommitsRequest) (*pb.RegisterCommitsRequest, error) {
 	if l.hasState.Load() || len(request.Registrations) == 0 {
@@ -24,18 +24,26 @@ func (l *leader) omitOutdatedRegistrations(request *pb.RegisterCommitsRequest) (
 	descriptions := *l.surveyedStores.Load()
 	request = request.CloneVT()
 	request.Registrations = slices.DeleteFunc(request.Registrations, func(registration *pb.CommitRegistration) bool {
-		position := raftlog.Position{Term: registration.Term, Index: registration.Index}
-		if registration.Index == 0 {
-			position = raftlog.Position{Term: registration.PreviousTerm, Index: registration.PreviousIndex}
-		}
-		return l.replica.hasVoterWithLaterLog(registration.ShardId, position, descriptions)
+		return l.replica.hasNewerVoter(registration, descriptions)
 	})
 	return request, nil
 }
 
-// hasVoterWithLaterLog reports whether the shard has no registered position, and descriptions have a voter
-// whose log exceeds position. It ignores the stores that cannot lead: lost ones, and those that accept a loss.
-func (r *replica) hasVoterWithLaterLog(shardID uint64, position raftlog.Position, descriptions map[uint64]*pb.StoreDescription) bool {
+// exceedsRegistration reports whether described has a later log than the sender of registration or,
+// if that is a leader, a later term. The former group may have granted that term, which a complete
+// record must not grant again.
+func exceedsRegistration(described *pb.ReplicaDescription, registration *pb.CommitRegistration) bool {
+	last := raftlog.Position{Term: described.LastTerm, Index: described.LastIndex}
+	if registration.Index == 0 {
+		return !raftlog.Position{Term: registration.PreviousTerm, Index: registration.PreviousIndex}.IsAtLeast(last)
+	}
+	return described.Term > registration.Term || !raftlog.Position{Term: registration.Term, Index: registration.Index}.IsAtLeast(last)
+}
+
+// hasNewerVoter reports whether the shard has no registered position, and descriptions have a voter
+// that exceeds registration. It ignores the stores that cannot lead: lost ones, and those that accept a loss.
+func (r *replica) hasNewerVoter(registration *pb.CommitRegistration, descriptions map[uint64]*pb.StoreDescription) bool {
+	shardID := registration.ShardId
 	r.mutex.RLock()
 	defer r.mutex.RUnlock()
 	if r.state.ShardCommits[shardID].GetIndex() != 0 {
@@ -43,7 +51,7 @@ func (r *replica) hasVoterWithLaterLog(shardID uint64, position raftlog.Position
 	}
 	for nodeID, description := range descriptions {
 		for _, described := range description.Replicas {
-			if described.State.Shard.Id != shardID || position.IsAtLeast(raftlog.Position{Term: described.LastTerm, Index: described.LastIndex}) {
+			if described.State.Shard.Id != shardID || !exceedsRegistration(described, registration) {
 				continue
 			}
 			current, _ := r.registry.Find(described.State.Shard.Start)

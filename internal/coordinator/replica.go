@@ -117,15 +117,13 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	if command.Collector != nil {
 		state.Collector = command.Collector
 	}
-	r.applyShardTerms(command.ShardTerms)
-	r.applyCommits(command.Commits)
-	raiseIncarnation(&state.StoreIncarnations, command.StoreIncarnation)
 	if command.Rebuild != nil {
 		r.applyRebuild(command.Rebuild)
 	}
 	if command.AllocatesShardId {
 		state.LastShardId++
 	}
+	r.applyCommits(command)
 	if len(command.Stores) > 0 {
 		directory := &pb.Directory{Version: state.Directory.GetVersion() + 1, Stores: slices.Clone(state.Directory.GetStores())}
 		for _, store := range command.Stores {
@@ -141,7 +139,7 @@ func (r *replica) applyCommand(command *pb.CoordinatorCommand) {
 	r.applyRegisteredShards(slices.Concat(command.RegisteredShards, command.Shards))
 	for _, shard := range command.Shards {
 		if r.shards.IsNewer(shard) {
-			r.forgetMergedShards(shard)
+			r.removeMergedHolders(shard)
 			r.shards.Put(shard, struct{}{})
 		}
 	}

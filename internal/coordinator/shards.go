@@ -28,7 +28,8 @@ func (c *coordinator) AllocateShardID(context.Context, *pb.Empty) (*pb.AllocateS
 		return nil, err
 	}
 	var shardID uint64
-	if err := l.propose(&pb.CoordinatorCommand{AllocatesShardId: true}, &shardID); err != nil {
+	// An unfinished rebuild may allocate an ID that the former group has used.
+	if err := l.propose(&pb.CoordinatorCommand{AllocatesShardId: true, CompletesShardCommits: !l.replica.isRebuilding()}, &shardID); err != nil {
 		return nil, err
 	}
 	return &pb.AllocateShardIDResponse{ShardId: shardID}, nil

@@ -15,14 +15,14 @@ import (
 	"github.com/cutwater/cutwater/internal/launcher"
 )
 
-// After the snapshot only the store writes: the checkpoint at its shutdown.
+// After the snapshot only the store writes: the checkpoint at its shutdown. So no commit is lost.
 func TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote(t *testing.T) {
 	config, snapshotDirectory := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1}), t.TempDir()
 	cluster := startCluster(t, config)
 	// Only a memtable of more than 1 MiB gets a checkpoint.
 	var pages strings.Builder
 	for pageNumber := range 20 {
-		var links []string
+		links := []string{`"https://target.example/"`}
 		for range 400 {
 			links = append(links, fmt.Sprintf(`"https://target.example/%s"`, strings.Repeat(rand.Text(), 8)))
 		}
@@ -49,6 +49,7 @@ func TestClusterStartsOnSnapshotAfterWhichOnlyItsStoreWrote(t *testing.T) {
 		require.NoError(t, os.Rename(filepath.Join(snapshotDirectory, process.Name), process.DataDirectory))
 	}
 
-	require.NoError(t, startRolledBackCluster(t, config).Stop())
-	require.DirExists(t, filepath.Join(config.DataDirectory, "former-coordinators"))
+	restarted := startCluster(t, config)
+	require.Equal(t, "20\n", runClientCommand(t, restarted.GetEndpoint(), "", "count", "https://target.example/"))
+	require.NoDirExists(t, filepath.Join(config.DataDirectory, "former-coordinators"))
 }

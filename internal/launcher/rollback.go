@@ -5,16 +5,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	storednode "github.com/cutwater/cutwater/internal/node"
 )
 
 // Coordinators that have all lost writes show that the data directory was rolled back as a whole.
-// So do stores that have all lost writes of which the coordinators know nothing. With
-// Config.AcceptsDataLoss the cluster continues from that state in a new history: its coordinators
-// are rebuilt, and its stores accept the loss.
+// With Config.AcceptsDataLoss the cluster continues from that state in a new history: its
+// coordinators are rebuilt, and its stores accept the loss.
 
 const (
 	// rebuildDirectoryName has the directories of the former coordinators until the cluster serves.
@@ -26,21 +24,10 @@ const (
 var errRolledBack = errors.New("the data directory is an old copy, which lacks the later commits; put the current directory back, " +
 	"or pass --accept-data-loss to continue without them in a new timeline, which rejects all earlier snapshots, cursors and checkpoints")
 
-// isRollback reports whether the exit of a node with cause shows a rollback. A damaged log, or a
-// store that is older than the coordinators, is left to the operator.
-func (c *Cluster) isRollback(exited *node, cause error) bool {
-	if exited.process.Role == RoleCoordinator {
-		return strings.Contains(cause.Error(), storednode.LostWritesMessage)
-	}
-	isConsistentCopy := func(err error) bool {
-		return err != nil && strings.Contains(err.Error(), storednode.ConsistentCopyMessage)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	// The coordinators know of every commit of a sole replica, so the other stores need not agree.
-	return isConsistentCopy(cause) && (c.config.ReplicaCount == 1 || !slices.ContainsFunc(c.nodes, func(other *node) bool {
-		return other != exited && other.process.Role == RoleStore && !isConsistentCopy(other.lastExit)
-	}))
+// isRollback reports whether the exit of a node with cause shows a rollback. The coordinators register
+// every commit, so a store with lost writes is damaged or older than they are, and is left to the operator.
+func isRollback(exited *node, cause error) bool {
+	return exited.process.Role == RoleCoordinator && strings.Contains(cause.Error(), storednode.LostWritesMessage)
 }
 
 func isPresent(path string) bool {

@@ -2,15 +2,13 @@ package multiraft
 
 import (
 	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/recovery"
 	"github.com/cutwater/cutwater/internal/nonce"
-	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -19,37 +17,22 @@ import (
 // each term to one candidate, whose log must reach that position, and then refuses the positions of
 // earlier terms. test/model/model_registry.pml checks the rules.
 
-// commitRegistrationDelay is how long a leader waits for a voter that has kept up so far. It
-// exceeds the usual difference between two fsyncs, so that a healthy group registers little.
-const commitRegistrationDelay = 25 * time.Millisecond
-
-// minRedundantVoterCount is the least number of voters whose unanimity replaces the registry. No
-// number does, since all voters can be rolled back together.
-const minRedundantVoterCount = math.MaxInt
-
 // A CommitRegistry durably applies each request as pb.ShardCommit.Admits decides, and returns, in
 // the same order, the records that it then holds. A request without a term only reads. It fails
 // only when the node stops.
 type CommitRegistry func(requests []*pb.CommitRegistration) ([]*pb.ShardCommit, error)
 
-// commitRequest is one group's part in a call of the CommitRegistry.
-type commitRequest struct {
-	group        *Group
-	registration *pb.CommitRegistration
-	onDone       func(stored *pb.ShardCommit)
-}
-
-// commitGate keeps acknowledgements from a leader's Raft until they may commit an entry.
-type commitGate struct {
+// registryGate keeps acknowledgements from a leader's Raft until their position is registered, and
+// confirmations from their callers until the registry has been read.
+type registryGate struct {
 	// acknowledged has the greatest index of each replica in this term.
 	acknowledged  map[uint64]uint64
 	releasedIndex uint64
 	// registered is the last position that the leader has registered, or else that before its term.
 	registered    raftlog.Position
 	isRegistering bool
-	// timer is nil unless the leader waits for the remaining acknowledgements of timerIndex.
-	timer                    *time.Timer
-	timerIndex, overdueIndex uint64
+	// isReading is set while a read of the registry for the confirmations is in flight.
+	isReading bool
 }
 
 // candidacy is the state of a replica's last registration as a candidate.
@@ -58,43 +41,21 @@ type candidacy struct {
 	isRegistering, isAdmitted bool
 }
 
-func (h *Host) runCommitRequests(pending *queue.Queue[commitRequest]) {
-	for {
-		select {
-		case <-pending.Ready():
-		case <-h.closing:
-			return
-		}
-		var registrations []*pb.CommitRegistration
-		requests := pending.Take()
-		for _, request := range requests {
-			registrations = append(registrations, request.registration)
-		}
-		records, err := h.config.CommitRegistry(registrations)
-		if err != nil {
-			return
-		}
-		for index, request := range requests {
-			request.group.post(func() { request.onDone(records[index]) })
-		}
-	}
-}
-
 // callCommitRegistry registers a commit of index by holders or, if index is zero, a candidacy.
 func (g *Group) callCommitRegistry(term, index uint64, previous raftlog.Position, holders []*pb.Member, onDone func(stored *pb.ShardCommit, isAdmitted bool)) {
 	registration := &pb.CommitRegistration{
 		ShardId: g.id.Group, Nonce: nonce.New(), Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders,
 		Checksum: g.findChecksum(raftlog.Position{Term: term, Index: index}),
 	}
-	g.host.commitRequests.Push(commitRequest{g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.IsResultOf(registration)) }})
+	g.host.commitRequests.submitRequest(g, registration, func(stored *pb.ShardCommit) { onDone(stored, stored.IsResultOf(registration)) })
 }
 
-func (g *Group) newCommitGate() commitGate {
+func (g *Group) newRegistryGate() registryGate {
 	last := g.getLogState().Last
-	return commitGate{acknowledged: map[uint64]uint64{}, releasedIndex: last.Index, registered: last}
+	return registryGate{acknowledged: map[uint64]uint64{}, releasedIndex: last.Index, registered: last}
 }
 
-// stepMessage gives Raft a message of a replica, this one included, unless the commitGate holds it.
+// stepMessage gives Raft a message of a replica, this one included, unless the registryGate holds it.
 func (g *Group) stepMessage(message *raftpb.Message) {
 	l := g.leadership
 	if l != nil && g.host.config.CommitRegistry != nil && message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() == l.term {
@@ -119,26 +80,14 @@ func (g *Group) grantOwnVote(term uint64) {
 	_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &g.id.Replica, Term: &term})
 }
 
-// advanceCommitGate releases what all voters have acknowledged, and registers what a quorum has.
-func (g *Group) advanceCommitGate() {
+// advanceGate registers what a quorum has acknowledged.
+func (g *Group) advanceGate() {
 	l := g.leadership
-	if l == nil || g.host.config.CommitRegistry == nil {
+	if l == nil || g.host.config.CommitRegistry == nil || l.gate.isRegistering {
 		return
 	}
-	gate := &l.gate
-	getAcknowledgedIndex := func(member *pb.Member) uint64 { return gate.acknowledged[member.ReplicaId] }
-	quorumIndex, redundantIndex := g.membership.GetQuorumValue(getAcknowledgedIndex), uint64(0)
-	if g.membership.GetVoterSetSize() >= minRedundantVoterCount && !l.hasUrgentEntry() {
-		redundantIndex = g.membership.GetUnanimousValue(getAcknowledgedIndex)
-	}
-	g.releaseAcknowledgements(redundantIndex)
-	switch {
-	case quorumIndex <= gate.releasedIndex || gate.isRegistering:
-	case redundantIndex < gate.releasedIndex || gate.overdueIndex > gate.releasedIndex:
-		g.registerCommit(quorumIndex)
-	case gate.timer == nil:
-		gate.timerIndex = quorumIndex
-		gate.timer = time.AfterFunc(commitRegistrationDelay, func() { g.post(func() { gate.overdueIndex = quorumIndex }) })
+	if index := g.membership.GetQuorumValue(func(member *pb.Member) uint64 { return l.gate.acknowledged[member.ReplicaId] }); index > l.gate.releasedIndex {
+		g.registerCommit(index)
 	}
 }
 
@@ -149,10 +98,7 @@ func (g *Group) releaseAcknowledgements(index uint64) {
 	if index <= previousIndex {
 		return
 	}
-	if l.gate.releasedIndex = index; l.gate.timer != nil && index >= l.gate.timerIndex {
-		l.gate.timer.Stop()
-		l.gate.timer = nil
-	}
+	l.gate.releasedIndex = index
 	for _, member := range g.membership.Members {
 		if acknowledged := l.gate.acknowledged[member.ReplicaId]; acknowledged > previousIndex {
 			_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &member.ReplicaId, Term: &l.term, Index: new(min(acknowledged, index))})
@@ -200,7 +146,7 @@ func (h *Host) visitLeaders(visit func(*Group)) {
 // handleRefusedLeader ends a leadership that stored contradicts.
 func (g *Group) handleRefusedLeader(stored *pb.ShardCommit) {
 	l := g.leadership
-	if (stored.GrantedTerm <= l.term || g.membership.CountVoters() == 1) && !l.gate.registered.IsAtLeast(getRegisteredPosition(stored)) {
+	if (stored.GrantedTerm <= l.term || g.membership.CountVoters() == 1) && !l.gate.registered.IsAtLeast(recovery.GetRegisteredPosition(stored)) {
 		// No other replica can have led since, so this process has been resumed from a snapshot.
 		g.reportForgottenCommit(stored)
 		return
@@ -222,7 +168,7 @@ func (g *Group) registerCandidacy(request *pb.RaftMessage) (isAdmitted bool) {
 	*c = candidacy{term: request.Term, isRegistering: true}
 	last := raftlog.Position{Term: request.LogTerm, Index: request.Index}
 	g.callCommitRegistry(request.Term, 0, last, nil, func(stored *pb.ShardCommit, isAdmitted bool) {
-		c.isRegistering, c.isAdmitted = false, isAdmitted && !g.hasOtherEntry(getRegisteredPosition(stored), stored.Checksum)
+		c.isRegistering, c.isAdmitted = false, isAdmitted && !g.hasOtherEntry(recovery.GetRegisteredPosition(stored), stored.Checksum)
 		if !c.isAdmitted {
 			g.heldVoteRequests = slices.DeleteFunc(g.heldVoteRequests, func(held *pb.RaftMessage) bool { return held.Term <= c.term })
 			g.handleRefusedCandidacy(stored)
@@ -233,29 +179,33 @@ func (g *Group) registerCandidacy(request *pb.RaftMessage) (isAdmitted bool) {
 }
 
 func (g *Group) handleRefusedCandidacy(stored *pb.ShardCommit) {
-	position := getRegisteredPosition(stored)
-	switch isBehind := !g.getLogState().Last.IsAtLeast(position); {
-	case HasForgottenCommit(g.host.config.Log, g.host.config.NodeID, stored), g.hasOtherEntry(position, stored.Checksum), isBehind && g.membership.CountVoters() == 1:
+	switch position := recovery.GetRegisteredPosition(stored); {
+	case g.hasOtherEntry(position, stored.Checksum):
 		g.reportForgottenCommit(stored)
-	case isBehind:
-		var nodeIDs []string
-		for _, holder := range stored.Holders {
-			nodeIDs = append(nodeIDs, fmt.Sprintf("%016x at %s", holder.NodeId, g.host.config.Owner.ResolveAddress(holder.NodeId)))
-		}
-		g.logger.Warn("replica lacks a committed entry, and so may not lead; if this repeats, start or restart the nodes that acknowledged it",
-			"index", stored.Index, "nodes", nodeIDs)
+	case !g.getLogState().Last.IsAtLeast(position):
+		g.reportMissingCommit(stored)
 	case stored.GrantedTerm > g.term:
 		g.raiseTerm(stored.GrantedTerm)
 		g.campaignTicks = electionTicks
 	}
 }
 
-func (g *Group) reportForgottenCommit(stored *pb.ShardCommit) {
-	g.host.config.FailWithLostWrites(fmt.Errorf("the replica of group %d has forgotten the commit of entry %d in term %d; start it again", g.id.Group, stored.Index, stored.Term))
+// reportMissingCommit is for a replica that needs the entry of stored, and finds no leader that has it.
+func (g *Group) reportMissingCommit(stored *pb.ShardCommit) {
+	if HasForgottenCommit(g.host.config.Log, g.host.config.NodeID, stored) || (g.membership.CountVoters() == 1 && isVoter(g.membership.FindReplica(g.id.Replica))) {
+		g.reportForgottenCommit(stored)
+		return
+	}
+	var nodeIDs []string
+	for _, holder := range stored.Holders {
+		nodeIDs = append(nodeIDs, fmt.Sprintf("%016x at %s", holder.NodeId, g.host.config.Owner.ResolveAddress(holder.NodeId)))
+	}
+	g.logger.Warn("replica lacks a committed entry, and so may not lead; if this repeats, start or restart the nodes that acknowledged it; "+
+		"if they have a file LOST_WRITES, put their current directories back or accept the loss", "index", stored.Index, "nodes", nodeIDs)
 }
 
-func getRegisteredPosition(stored *pb.ShardCommit) raftlog.Position {
-	return raftlog.Position{Term: stored.Term, Index: stored.Index}
+func (g *Group) reportForgottenCommit(stored *pb.ShardCommit) {
+	g.host.config.FailWithLostWrites(fmt.Errorf("the replica of group %d has forgotten the commit of entry %d in term %d; start it again", g.id.Group, stored.Index, stored.Term))
 }
 
 // HasForgottenCommit reports whether log has a replica of nodeID that acknowledged the entry of
@@ -263,5 +213,5 @@ func getRegisteredPosition(stored *pb.ShardCommit) raftlog.Position {
 func HasForgottenCommit(log *raftlog.Log, nodeID uint64, stored *pb.ShardCommit) bool {
 	holder := stored.FindHolder(nodeID)
 	state, exists := log.GetState(raftlog.ID{Group: stored.ShardId, Replica: holder.GetReplicaId()})
-	return holder != nil && exists && !state.Last.IsAtLeast(getRegisteredPosition(stored))
+	return holder != nil && exists && !state.Last.IsAtLeast(recovery.GetRegisteredPosition(stored))
 }

@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"cmp"
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,7 +31,43 @@ func TestRandomFaultsWithRestoredMemoryKeepOneHistory(t *testing.T) {
 		default:
 			s.injectFault()
 		}
-	}, (*simulation).enableCommitRegistry)
+	})
+}
+
+func TestRandomFaultsWithIncompleteRecordKeepOneHistory(t *testing.T) {
+	runRandomFaults(t, (*simulation).injectFault, func(s *simulation) { s.registry.staysIncomplete = true })
+}
+
+// Any set of nodes runs on old disks for a while. If the group then commits nothing, those nodes
+// get their current disks back.
+func TestRandomRollbacksOfAnyNodesKeepOneHistory(t *testing.T) {
+	runRandomFaults(t, func(s *simulation) {
+		if s.random.IntN(2) == 0 {
+			for _, n := range s.nodes {
+				n.saveOldDisk()
+			}
+			return
+		}
+		currentDisks := map[*simulatedNode]simulatedDisk{}
+		for _, n := range s.nodes {
+			if s.random.IntN(4) != 0 {
+				n.cutPower(0)
+				currentDisks[n] = n.disk
+			}
+		}
+		for n := range currentDisks {
+			n.restartWithOldDisk()
+		}
+		advanceClock(10 * time.Second)
+		acknowledgedIndex := s.getAcknowledgedIndex()
+		if advanceClock(time.Second); s.getAcknowledgedIndex() > acknowledgedIndex {
+			return
+		}
+		for n, disk := range currentDisks {
+			n.oldDisk = disk
+			n.restartWithOldDisk()
+		}
+	})
 }
 
 func (n *simulatedNode) copyMemory(source *vfs.MemFS) *vfs.MemFS {
@@ -39,28 +77,36 @@ func (n *simulatedNode) copyMemory(source *vfs.MemFS) *vfs.MemFS {
 	return memory
 }
 
-func (s *simulation) enableCommitRegistry() { s.registeredCommit = &pb.ShardCommit{ShardId: 1} }
-
-// getCommitRegistry returns nil unless it is enabled.
-func (s *simulation) getCommitRegistry(ctx context.Context) (registry CommitRegistry) {
-	if s.getRegisteredCommit() == nil {
-		return nil
-	}
-	return func(requests []*pb.CommitRegistration) (records []*pb.ShardCommit, err error) {
-		_ = rpc.Sleep(ctx, time.Duration(s.registryDelay.Load()))
-		s.withMutex(func() {
-			for _, request := range requests {
-				if s.registeredCommit.Admits(request) {
-					s.registeredCommit = s.registeredCommit.NewSuccessor(request)
-				}
-				records = append(records, s.registeredCommit)
-			}
-		})
-		return records, rpc.Sleep(ctx, time.Duration(s.registryDelay.Load()))
-	}
+// memoryRegistry is the CommitRegistry of one group.
+type memoryRegistry struct {
+	mutex  sync.Mutex
+	record *pb.ShardCommit
+	// staysIncomplete makes replicas recover from their peers.
+	staysIncomplete bool
 }
 
-func (s *simulation) getRegisteredCommit() (stored *pb.ShardCommit) {
-	s.withMutex(func() { stored = s.registeredCommit })
-	return stored
+func (r *memoryRegistry) registerCommits(requests []*pb.CommitRegistration) (records []*pb.ShardCommit, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, request := range requests {
+		if r.record.Admits(request) {
+			isComplete := !r.staysIncomplete && (r.record.GetIsComplete() || request.Index != 0)
+			r.record = r.record.NewSuccessor(request)
+			r.record.IsComplete = isComplete
+		}
+		records = append(records, cmp.Or(r.record, &pb.ShardCommit{ShardId: request.ShardId}))
+	}
+	return records, nil
+}
+
+// getCommitRegistry returns nil if the simulation has none.
+func (s *simulation) getCommitRegistry(ctx context.Context) CommitRegistry {
+	if s.registry == nil {
+		return nil
+	}
+	return func(requests []*pb.CommitRegistration) ([]*pb.ShardCommit, error) {
+		_ = rpc.Sleep(ctx, time.Duration(s.registryDelay.Load()))
+		records, err := s.registry.registerCommits(requests)
+		return records, cmp.Or(err, rpc.Sleep(ctx, time.Duration(s.registryDelay.Load())))
+	}
 }

@@ -105,14 +105,11 @@ type Group struct {
 	positionQuery *positionQuery
 	// heldBatchCount is the number of batches of messages that process holds for a log write.
 	heldBatchCount int
-	// wonTerm is the last term that the replica has led since it started.
-	wonTerm uint64
-	// heldVoteRequests wait until registeredTerm has reached their term, registeredVersion that of
-	// the membership, and candidacy is admitted.
-	registeredTerm, registeredVersion          uint64
-	isRegisteringTerm, isRegisteringMembership bool
-	heldVoteRequests                           []*pb.RaftMessage
-	candidacy                                  candidacy
+	// heldVoteRequests wait until registeredVersion has reached that of the membership, and candidacy is admitted.
+	registeredVersion       uint64
+	isRegisteringMembership bool
+	heldVoteRequests        []*pb.RaftMessage
+	candidacy               candidacy
 	// registrationTicks is how long a candidate has waited for the present registration.
 	registrationTicks int
 	// lateRegistrationCount counts the registrations that have ended after their timeout since
@@ -157,7 +154,7 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	bounds := h.config.RestartRecord.GetBounds(id)
 	g.recovery = recovery.NewTracker(recovery.Config{
 		ReplicaID: id.Replica, Bounds: bounds, Log: logStorage{g}, IsLost: h.config.Owner.IsLost, NewNonce: nonce.New,
-		HasRegistry: h.config.TermRegistry != nil, HasMembershipSource: h.config.MembershipSource != nil, RefreshTicks: recoveryRefreshTicks,
+		HasRegistry: h.config.CommitRegistry != nil, HasMembershipSource: h.config.MembershipSource != nil, RefreshTicks: recoveryRefreshTicks,
 		CheckLostWrites: h.config.CheckLostWrites,
 	})
 	g.probe = h.prober.NewReplica(id.Group, id.Replica, probedGroup{g})
@@ -337,7 +334,7 @@ func (g *Group) send(message *pb.RaftMessage) {
 
 // process hands Raft the queued proposals and reads, and dispatches its output.
 func (g *Group) process() {
-	g.advanceCommitGate()
+	g.advanceGate()
 	g.updateLeadership()
 	for g.node.HasReady() {
 		ready := g.node.Ready()

@@ -96,18 +96,14 @@ type Config struct {
 	// HasProtobufCommands lets a leader add a checksum to each command, as an unknown field. Without
 	// it, replicas may differ after a leader has resumed from a snapshot of its memory.
 	HasProtobufCommands bool
-	// TermRegistry may be nil. A restarted replica then needs more peers to recover.
-	TermRegistry TermRegistry
 	// CommitRegistry may be nil. A rollback that a replica cannot detect may then lose commits.
 	CommitRegistry CommitRegistry
 	// FailWithLostWrites stops the node, whose disk the CommitRegistry has shown to be rolled
 	// back. It must not block.
 	FailWithLostWrites func(cause error)
-	// MembershipSource may be nil if no membership ever changes.
+	// MembershipSource may be nil if no membership ever changes. With a CommitRegistry, each call
+	// first makes the applied memberships of its groups durable at the source.
 	MembershipSource MembershipSource
-	// RegistersMemberships is set if each call of MembershipSource first makes the applied
-	// memberships of its groups durable at the source.
-	RegistersMemberships bool
 	// CheckLostWrites, if not nil, returns an error while the disk is known to lack synced
 	// writes. It fails the node if a group's other disks may lack them too. It must not block.
 	CheckLostWrites func() error
@@ -123,10 +119,9 @@ type Host struct {
 	transport          *transport
 	events             *queue.Queue[func()]
 	writes             *queue.Queue[logWrite]
-	registrations      *queue.Queue[registration]
-	membershipRequests *queue.Queue[membershipRequest]
+	membershipRequests registrar[uint64, *pb.Membership]
 	// commitReads change no record, and so do not wait behind commitRequests.
-	commitRequests, commitReads *queue.Queue[commitRequest]
+	commitRequests, commitReads registrar[*pb.CommitRegistration, *pb.ShardCommit]
 	closing                     chan struct{}
 	// tasks counts snapshot transfers and truncations; loops, the permanent goroutines.
 	tasks, loops sync.WaitGroup
@@ -159,27 +154,22 @@ type Host struct {
 func NewHost(config Config) *Host {
 	config.RestartRecord = cmp.Or(config.RestartRecord, &restart.Record{})
 	h := &Host{
-		config:             config,
-		events:             queue.New[func()](),
-		writes:             queue.New[logWrite](),
-		registrations:      queue.New[registration](),
-		membershipRequests: queue.New[membershipRequest](),
-		commitRequests:     queue.New[commitRequest](),
-		commitReads:        queue.New[commitRequest](),
-		closing:            make(chan struct{}),
-		syncDurations:      newSyncDurationHistogram(),
-		groups:             map[uint64]*Group{},
-		snapshotSlots:      make(chan struct{}, maxConcurrentSnapshots),
-		prober:             probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: config.CommitRegistry != nil}),
+		config:        config,
+		events:        queue.New[func()](),
+		writes:        queue.New[logWrite](),
+		closing:       make(chan struct{}),
+		syncDurations: newSyncDurationHistogram(),
+		groups:        map[uint64]*Group{},
+		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
+		prober:        probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: config.CommitRegistry != nil}),
 	}
 	h.transport = newTransport(h)
 	h.updateRetention()
 	h.loops.Go(h.runEventLoop)
 	h.loops.Go(h.runLogWriter)
-	h.loops.Go(h.runRegistrar)
-	h.loops.Go(h.runMembershipRequests)
-	h.loops.Go(func() { h.runCommitRequests(h.commitRequests) })
-	h.loops.Go(func() { h.runCommitRequests(h.commitReads) })
+	h.membershipRequests = startRegistrar(h, h.fetchMemberships)
+	h.commitRequests = startRegistrar(h, config.CommitRegistry)
+	h.commitReads = startRegistrar(h, config.CommitRegistry)
 	return h
 }
 

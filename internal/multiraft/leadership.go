@@ -23,7 +23,7 @@ type leadership struct {
 	queued, appended []*proposal
 	// hasPendingChange is set from the append of a membership change until its result.
 	hasPendingChange bool
-	gate             commitGate
+	gate             registryGate
 	// hasQueuedJointExit is set until the entry that leaves a joint membership has a result.
 	hasQueuedJointExit bool
 	// outgoingTicks is how long the replica has led as an outgoing voter since its last transfer.
@@ -37,10 +37,7 @@ type leadership struct {
 	// earlierReadRounds are in flight beside that of confirmingReads, oldest first.
 	earlierReadRounds []readRound
 	// probedReads wait for a quorum of probe replies instead.
-	probedReads []func(error)
-	// probedRoundID is the first round that began after all of probedReads were requested.
-	probedRoundID uint64
-	readGate      readGate
+	probedReads []probedReads
 	// lastChecksum is that of the last proposal that was appended.
 	lastChecksum uint64
 }
@@ -59,9 +56,7 @@ type readRound struct {
 }
 
 type confirmedReads struct {
-	index uint64
-	// roundID is what the readGate must have released, and zero for Raft's ReadIndex.
-	roundID   uint64
+	index     uint64
 	callbacks []func(error)
 }
 
@@ -176,8 +171,8 @@ func (g *Group) updateLeadership() {
 	}
 	if g.leadership == nil || g.leadership.term != status.GetTerm() {
 		g.endLeadership()
-		g.leadership, g.wonTerm = &leadership{term: status.GetTerm(), gate: g.newCommitGate(), readGate: readGate{answeredRoundIDs: map[uint64]uint64{}}}, status.GetTerm()
-		g.probe.BecomeLeader(g.wonTerm)
+		g.leadership = &leadership{term: status.GetTerm(), gate: g.newRegistryGate()}
+		g.probe.BecomeLeader(g.term)
 	}
 	l := g.leadership
 	g.queueJointExit()
@@ -228,11 +223,11 @@ func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) 
 			l.rounds.ConfirmRound(binary.BigEndian.Uint64(state.RequestCtx[8:]))
 		}
 		if index := slices.IndexFunc(l.earlierReadRounds, func(round readRound) bool { return bytes.Equal(round.context, state.RequestCtx) }); index >= 0 {
-			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, 0, l.earlierReadRounds[index].callbacks})
+			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.earlierReadRounds[index].callbacks})
 			l.earlierReadRounds = slices.Delete(l.earlierReadRounds, index, index+1)
 		}
 		if string(state.RequestCtx) == string(l.getReadContext()) {
-			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, 0, l.confirmingReads})
+			l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.confirmingReads})
 			l.confirmingReads = nil
 		}
 	}
@@ -240,7 +235,10 @@ func (l *leadership) confirmReads(states []raft.ReadState, appliedIndex uint64) 
 }
 
 func (l *leadership) releaseReads(appliedIndex uint64) {
-	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= appliedIndex && l.confirmedReads[0].roundID <= l.readGate.releasedRoundID {
+	for len(l.probedReads) > 0 && l.probedReads[0].hasQuorum && l.probedReads[0].hasRecord {
+		l.confirmedReads, l.probedReads = append(l.confirmedReads, l.probedReads[0].confirmedReads), l.probedReads[1:]
+	}
+	for len(l.confirmedReads) > 0 && l.confirmedReads[0].index <= appliedIndex {
 		callAll(l.confirmedReads[0].callbacks, nil)
 		l.confirmedReads = l.confirmedReads[1:]
 	}
@@ -259,7 +257,9 @@ func (g *Group) endLeadership() {
 	}
 	l.restartReadRound()
 	callAll(l.queuedReads, ErrNotLeader)
-	callAll(l.probedReads, ErrNotLeader)
+	for _, reads := range l.probedReads {
+		callAll(reads.callbacks, ErrNotLeader)
+	}
 	for _, reads := range l.confirmedReads {
 		callAll(reads.callbacks, ErrNotLeader)
 	}

@@ -15,7 +15,7 @@ import (
 //
 //   - A leader appends nothing after a change until it has applied the change. So each replica
 //     that acknowledges a later entry has stored the commit index of the change.
-//   - With Config.RegistersMemberships, a replica neither requests votes nor appends a proposal
+//   - With a CommitRegistry, a replica neither requests votes nor appends a proposal
 //     under a membership that the source lacks.
 
 // A MembershipSource returns, by group ID, a committed membership that is at least as new as
@@ -27,47 +27,28 @@ type MembershipSource func(groupIDs []uint64) (map[uint64]*pb.Membership, error)
 // exists. No replica recovers under it.
 func NewFinalMembership() *pb.Membership { return &pb.Membership{Version: math.MaxUint64} }
 
-// membershipRequest is one group's part in a call of the MembershipSource.
-type membershipRequest struct {
-	group  *Group
-	onDone func(current *pb.Membership)
-}
-
-func (h *Host) runMembershipRequests() {
-	for {
-		select {
-		case <-h.closing:
-			return
-		case <-h.membershipRequests.Ready():
-		}
-		requests := h.membershipRequests.Take()
-		groupIDs := make([]uint64, len(requests))
-		for index, request := range requests {
-			groupIDs[index] = request.group.id.Group
-		}
-		memberships, err := h.config.MembershipSource(groupIDs)
-		if err != nil {
-			return
-		}
-		for _, request := range requests {
-			request.group.post(func() { request.onDone(memberships[request.group.id.Group]) })
-		}
+func (h *Host) fetchMemberships(groupIDs []uint64) ([]*pb.Membership, error) {
+	membershipsByGroupID, err := h.config.MembershipSource(slices.Clone(groupIDs))
+	memberships := make([]*pb.Membership, len(groupIDs))
+	for index, groupID := range groupIDs {
+		memberships[index] = membershipsByGroupID[groupID]
 	}
+	return memberships, err
 }
 
 // callMembershipSource passes the result to onDone, on the event loop.
 func (g *Group) callMembershipSource(onDone func(current *pb.Membership)) {
 	appliedVersion := g.membership.Version
-	g.host.membershipRequests.Push(membershipRequest{group: g, onDone: func(current *pb.Membership) {
+	g.host.membershipRequests.submitRequest(g, g.id.Group, func(current *pb.Membership) {
 		g.registeredVersion = max(g.registeredVersion, appliedVersion)
 		onDone(current)
-	}})
+	})
 }
 
 // registerMembership reports whether a quorum may form under the applied membership.
 // Otherwise it starts the registration, whose end marks the group as changed.
 func (g *Group) registerMembership() (isRegistered bool) {
-	if !g.host.config.RegistersMemberships || g.registeredVersion >= g.membership.Version {
+	if g.host.config.CommitRegistry == nil || g.host.config.MembershipSource == nil || g.registeredVersion >= g.membership.Version {
 		return true
 	}
 	if !g.isRegisteringMembership {

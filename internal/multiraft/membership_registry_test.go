@@ -55,7 +55,8 @@ func TestLeaderCommitsNothingUnderUnregisteredMembership(t *testing.T) {
 		require.NoError(t, err)
 		permits := make(chan struct{}, 1)
 		host := NewHost(Config{
-			NodeID: testNodeID, Log: log, LogRetentionBytes: 1 << 30, Owner: isolatedOwner{t: t}, Logger: slog.New(slog.DiscardHandler), RegistersMemberships: true,
+			NodeID: testNodeID, Log: log, LogRetentionBytes: 1 << 30, Owner: isolatedOwner{t: t}, Logger: slog.New(slog.DiscardHandler),
+			CommitRegistry: new(memoryRegistry).registerCommits,
 			MembershipSource: func([]uint64) (map[uint64]*pb.Membership, error) {
 				<-permits
 				return map[uint64]*pb.Membership{}, nil

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -72,7 +73,7 @@ func (h *Host) answerProbe(fromNodeID uint64, request *pb.Probe) {
 func (h *Host) receiveProbeReply(fromNodeID uint64, reply *pb.Probe) {
 	h.prober.ReceiveReply(fromNodeID, reply.RoundId)
 	for entry := range reply.ListEntries() {
-		if g := h.groups[entry.GroupID]; g != nil && g.admitProbeReply(reply.RoundId, entry) {
+		if g := h.groups[entry.GroupID]; g != nil && !g.detectForgottenEntry(raftlog.Position{Term: entry.Term, Index: entry.LastIndex}, entry.LastChecksum) {
 			readIndex, hasReturned := g.probe.ReceiveReply(fromNodeID, reply.RoundId, entry)
 			if hasReturned {
 				g.markChanged()
@@ -82,13 +83,19 @@ func (h *Host) receiveProbeReply(fromNodeID uint64, reply *pb.Probe) {
 	}
 }
 
-// confirmProbedReads passes the reads to the readGate, unless readIndex is zero, and advances that.
+// confirmProbedReads notes the quorum of all confirmations so far, unless readIndex is zero.
 func (g *Group) confirmProbedReads(readIndex uint64) {
-	if l := g.leadership; readIndex != 0 {
-		l.confirmedReads, l.probedReads = append(l.confirmedReads, confirmedReads{max(readIndex, l.readGate.registeredIndex), l.probedRoundID, l.probedReads}), nil
-		g.probeQueuedReads()
+	if readIndex == 0 {
+		return
 	}
-	g.advanceReadGate()
+	l := g.leadership
+	for index := range l.probedReads {
+		if reads := &l.probedReads[index]; !reads.hasQuorum {
+			reads.hasQuorum, reads.index = true, max(reads.index, readIndex)
+		}
+	}
+	l.releaseReads(g.appliedIndex)
+	g.probeQueuedReads()
 }
 
 // probedGroup implements probe.Group.

@@ -25,8 +25,7 @@ type pendingQuery struct {
 }
 
 // DeclareNewGroup lets this node's replica of a group start without recovery. That replica
-// must never have run, as when the entry that creates it is a first application. A crash
-// keeps that knowledge if the call precedes the storing of the replica.
+// must never have run, as when the entry that creates it is a first application.
 func (h *Host) DeclareNewGroup(groupID uint64, membership *pb.Membership) error {
 	return h.config.RestartRecord.PutBounds(h.getReplicaID(groupID, membership), recovery.Bounds{})
 }
@@ -85,6 +84,11 @@ func (g *Group) rejectsAcknowledgedIndex(message *pb.RaftMessage) (isRejected bo
 }
 
 func (g *Group) handleRecoveryOutput(output recovery.Output) {
+	if output.LostCommit != nil && g.host.hasLostWrites() {
+		output.Failure = g.host.config.CheckLostWrites()
+	} else if output.LostCommit != nil {
+		g.reportMissingCommit(output.LostCommit)
+	}
 	if output.Failure != nil {
 		g.host.config.Owner.Fail(fmt.Errorf("group %d may have committed entries that no other replica holds: %w", g.id.Group, output.Failure))
 	}
@@ -93,9 +97,9 @@ func (g *Group) handleRecoveryOutput(output recovery.Output) {
 		g.host.transport.enqueue(nodeID, &pb.RaftMessage{GroupId: g.id.Group, From: g.id.Replica, To: replicaID, RecoveryQuery: query})
 	}
 	if output.ReadsRegistry {
-		g.host.registrations.Push(registration{group: g, onDone: func(registeredTerm uint64) {
-			g.handleRecoveryOutput(g.recovery.ReceiveRegisteredTerm(output.Nonce, registeredTerm))
-		}})
+		g.host.commitReads.submitRequest(g, &pb.CommitRegistration{ShardId: g.id.Group}, func(stored *pb.ShardCommit) {
+			g.handleRecoveryOutput(g.recovery.ReceiveRecord(output.Nonce, stored))
+		})
 	}
 	if output.ReadsMembership {
 		g.callMembershipSource(func(current *pb.Membership) {
@@ -140,7 +144,7 @@ func (g *Group) answerRecoveryQueries() {
 			continue
 		}
 		delete(g.pendingQueries, replicaID)
-		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.recovery.IsCaughtUp(), Membership: g.membership, WonTerm: g.wonTerm}
+		reply := &pb.RecoveryReply{Nonce: query.nonce, IsRecovered: g.recovery.IsCaughtUp(), Membership: g.membership}
 		reply.HasCommandAfterMembership = g.recovery.HasCommandAfterMembership()
 		reply.HasLostWrites = !reply.IsRecovered && g.host.hasLostWrites()
 		g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

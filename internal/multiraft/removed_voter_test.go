@@ -13,11 +13,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-func omitTermRegistry(s *simulation) { s.lacksTermRegistry = true }
+func omitRegistry(s *simulation) { s.registry = nil }
 
 func TestRandomFaultsWithoutRegistryKeepOneHistory(t *testing.T) {
 	// The group has had a member that is removed.
-	runRandomFaults(t, (*simulation).injectFault, omitTermRegistry, func(s *simulation) { s.membership.NextReplicaId++ })
+	runRandomFaults(t, (*simulation).injectFault, omitRegistry, func(s *simulation) { s.membership.NextReplicaId++ })
 }
 
 // Failure: a replica votes for a voter that does not know of its own removal, is rolled back, and
@@ -25,7 +25,7 @@ func TestRandomFaultsWithoutRegistryKeepOneHistory(t *testing.T) {
 func TestRemovedVoterWinsNoTermWithForgottenVote(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := startSimulation(t, 0, 4, omitTermRegistry)
+		s := startSimulation(t, 0, 4, omitRegistry)
 		s.requestInterval.Store(math.MaxInt64 / 2)
 		advanceClock(time.Minute)
 		waitUntil := func(isSatisfied func() bool) {
@@ -74,8 +74,7 @@ func TestRemovedVoterWinsNoTermWithForgottenVote(t *testing.T) {
 		advanceClock(time.Second)
 		resume()
 		advanceClock(time.Second)
-		var wonTerm uint64
-		removed.host.Load().call(func() { wonTerm = removed.replica.Load().group.wonTerm })
-		require.NotEqual(t, leaderTerm, wonTerm)
+		// It has received only votes, so the last leader that it knows of is itself or an earlier one.
+		require.NotEqual(t, leaderTerm, removed.replica.Load().group.GetLastLeaderTerm())
 	})
 }

@@ -14,12 +14,11 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// runWithThirdNodeDown calls test once leader and follower commit without down. The leader
-// has won the last election, so it cannot recover from the follower alone.
-func runWithThirdNodeDown(t *testing.T, test func(s *simulation, leader, follower, down *simulatedNode)) {
+// runWithThirdNodeDown calls test once leader and follower commit without down.
+func runWithThirdNodeDown(t *testing.T, test func(s *simulation, leader, follower, down *simulatedNode), options ...func(*simulation)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		s := startSimulation(t, 0, 3)
+		s := startSimulation(t, 0, 3, options...)
 		advanceClock(10 * time.Second)
 		leaderIndex := slices.IndexFunc(s.nodes, func(n *simulatedNode) bool { return n.replica.Load().leaderTerm.Load() != 0 })
 		down := s.nodes[(leaderIndex+2)%3]
@@ -59,7 +58,25 @@ func TestKilledReplicasServeWhileThirdIsDown(t *testing.T) {
 			}
 			s.requireProgress()
 		}
+	}, omitRegistry)
+}
+
+func TestRebootedReplicasRecoverFromRegistryWhileThirdIsDown(t *testing.T) {
+	runWithThirdNodeDown(t, func(s *simulation, leader, follower, _ *simulatedNode) {
+		leader.cutPower(0)
+		follower.cutPower(0)
+		leader.start()
+		follower.start()
+		s.requireProgress()
 	})
+}
+
+func TestRebootedReplicaWithIncompleteRecordWaitsForThird(t *testing.T) {
+	runWithThirdNodeDown(t, func(s *simulation, leader, _, down *simulatedNode) {
+		leader.cutPower(0)
+		leader.start()
+		s.requireWait(leader, down)
+	}, func(s *simulation) { s.registry.staysIncomplete = true })
 }
 
 func TestReplicaWithoutProofWaitsForThird(t *testing.T) {
@@ -87,7 +104,7 @@ func TestReplicaWithoutProofWaitsForThird(t *testing.T) {
 			runWithThirdNodeDown(t, func(s *simulation, leader, _, down *simulatedNode) {
 				restartNode(s, leader)
 				s.requireWait(leader, down)
-			})
+			}, omitRegistry)
 		})
 	}
 }

@@ -14,6 +14,9 @@ const nonMemberReplicaID uint64 = math.MaxInt64
 // GetLastPosition returns the end of the replica's stored log.
 func (g *Group) GetLastPosition() raftlog.Position { return g.getLogState().Last }
 
+// GetStoredTerm returns the term in the replica's stored log.
+func (g *Group) GetStoredTerm() uint64 { return g.getLogState().HardState.Term }
+
 // CommitLog has the whole log applied, without a quorum. Any of its entries may have been
 // committed with the vote of a lost replica. The group must never regain a quorum.
 func (g *Group) CommitLog() (err error) {

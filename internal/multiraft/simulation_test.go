@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -32,7 +31,7 @@ import (
 var simulationSeedCount = flag.Uint64("simulation-seeds", 4, "number of fault schedules of TestRandomFaultsKeepOneHistory")
 
 // One group runs on a virtual clock, through power losses, rollbacks of one disk, one-way
-// partitions, delayed and repeated messages, handovers and outages of the TermRegistry.
+// partitions, delayed and repeated messages, handovers and outages of the CommitRegistry.
 // A seed fixes the faults, but not Raft's timeouts or the order of goroutines.
 func TestRandomFaultsKeepOneHistory(t *testing.T) { runRandomFaults(t, (*simulation).injectFault) }
 
@@ -45,7 +44,7 @@ func TestRandomFaultsWithRestartRecordsKeepOneHistory(t *testing.T) {
 		} else {
 			s.injectFault()
 		}
-	})
+	}, omitRegistry)
 }
 
 func runRandomFaults(t *testing.T, injectFault func(*simulation), options ...func(*simulation)) {
@@ -117,16 +116,14 @@ type simulation struct {
 	listeners  map[string]*bufconn.Listener
 	membership *pb.Membership
 	nodes      []*simulatedNode
-	// lacksTermRegistry makes the group like that of the coordinators.
-	lacksTermRegistry bool
+	// registry is nil in a group like that of the coordinators.
+	registry *memoryRegistry
 	// registryDelay, requestInterval and minSyncDelay are values of time.Duration.
 	registryDelay, requestInterval, minSyncDelay atomic.Int64
 
 	// testCluster.mutex guards the remaining fields.
 	isCut             map[[2]uint64]bool
 	disorderPercent   int
-	registeredTerms   map[uint64]uint64
-	registeredCommit  *pb.ShardCommit
 	entryTerms        map[uint64]uint64
 	leaderNodeIDs     map[uint64]uint64
 	acknowledgedIndex uint64
@@ -165,7 +162,7 @@ func startSimulation(t *testing.T, seed uint64, nodeCount int, options ...func(*
 	s := &simulation{
 		testCluster: &testCluster{t: t}, random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*bufconn.Listener{},
 		membership: pb.NewMembership([]uint64{1, 2, 3, 4, 5}[:nodeCount]),
-		isCut:      map[[2]uint64]bool{}, registeredTerms: map[uint64]uint64{}, entryTerms: map[uint64]uint64{}, leaderNodeIDs: map[uint64]uint64{},
+		isCut:      map[[2]uint64]bool{}, registry: &memoryRegistry{}, entryTerms: map[uint64]uint64{}, leaderNodeIDs: map[uint64]uint64{},
 	}
 	s.requestInterval.Store(int64(50 * time.Millisecond))
 	s.setFilter(s.interceptMessage)
@@ -279,15 +276,6 @@ func (s *simulation) removeFaults() {
 	}
 }
 
-func (s *simulation) registerTerms(ctx context.Context, terms map[uint64]uint64) (registered map[uint64]uint64, err error) {
-	_ = rpc.Sleep(ctx, time.Duration(s.registryDelay.Load()))
-	s.withMutex(func() {
-		s.registeredTerms[1] = max(s.registeredTerms[1], terms[1])
-		registered = maps.Clone(s.registeredTerms)
-	})
-	return registered, rpc.Sleep(ctx, time.Duration(s.registryDelay.Load()))
-}
-
 func (d simulatedDisk) copyDisk(unsyncedPercent int) simulatedDisk {
 	return simulatedDisk{d.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))}), d.applied}
 }
@@ -312,8 +300,10 @@ func (n *simulatedNode) start() {
 	require.NoError(s.t, err)
 	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(n.delaySync)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
 	require.NoError(s.t, err)
-	if stored := s.getRegisteredCommit(); stored != nil && HasForgottenCommit(log, n.id, stored) {
-		require.NoError(s.t, record.DiscardProof(errors.New("the log lacks a registered commit")))
+	if s.registry != nil {
+		if records, _ := s.registry.registerCommits([]*pb.CommitRegistration{{ShardId: 1}}); HasForgottenCommit(log, n.id, records[0]) {
+			require.NoError(s.t, record.DiscardProof(errors.New("the log lacks a registered commit")))
+		}
 	}
 	require.NoError(s.t, record.ResolveClaim(n.witnessedIncarnation))
 	require.NoError(s.t, record.Register(func(incarnation uint64) (uint64, error) {
@@ -321,13 +311,8 @@ func (n *simulatedNode) start() {
 		return n.witnessedIncarnation, nil
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
-	var termRegistry TermRegistry
-	if !s.lacksTermRegistry {
-		termRegistry = func(terms map[uint64]uint64) (map[uint64]uint64, error) { return s.registerTerms(ctx, terms) }
-	}
 	host := NewHost(Config{
 		ClusterID: 1, NodeID: n.id, Log: log, RestartRecord: record, LogRetentionBytes: 4 << 10, Owner: n, DialOptions: s.getDialOptions(s.listeners), Logger: slog.New(slog.DiscardHandler),
-		TermRegistry: termRegistry,
 		// A node that has lost writes runs on, and so tries to lead again.
 		CommitRegistry: s.getCommitRegistry(ctx), FailWithLostWrites: func(error) {},
 	})

@@ -172,30 +172,13 @@ func (h *Host) RemoveLog(id raftlog.ID) error {
 	return h.writeAndWait(&raftlog.Update{ID: id, Remove: true})
 }
 
-// DiscardLog is RemoveLog for a replica that a snapshot is to recreate. Its bounds, if it has any,
-// stay and are raised to cover the log, so that it need not ask its peers what it has promised.
-func (h *Host) DiscardLog(id raftlog.ID) error {
-	bounds := h.config.RestartRecord.GetBounds(id)
-	state, _ := h.config.Log.GetState(id)
-	if err := h.RemoveLog(id); err != nil || bounds == nil {
-		return err
-	}
-	bounds.Term, bounds.LastIndex = max(bounds.Term, state.HardState.Term), max(bounds.LastIndex, state.Last.Index)
-	if state.Last.IsAtLeast(bounds.Position) {
-		bounds.Position = state.Last
-	}
-	return h.config.RestartRecord.PutBounds(id, *bounds)
-}
-
 // reconcileLog makes the log continue from the state machine's position. The
 // state machine is always written first, so the two need no atomic update: this
 // step completes a split or a snapshot, and is repeated after a crash.
 func (h *Host) reconcileLog(id raftlog.ID, applied raftlog.Position, appliedChecksum uint64) (raftlog.HardState, error) {
-	state, hasLog := h.config.Log.GetState(id)
-	bounds := h.config.RestartRecord.GetBounds(id)
-	if applied.Index < state.Base.Index || (!hasLog && bounds != nil && !applied.IsAtLeast(bounds.Position)) {
-		// The state machine alone was rolled back, and the reset drops acknowledged entries. Or a
-		// snapshot precedes the end of a discarded log, and may have an older membership.
+	state, _ := h.config.Log.GetState(id)
+	if applied.Index < state.Base.Index {
+		// The state machine alone was rolled back, and the reset drops acknowledged entries.
 		if err := h.config.RestartRecord.DeleteBounds(id); err != nil {
 			return raftlog.HardState{}, err
 		}

@@ -46,7 +46,6 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 	if err = n.readIdentity(role); err == nil && n.identity == nil {
 		n.identity = &pb.NodeIdentity{FormatVersion: migration.DirectoryVersion, Role: role, NodeId: nonce.New()}
 		err = errors.Join(n.writeIdentity(), raftlog.SyncAncestors(n.FS, n.DataDirectory))
-		n.isNew = true
 	}
 	if err != nil {
 		return nil, errors.Join(err, directoryLock.Close())
@@ -144,9 +143,6 @@ func (n *Node) upgradeFormat() error {
 	n.identity.FormatVersion = migration.DirectoryVersion
 	return n.writeIdentity()
 }
-
-// IsNew reports whether this process has created the node's identity.
-func (n *Node) IsNew() bool { return n.isNew }
 
 // GetClusterID returns the node's cluster, or zero if it has not joined one.
 func (n *Node) GetClusterID() uint64 { return n.identity.ClusterId }

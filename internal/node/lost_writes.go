@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
-	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,16 +23,10 @@ const (
 	lostWritesFileName = "LOST_WRITES"
 	// acceptedLossFileName is the name that an operator gives that file to accept the loss.
 	acceptedLossFileName = lostWritesFileName + ".accepted"
-	// trackedIncarnationFloor separates the incarnations that a store has stored in its directory
-	// from those of release 997f42e, which would need 2^22 starts to reach it.
-	trackedIncarnationFloor = 1 << 62
 )
 
 // LostWritesMessage is part of the error with which a node exits if no peer can restore its writes.
 const LostWritesMessage = "lacks writes that this node had synced"
-
-// ConsistentCopyMessage follows LostWritesMessage if only the restart record shows the loss.
-const ConsistentCopyMessage = ", although it is intact and the coordinators know of no later write"
 
 // lostWrites is the content of lostWritesFileName.
 type lostWrites struct {
@@ -42,9 +35,6 @@ type lostWrites struct {
 	// Incarnation is zero if the loss is certain. Otherwise the log may also have been continued
 	// on another machine, unless the witnesses hold this incarnation as the node's last.
 	Incarnation uint64 `json:"incarnation,omitempty"`
-	// IsOnlyInRecord is set if neither a tail mark nor the coordinators show the loss, as when all
-	// directories of the cluster were rolled back together.
-	IsOnlyInRecord bool `json:"only_in_record,omitempty"`
 }
 
 func (n *Node) readLostWrites() error {
@@ -75,7 +65,7 @@ func (n *Node) storeLostWrites(loss *lostWrites) error {
 // recordLostWrites stores the evidence for the log in logDirectory, unless it has evidence
 // that is as strong.
 func (n *Node) recordLostWrites(logDirectory string, loss lostWrites) error {
-	if known := n.lostWrites.Load(); known != nil && (loss.Incarnation != 0 || (known.Incarnation == 0 && !known.IsOnlyInRecord)) {
+	if known := n.lostWrites.Load(); known != nil && (loss.Incarnation != 0 || known.Incarnation == 0) {
 		return nil
 	}
 	names, err := n.FS.List(logDirectory)
@@ -97,39 +87,12 @@ func (n *Node) resolveLostWrites(witnessed []uint64) error {
 		return n.discardLostWrites()
 	}
 	n.Logger.Warn("the log lacks writes that this node had synced; its replicas must recover them from their peers", "path", loss.Path)
-	return n.storeLostWrites(&lostWrites{Path: loss.Path, IsOnlyInRecord: loss.IsOnlyInRecord})
+	return n.storeLostWrites(&lostWrites{Path: loss.Path})
 }
 
-// TrackIncarnations returns a witness that stores each incarnation in the data directory before
-// it passes it on. If witness holds a greater one, the directory has missed a run of the node.
-func (n *Node) TrackIncarnations(witness restart.Witness) restart.Witness {
-	// A rebuilt witness has forgotten the stored incarnation, and so may the restart record.
-	floor := max(n.identity.Incarnation, trackedIncarnationFloor)
-	n.RestartRecord.SetIncarnationFloor(floor)
-	return func(incarnation uint64) (uint64, error) {
-		if incarnation > n.identity.Incarnation {
-			n.identity.Incarnation = incarnation
-			if err := n.writeIdentity(); err != nil {
-				return 0, err
-			}
-		}
-		witnessed, err := witness(incarnation)
-		if err == nil && incarnation == 0 && witnessed > floor {
-			err = n.recordLostWrites(n.GetPath(logDirectoryName), lostWrites{})
-		}
-		return witnessed, err
-	}
-}
-
-// CheckHeldCommits records lost writes if the Raft log lacks one of commits that the node has
-// acknowledged. Call it before ResolveRestartClaim.
-func (n *Node) CheckHeldCommits(commits []*pb.ShardCommit) error {
-	for _, commit := range commits {
-		if multiraft.HasForgottenCommit(n.log, n.GetID(), commit) {
-			return n.RecordForgottenCommit(fmt.Errorf("the log lacks entry %d of shard %d, which the node has acknowledged", commit.Index, commit.ShardId))
-		}
-	}
-	return nil
+// HasLostCommit reports whether the Raft log ends before commit, which the node has acknowledged.
+func (n *Node) HasLostCommit(commit *pb.ShardCommit) bool {
+	return multiraft.HasForgottenCommit(n.log, n.GetID(), commit)
 }
 
 // RecordForgottenCommit stores certain evidence of lost writes, and discards the restart proof with cause.
@@ -165,15 +128,12 @@ func (n *Node) CheckLostWrites() error {
 	if loss == nil {
 		return nil
 	}
-	message, remedy := LostWritesMessage, "rebuild the coordinators with --rebuild-from and --accept-data-loss"
+	remedy := "rebuild the coordinators with --rebuild-from and --accept-data-loss"
 	if n.identity.Role == "store" {
-		if loss.IsOnlyInRecord {
-			message += ConsistentCopyMessage
-		}
 		remedy = fmt.Sprintf("restore a backup or, to go on without those commits in a new history, rename %s to %s and start the store again",
 			n.GetPath(lostWritesFileName), acceptedLossFileName)
 	}
-	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise %s", loss.Path, message, remedy)
+	return fmt.Errorf("%s %s; put the current data directory back if it exists; otherwise %s", loss.Path, LostWritesMessage, remedy)
 }
 
 // AcceptLoss does for the stopped store in dataDirectory what an operator does by renaming its

@@ -73,13 +73,10 @@ type Node struct {
 	Server *grpc.Server
 	// RestartRecord is for the role to register with its witnesses, before NewHost.
 	RestartRecord *restart.Record
-	// CommitRegistry is for a role that has one to set, before NewHost.
-	CommitRegistry multiraft.CommitRegistry
 	// Disk is the space budget of the data directory. FS keeps it current.
 	Disk *diskspace.Budget
 
 	identity        *pb.NodeIdentity
-	isNew           bool
 	log             *raftlog.Log
 	readTimer       *readTimer
 	raftService     multiraft.Service
@@ -215,12 +212,12 @@ func (n *Node) Serve() {
 
 // NewHost starts the Raft host of a node that has joined its cluster. The groups of a node
 // with a registry register their memberships too.
-func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.TermRegistry, memberships multiraft.MembershipSource) *multiraft.Host {
+func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.CommitRegistry, memberships multiraft.MembershipSource) *multiraft.Host {
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
-		Owner: owner, TermRegistry: registry, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, LogSpace: logSpace{n.Disk},
-		MembershipSource: memberships, RegistersMemberships: registry != nil, CheckLostWrites: n.CheckLostWrites,
-		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: n.CommitRegistry, FailWithLostWrites: n.FailWithLostWrites,
+		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, LogSpace: logSpace{n.Disk},
+		MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
+		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: registry, FailWithLostWrites: n.FailWithLostWrites,
 		HasProtobufCommands: true,
 	})
 }

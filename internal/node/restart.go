@@ -26,6 +26,10 @@ const (
 // openRestartRecord does not fail: a node without a record only has to recover at each start.
 // config is the one that Run was given.
 func (n *Node) openRestartRecord(config Config) *restart.Record {
+	if n.identity.Role == "store" {
+		// Its replicas take their bounds from the commit registry at every start.
+		return &restart.Record{}
+	}
 	var record *restart.Record
 	var err error
 	if config.RuntimeFS != nil {
@@ -60,7 +64,7 @@ func (n *Node) OpenLog(kind restart.LogKind, path string) (*raftlog.Log, error) 
 				isLost, incarnation = n.RestartRecord.DetectLostWrites(kind, tail)
 			}
 			if isLost {
-				if err := n.recordLostWrites(path, lostWrites{Incarnation: incarnation, IsOnlyInRecord: !tail.IsTruncated && incarnation == 0}); err != nil {
+				if err := n.recordLostWrites(path, lostWrites{Incarnation: incarnation}); err != nil {
 					return err
 				}
 			}
@@ -77,7 +81,7 @@ func (n *Node) ResolveRestartClaim(witnessed ...uint64) error {
 	}
 	if cause := n.RestartRecord.CheckProof(); cause == nil {
 		n.Logger.Info("the data directory is current")
-	} else if len(n.ListLogs()) > 0 {
+	} else if len(n.ListLogs()) > 0 && n.identity.Role != "store" {
 		n.Logger.Info("the data directory may be an old copy, so its replicas first ask their peers", "cause", cause)
 	}
 	return nil

@@ -24,7 +24,7 @@ func TestNodeOnWrappedFileSystemKeepsRestartRecord(t *testing.T) {
 	}
 	var witnessed uint64
 	runNode := func() (proofError error) {
-		require.NoError(t, Run(t.Context(), config, "store", func(_ context.Context, n *Node) error {
+		require.NoError(t, Run(t.Context(), config, "coordinator", func(_ context.Context, n *Node) error {
 			defer n.Server.Stop()
 			require.NoError(t, n.ResolveRestartClaim(witnessed))
 			proofError = n.RestartRecord.CheckProof()

@@ -43,7 +43,6 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		},
 		OnLeaderStart:       func() { s.leaders.RequestStableUpdate() },
 		RequestHeartbeat:    func() { queue.Signal(s.heartbeatSignal) },
-		DeclareReplicaIfNew: s.declareReplicaIfNew,
 		MayBeLastCopy:       s.mayBeLastCopy,
 		CheckTransferTarget: s.checkTransferTarget,
 	})

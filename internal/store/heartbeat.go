@@ -32,9 +32,6 @@ const (
 	minReportedLoad = 100
 	// peakDelayDuration is how long a delay is reported, unless a longer one follows.
 	peakDelayDuration = time.Second
-	// registryCheckInterval bounds how long voters that have all resumed from VM snapshots serve
-	// while they reach the coordinators. Each check is one call for all shards of the store.
-	registryCheckInterval = 3 * heartbeatInterval
 )
 
 // heartbeater tells the coordinator what has changed on the store.
@@ -50,8 +47,6 @@ type heartbeater struct {
 	peakDelay     time.Duration
 	peakDelayTime time.Time
 	slow          slowState
-	// registryCheckTime is when the leaders were last checked against the commit registry.
-	registryCheckTime time.Time
 }
 
 func newHeartbeater(s *store) *heartbeater {
@@ -75,7 +70,7 @@ func (h *heartbeater) run() {
 			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
 		h.applySlowStores(response)
-		h.reconcileCommitRegistry(response)
+		h.refillCommitRegistry(response)
 		if response.FirstShard != nil {
 			h.replicas.CreateFirstReplica(response.FirstShard)
 		}
@@ -96,14 +91,11 @@ func (h *heartbeater) run() {
 	}
 }
 
-// reconcileCommitRegistry fills the registry of an unfinished rebuild, whose responses have no
-// timestamp limit, and otherwise checks the leaders against it.
-func (h *heartbeater) reconcileCommitRegistry(response *pb.HeartbeatResponse) {
+// refillCommitRegistry fills the registry of an unfinished rebuild, whose responses have no
+// timestamp limit.
+func (h *heartbeater) refillCommitRegistry(response *pb.HeartbeatResponse) {
 	if response.TimestampLimit == 0 {
 		h.host.RenewCommitRegistrations()
-	} else if time.Since(h.registryCheckTime) >= registryCheckInterval {
-		h.registryCheckTime = time.Now()
-		h.host.CheckLeadersAgainstRegistry()
 	}
 }
 

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,8 +34,7 @@ func (s *store) isSurvivingPeer(nodeID uint64) bool {
 }
 
 // refuseUnrecoverableLoss fails if the store has lost writes and is the last voter of a shard.
-// That replica's recovery would fail too, but only after the registration of an incarnation,
-// which makes the current directory look like an old copy.
+// The directory may lack that replica altogether, so no recovery would report it.
 func (s *store) refuseUnrecoverableLoss() error {
 	loss := s.node.CheckLostWrites()
 	if loss == nil || s.isAcceptingLoss() {
@@ -45,7 +43,7 @@ func (s *store) refuseUnrecoverableLoss() error {
 	shards, err := s.listVotedShards()
 	for _, shard := range shards {
 		if !slices.ContainsFunc(shard.Membership.Members, func(member *pb.Member) bool { return !member.IsLearner && s.isSurvivingPeer(member.NodeId) }) {
-			return cmp.Or(s.node.RestartRecord.RevertRun(), fmt.Errorf("shard %d may have committed entries that no other replica holds: %w", shard.Id, loss))
+			return fmt.Errorf("shard %d may have committed entries that no other replica holds: %w", shard.Id, loss)
 		}
 	}
 	return err
@@ -57,8 +55,7 @@ func (s *store) readAcceptedLoss() error {
 		return err
 	}
 	s.lossResolved = make(chan struct{})
-	// With the proof of an earlier run on this copy, its replicas would lead at once, and could not be salvaged.
-	return s.node.RestartRecord.DiscardProof(errors.New("a loss of writes was accepted"))
+	return nil
 }
 
 // isAcceptingLoss is true until the history after an accepted loss has started. Until then no

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -12,9 +13,9 @@ import (
 )
 
 // registerShards is a multiraft.MembershipSource that first registers the applied descriptors
-// of the shards. Like registerTerms, it repeats even a call that the coordinators refuse.
+// of the shards. Like callCommitRegistry, it repeats even a call that the coordinators refuse.
 func (s *store) registerShards(shardIDs []uint64) (map[uint64]*pb.Membership, error) {
-	if err := s.waitForAcceptedLoss(); err != nil {
+	if err := cmp.Or(s.waitForAcceptedLoss(), s.waitForLostCommits()); err != nil {
 		return nil, err
 	}
 	slices.Sort(shardIDs)

@@ -23,9 +23,11 @@ func (s *store) mayDropRows(r *replica.Replica) bool {
 	return s.node.CheckReadiness() == nil || r.HasSuccessors(s.checkSuccessors)
 }
 
-// mayBeLastCopy is replica.Config.MayBeLastCopy.
-func (s *store) mayBeLastCopy(r *replica.Replica) bool {
-	return s.node.CheckLostWrites() != nil && !s.mayDropRows(r)
+// mayBeLastCopy is replica.Config.MayBeLastCopy. An old copy of a store that has since left the shard has
+// no lost commits. It returns as a learner, which no quorum needs, so that waits for the check too.
+func (s *store) mayBeLastCopy(r *replica.Replica, replacement *pb.ShardDescriptor) bool {
+	isLearner := replacement.Membership.FindNode(s.node.GetID()).GetIsLearner()
+	return (isLearner || s.node.CheckLostWrites() != nil) && !s.mayDropRows(r)
 }
 
 // checkSuccessors has each shard with rows of stale commit an entry. The quorum of a shard of this
@@ -55,8 +57,7 @@ func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) b
 	results := make(chan bool, len(shard.Membership.Members))
 	for _, member := range shard.Membership.Members {
 		go func() {
-			response, _ := s.router.CallStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
-			results <- slices.ContainsFunc(response.GetDescription().GetReplicas(), func(described *pb.ReplicaDescription) bool {
+			results <- slices.ContainsFunc(s.describePeer(ctx, member.NodeId).GetReplicas(), func(described *pb.ReplicaDescription) bool {
 				return member.NodeId != s.node.GetID() && described.State.Shard.Id == shard.Id && described.State.Shard.Epoch >= shard.Epoch
 			})
 		}()
@@ -67,4 +68,14 @@ func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) b
 		}
 	}
 	return false
+}
+
+// describePeer lists the replicas of a store. It returns nil if that does not respond.
+func (s *store) describePeer(ctx context.Context, nodeID uint64) *pb.StoreDescription {
+	response, _ := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
+	// Another store may have taken the address.
+	if response.GetDescription().GetNodeId() != nodeID {
+		return nil
+	}
+	return response.Description
 }

@@ -22,7 +22,6 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/events"
@@ -80,6 +79,8 @@ type store struct {
 	lossResolved chan struct{}
 	// isSalvageNeeded is set while an accepted loss waits for recover-shards, and not for a store.
 	isSalvageNeeded atomic.Bool
+	// isLocatingLostCommits is set until locateLostCommits has found each on a peer.
+	isLocatingLostCommits atomic.Bool
 	// coordinatorPosition is that of the last pb.HeartbeatResponse that had one.
 	coordinatorPosition atomic.Pointer[pb.CoordinatorPosition]
 	// answeredHeartbeatCount is as in pb.StoreDescription.
@@ -125,14 +126,10 @@ func (s *store) run() (err error) {
 	if err := s.readAcceptedLoss(); err != nil {
 		return err
 	}
-	if err := s.registerIncarnation(); err != nil {
+	if err := s.checkDirectoryAgainstRegistry(); err != nil {
 		return err
 	}
-	if err := s.recordFirstNewShard(); err != nil {
-		return err
-	}
-	s.node.CommitRegistry = s.registerCommits
-	s.host = s.node.NewHost(s, s.registerTerms, s.registerShards)
+	s.host = s.node.NewHost(s, s.registerCommits, s.registerShards)
 	defer s.host.Close()
 
 	if err := s.replicas.Open(s.host); err != nil {
@@ -143,6 +140,7 @@ func (s *store) run() (err error) {
 		s.publishMetrics(heartbeats)
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.resolveAcceptedLoss)
+		s.tasks.Go(s.locateLostCommits)
 		s.tasks.Go(s.leaders.RunStableUpdates)
 		s.tasks.Go(func() { s.leaders.RunMaintenance(s.dispatcher.MaintainQueues, s.resharder.FinishPendingChanges) })
 		s.tasks.Go(storage.NewScheduler(s.engine, s.replicas.ListStoredShards).Run)
@@ -183,15 +181,4 @@ func (s *store) ResolveAddress(nodeID uint64) string {
 // IsLost implements multiraft.Owner.
 func (s *store) IsLost(nodeID uint64) bool {
 	return s.router.GetDirectory().Stores[nodeID].GetIsLost()
-}
-
-// registerTerms is a multiraft.TermRegistry, and so repeats even a call that the
-// coordinators refuse. If they go on refusing the store, its heartbeat stops it.
-func (s *store) registerTerms(terms map[uint64]uint64) (map[uint64]uint64, error) {
-	for {
-		response, err := routing.CallCoordinator(s.ctx, s.router, pb.CoordinatorClient.RegisterTerms, &pb.ShardTerms{Terms: terms})
-		if err == nil || rpc.Sleep(s.ctx, heartbeatInterval) != nil {
-			return response.GetTerms(), err
-		}
-	}
 }

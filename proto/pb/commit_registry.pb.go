@@ -136,10 +136,13 @@ type ShardCommit struct {
 	GrantedTerm uint64 `protobuf:"varint,2,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
 	Nonce       uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Those of the last registration by a leader.
-	Term          uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64    `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	Holders       []*Member `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
-	Checksum      uint64    `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Term     uint64    `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Index    uint64    `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	Holders  []*Member `protobuf:"bytes,6,rep,name=holders,proto3" json:"holders,omitempty"`
+	Checksum uint64    `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// No commit follows the position, and no candidate or leader has a term above granted_term.
+	// After an upgrade, a rebuild or an accepted loss, that is known only once a leader has registered.
+	IsComplete    bool `protobuf:"varint,8,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +224,13 @@ func (x *ShardCommit) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ShardCommit) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
 }
 
 type RegisterCommitsRequest struct {
@@ -478,7 +488,7 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\x12%\n" +
 	"\x0eprevious_index\x18\x06 \x01(\x04R\rpreviousIndex\x12*\n" +
 	"\aholders\x18\a \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xd3\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xf4\x01\n" +
 	"\vShardCommit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12!\n" +
 	"\fgranted_term\x18\x02 \x01(\x04R\vgrantedTerm\x12\x14\n" +
@@ -486,7 +496,9 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12*\n" +
 	"\aholders\x18\x06 \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
-	"\bchecksum\x18\a \x01(\x06R\bchecksum\"\xac\x01\n" +
+	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12\x1f\n" +
+	"\vis_complete\x18\b \x01(\bR\n" +
+	"isComplete\"\xac\x01\n" +
 	"\x16RegisterCommitsRequest\x12B\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1c.cutwater.CommitRegistrationR\rregistrations\x12$\n" +
 	"\x0eholder_node_id\x18\x02 \x01(\x06R\fholderNodeId\x12(\n" +

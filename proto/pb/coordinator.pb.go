@@ -2090,51 +2090,6 @@ func (x *FenceStoresResponse) GetTimestamp() uint64 {
 	return 0
 }
 
-type ShardTerms struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By shard ID. Zero only reads in a request, and is unknown in a response.
-	Terms         map[uint64]uint64 `protobuf:"bytes,1,rep,name=terms,proto3" json:"terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ShardTerms) Reset() {
-	*x = ShardTerms{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ShardTerms) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ShardTerms) ProtoMessage() {}
-
-func (x *ShardTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ShardTerms.ProtoReflect.Descriptor instead.
-func (*ShardTerms) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *ShardTerms) GetTerms() map[uint64]uint64 {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
 type RegisteredShards struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []*ShardDescriptor     `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -2144,7 +2099,7 @@ type RegisteredShards struct {
 
 func (x *RegisteredShards) Reset() {
 	*x = RegisteredShards{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2111,7 @@ func (x *RegisteredShards) String() string {
 func (*RegisteredShards) ProtoMessage() {}
 
 func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[26]
+	mi := &file_cutwater_coordinator_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2124,7 @@ func (x *RegisteredShards) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisteredShards.ProtoReflect.Descriptor instead.
 func (*RegisteredShards) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RegisteredShards) GetShards() []*ShardDescriptor {
@@ -2192,7 +2147,7 @@ type PeerMembership struct {
 
 func (x *PeerMembership) Reset() {
 	*x = PeerMembership{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2159,7 @@ func (x *PeerMembership) String() string {
 func (*PeerMembership) ProtoMessage() {}
 
 func (x *PeerMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[27]
+	mi := &file_cutwater_coordinator_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2172,7 @@ func (x *PeerMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerMembership.ProtoReflect.Descriptor instead.
 func (*PeerMembership) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PeerMembership) GetMembership() *Membership {
@@ -2256,7 +2211,7 @@ type IncarnationRequest struct {
 
 func (x *IncarnationRequest) Reset() {
 	*x = IncarnationRequest{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2223,7 @@ func (x *IncarnationRequest) String() string {
 func (*IncarnationRequest) ProtoMessage() {}
 
 func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[28]
+	mi := &file_cutwater_coordinator_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2236,7 @@ func (x *IncarnationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationRequest.ProtoReflect.Descriptor instead.
 func (*IncarnationRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IncarnationRequest) GetNodeId() uint64 {
@@ -2322,7 +2277,7 @@ type IncarnationResponse struct {
 
 func (x *IncarnationResponse) Reset() {
 	*x = IncarnationResponse{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2334,7 +2289,7 @@ func (x *IncarnationResponse) String() string {
 func (*IncarnationResponse) ProtoMessage() {}
 
 func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[29]
+	mi := &file_cutwater_coordinator_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2347,7 +2302,7 @@ func (x *IncarnationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IncarnationResponse.ProtoReflect.Descriptor instead.
 func (*IncarnationResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IncarnationResponse) GetIncarnation() uint64 {
@@ -2368,7 +2323,7 @@ type PeerIncarnations struct {
 
 func (x *PeerIncarnations) Reset() {
 	*x = PeerIncarnations{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2380,7 +2335,7 @@ func (x *PeerIncarnations) String() string {
 func (*PeerIncarnations) ProtoMessage() {}
 
 func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[30]
+	mi := &file_cutwater_coordinator_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2393,7 +2348,7 @@ func (x *PeerIncarnations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerIncarnations.ProtoReflect.Descriptor instead.
 func (*PeerIncarnations) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PeerIncarnations) GetIncarnations() map[uint64]uint64 {
@@ -2419,7 +2374,7 @@ type RecoveryWait struct {
 
 func (x *RecoveryWait) Reset() {
 	*x = RecoveryWait{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2386,7 @@ func (x *RecoveryWait) String() string {
 func (*RecoveryWait) ProtoMessage() {}
 
 func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[31]
+	mi := &file_cutwater_coordinator_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2399,7 @@ func (x *RecoveryWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryWait.ProtoReflect.Descriptor instead.
 func (*RecoveryWait) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoveryWait) GetWaitingNode() string {
@@ -2497,7 +2452,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2464,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[32]
+	mi := &file_cutwater_coordinator_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2477,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ClusterStatus) GetCoordinators() []*CoordinatorStatus {
@@ -2616,7 +2571,7 @@ type WorkerStatus struct {
 
 func (x *WorkerStatus) Reset() {
 	*x = WorkerStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2628,7 +2583,7 @@ func (x *WorkerStatus) String() string {
 func (*WorkerStatus) ProtoMessage() {}
 
 func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[33]
+	mi := &file_cutwater_coordinator_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2641,7 +2596,7 @@ func (x *WorkerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerStatus.ProtoReflect.Descriptor instead.
 func (*WorkerStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WorkerStatus) GetName() string {
@@ -2700,7 +2655,7 @@ type CoordinatorStatus struct {
 
 func (x *CoordinatorStatus) Reset() {
 	*x = CoordinatorStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2667,7 @@ func (x *CoordinatorStatus) String() string {
 func (*CoordinatorStatus) ProtoMessage() {}
 
 func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[34]
+	mi := &file_cutwater_coordinator_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2680,7 @@ func (x *CoordinatorStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorStatus.ProtoReflect.Descriptor instead.
 func (*CoordinatorStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CoordinatorStatus) GetNodeId() uint64 {
@@ -2779,7 +2734,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2746,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[35]
+	mi := &file_cutwater_coordinator_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2759,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StoreStatus) GetStore() *StoreRecord {
@@ -2866,7 +2821,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2878,7 +2833,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[36]
+	mi := &file_cutwater_coordinator_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2891,7 +2846,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardStatus) GetReport() *ShardReport {
@@ -2923,14 +2878,10 @@ type CoordinatorState struct {
 	Directory        *Directory         `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	FirstShard       *ShardDescriptor   `protobuf:"bytes,8,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
 	Shards           []*ShardDescriptor `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
-	// By shard ID, the greatest term in which a replica has asked for votes.
-	ShardTerms map[uint64]uint64 `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// By shard ID.
 	ShardCommits map[uint64]*ShardCommit `protobuf:"bytes,210,rep,name=shard_commits,json=shardCommits,proto3" json:"shard_commits,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Unset in a cluster's first group.
 	Rebuild *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	// By node ID, the greatest incarnation that a store has registered.
-	StoreIncarnations map[uint64]uint64 `protobuf:"bytes,90,rep,name=store_incarnations,json=storeIncarnations,proto3" json:"store_incarnations,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// As in History.
 	HistoryStartTimestamp uint64 `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	// The timestamp of the last restore that has imported every chunk.
@@ -2953,7 +2904,7 @@ type CoordinatorState struct {
 
 func (x *CoordinatorState) Reset() {
 	*x = CoordinatorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +2916,7 @@ func (x *CoordinatorState) String() string {
 func (*CoordinatorState) ProtoMessage() {}
 
 func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[37]
+	mi := &file_cutwater_coordinator_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +2929,7 @@ func (x *CoordinatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorState.ProtoReflect.Descriptor instead.
 func (*CoordinatorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CoordinatorState) GetAppliedTerm() uint64 {
@@ -3051,13 +3002,6 @@ func (x *CoordinatorState) GetShards() []*ShardDescriptor {
 	return nil
 }
 
-func (x *CoordinatorState) GetShardTerms() map[uint64]uint64 {
-	if x != nil {
-		return x.ShardTerms
-	}
-	return nil
-}
-
 func (x *CoordinatorState) GetShardCommits() map[uint64]*ShardCommit {
 	if x != nil {
 		return x.ShardCommits
@@ -3068,13 +3012,6 @@ func (x *CoordinatorState) GetShardCommits() map[uint64]*ShardCommit {
 func (x *CoordinatorState) GetRebuild() *Rebuild {
 	if x != nil {
 		return x.Rebuild
-	}
-	return nil
-}
-
-func (x *CoordinatorState) GetStoreIncarnations() map[uint64]uint64 {
-	if x != nil {
-		return x.StoreIncarnations
 	}
 	return nil
 }
@@ -3154,7 +3091,7 @@ type CollectorState struct {
 
 func (x *CollectorState) Reset() {
 	*x = CollectorState{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3103,7 @@ func (x *CollectorState) String() string {
 func (*CollectorState) ProtoMessage() {}
 
 func (x *CollectorState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[38]
+	mi := &file_cutwater_coordinator_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3116,7 @@ func (x *CollectorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState.ProtoReflect.Descriptor instead.
 func (*CollectorState) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CollectorState) GetElapsedNs() int64 {
@@ -3234,7 +3171,7 @@ type Rebuild struct {
 
 func (x *Rebuild) Reset() {
 	*x = Rebuild{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[39]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3183,7 @@ func (x *Rebuild) String() string {
 func (*Rebuild) ProtoMessage() {}
 
 func (x *Rebuild) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[39]
+	mi := &file_cutwater_coordinator_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3196,7 @@ func (x *Rebuild) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebuild.ProtoReflect.Descriptor instead.
 func (*Rebuild) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Rebuild) GetClusterId() uint64 {
@@ -3292,19 +3229,20 @@ func (x *Rebuild) GetReplacedGeneration() uint64 {
 
 // CoordinatorCommand is an entry of the coordinator's Raft log.
 type CoordinatorCommand struct {
-	state                    protoimpl.MessageState  `protogen:"open.v1"`
-	TimestampCeiling         uint64                  `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
-	AllocatesShardId         bool                    `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
-	Stores                   []*StoreRecord          `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	FirstShard               *ShardDescriptor        `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
-	Shards                   []*ShardDescriptor      `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
-	ShardTerms               map[uint64]uint64       `protobuf:"bytes,40,rep,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Commits                  *RegisterCommitsRequest `protobuf:"bytes,210,opt,name=commits,proto3" json:"commits,omitempty"`
-	Rebuild                  *Rebuild                `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
-	StoreIncarnation         *IncarnationRequest     `protobuf:"bytes,90,opt,name=store_incarnation,json=storeIncarnation,proto3" json:"store_incarnation,omitempty"`
-	TimestampLimit           uint64                  `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	HistoryStartTimestamp    uint64                  `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	ImportedRestoreTimestamp uint64                  `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
+	state            protoimpl.MessageState  `protogen:"open.v1"`
+	TimestampCeiling uint64                  `protobuf:"varint,1,opt,name=timestamp_ceiling,json=timestampCeiling,proto3" json:"timestamp_ceiling,omitempty"`
+	AllocatesShardId bool                    `protobuf:"varint,2,opt,name=allocates_shard_id,json=allocatesShardId,proto3" json:"allocates_shard_id,omitempty"`
+	Stores           []*StoreRecord          `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	FirstShard       *ShardDescriptor        `protobuf:"bytes,4,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	Shards           []*ShardDescriptor      `protobuf:"bytes,5,rep,name=shards,proto3" json:"shards,omitempty"`
+	Commits          *RegisterCommitsRequest `protobuf:"bytes,210,opt,name=commits,proto3" json:"commits,omitempty"`
+	// Sets ShardCommit.is_complete for the positions in commits, and for the allocated shard ID.
+	// Unset in entries from before protocol version 6, whose leaders registered only some commits.
+	CompletesShardCommits    bool     `protobuf:"varint,211,opt,name=completes_shard_commits,json=completesShardCommits,proto3" json:"completes_shard_commits,omitempty"`
+	Rebuild                  *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
+	TimestampLimit           uint64   `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	HistoryStartTimestamp    uint64   `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
+	ImportedRestoreTimestamp uint64   `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	// Is appended to CoordinatorState.timelines.
 	NewTimeline *Timeline `protobuf:"bytes,243,opt,name=new_timeline,json=newTimeline,proto3" json:"new_timeline,omitempty"`
 	// The request of RaiseCheckpoints.
@@ -3322,7 +3260,7 @@ type CoordinatorCommand struct {
 
 func (x *CoordinatorCommand) Reset() {
 	*x = CoordinatorCommand{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[40]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3334,7 +3272,7 @@ func (x *CoordinatorCommand) String() string {
 func (*CoordinatorCommand) ProtoMessage() {}
 
 func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[40]
+	mi := &file_cutwater_coordinator_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3347,7 +3285,7 @@ func (x *CoordinatorCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorCommand.ProtoReflect.Descriptor instead.
 func (*CoordinatorCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CoordinatorCommand) GetTimestampCeiling() uint64 {
@@ -3385,13 +3323,6 @@ func (x *CoordinatorCommand) GetShards() []*ShardDescriptor {
 	return nil
 }
 
-func (x *CoordinatorCommand) GetShardTerms() map[uint64]uint64 {
-	if x != nil {
-		return x.ShardTerms
-	}
-	return nil
-}
-
 func (x *CoordinatorCommand) GetCommits() *RegisterCommitsRequest {
 	if x != nil {
 		return x.Commits
@@ -3399,16 +3330,16 @@ func (x *CoordinatorCommand) GetCommits() *RegisterCommitsRequest {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetCompletesShardCommits() bool {
+	if x != nil {
+		return x.CompletesShardCommits
+	}
+	return false
+}
+
 func (x *CoordinatorCommand) GetRebuild() *Rebuild {
 	if x != nil {
 		return x.Rebuild
-	}
-	return nil
-}
-
-func (x *CoordinatorCommand) GetStoreIncarnation() *IncarnationRequest {
-	if x != nil {
-		return x.StoreIncarnation
 	}
 	return nil
 }
@@ -3494,7 +3425,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[49]
+	mi := &file_cutwater_coordinator_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3437,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[49]
+	mi := &file_cutwater_coordinator_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3450,7 @@ func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectorState_Sample.ProtoReflect.Descriptor instead.
 func (*CollectorState_Sample) Descriptor() ([]byte, []int) {
-	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{38, 0}
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *CollectorState_Sample) GetElapsedNs() int64 {
@@ -3733,14 +3664,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12FenceStoresRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\"3\n" +
 	"\x13FenceStoresResponse\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"}\n" +
-	"\n" +
-	"ShardTerms\x125\n" +
-	"\x05terms\x18\x01 \x03(\v2\x1f.cutwater.ShardTerms.TermsEntryR\x05terms\x1a8\n" +
-	"\n" +
-	"TermsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"E\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"E\n" +
 	"\x10RegisteredShards\x121\n" +
 	"\x06shards\x18\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\"\x88\x01\n" +
 	"\x0ePeerMembership\x124\n" +
@@ -3813,7 +3737,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc6\v\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x9e\t\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -3827,12 +3751,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\a \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12:\n" +
 	"\vfirst_shard\x18\b \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x121\n" +
-	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12K\n" +
-	"\vshard_terms\x18( \x03(\v2*.cutwater.CoordinatorState.ShardTermsEntryR\n" +
-	"shardTerms\x12R\n" +
+	"\x06shards\x18\t \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12R\n" +
 	"\rshard_commits\x18\xd2\x01 \x03(\v2,.cutwater.CoordinatorState.ShardCommitsEntryR\fshardCommits\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12`\n" +
-	"\x12store_incarnations\x18Z \x03(\v21.cutwater.CoordinatorState.StoreIncarnationsEntryR\x11storeIncarnations\x126\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x121\n" +
 	"\ttimelines\x18\xf3\x01 \x03(\v2\x12.cutwater.TimelineR\ttimelines\x12;\n" +
@@ -3840,16 +3761,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12last_term_commands\x18\x8e\x02 \x03(\v2\x15.cutwater.TermCommandR\x10lastTermCommands\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
-	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
-	"\x0fShardTermsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aV\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01\x1aD\n" +
-	"\x16StoreIncarnationsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x06\b\xf2\x01\x10\xf3\x01\"\x8b\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\x8b\x02\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -3870,19 +3785,17 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xec\b\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xd8\a\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12:\n" +
 	"\vfirst_shard\x18\x04 \x01(\v2\x19.cutwater.ShardDescriptorR\n" +
 	"firstShard\x121\n" +
-	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12M\n" +
-	"\vshard_terms\x18( \x03(\v2,.cutwater.CoordinatorCommand.ShardTermsEntryR\n" +
-	"shardTerms\x12;\n" +
-	"\acommits\x18\xd2\x01 \x01(\v2 .cutwater.RegisterCommitsRequestR\acommits\x12+\n" +
-	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12I\n" +
-	"\x11store_incarnation\x18Z \x01(\v2\x1c.cutwater.IncarnationRequestR\x10storeIncarnation\x12'\n" +
+	"\x06shards\x18\x05 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12;\n" +
+	"\acommits\x18\xd2\x01 \x01(\v2 .cutwater.RegisterCommitsRequestR\acommits\x127\n" +
+	"\x17completes_shard_commits\x18\xd3\x01 \x01(\bR\x15completesShardCommits\x12+\n" +
+	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x126\n" +
@@ -3892,10 +3805,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11legacy_checkpoint\x18\xf1\x01 \x01(\x04R\x10legacyCheckpoint\x12\x18\n" +
 	"\aterm_id\x18\x8e\x02 \x01(\x06R\x06termId\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
-	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1a=\n" +
-	"\x0fShardTermsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x06\b\xf2\x01\x10\xf3\x012\x9c\f\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollectorJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x012\x86\v\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -3910,13 +3820,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fStartHistory\x12\x1d.cutwater.StartHistoryRequest\x1a\x0f.cutwater.Empty\x12<\n" +
 	"\vRetireStore\x12\x1c.cutwater.RetireStoreRequest\x1a\x0f.cutwater.Empty\x12J\n" +
 	"\vFenceStores\x12\x1c.cutwater.FenceStoresRequest\x1a\x1d.cutwater.FenceStoresResponse\x128\n" +
-	"\tAdmitMove\x12\x1a.cutwater.AdmitMoveRequest\x1a\x0f.cutwater.Empty\x12;\n" +
-	"\rRegisterTerms\x12\x14.cutwater.ShardTerms\x1a\x14.cutwater.ShardTerms\x12V\n" +
+	"\tAdmitMove\x12\x1a.cutwater.AdmitMoveRequest\x1a\x0f.cutwater.Empty\x12V\n" +
 	"\x0fRegisterCommits\x12 .cutwater.RegisterCommitsRequest\x1a!.cutwater.RegisterCommitsResponse\x12H\n" +
 	"\x0eRegisterShards\x12\x1a.cutwater.RegisteredShards\x1a\x1a.cutwater.RegisteredShards\x12>\n" +
 	"\x11GetPeerMembership\x12\x0f.cutwater.Empty\x1a\x18.cutwater.PeerMembership\x124\n" +
-	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12W\n" +
-	"\x18RegisterStoreIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x12V\n" +
+	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12V\n" +
 	"\x17RegisterPeerIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x125\n" +
 	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
@@ -3933,7 +3841,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -3961,181 +3869,167 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*AdmitMoveRequest)(nil),              // 23: cutwater.AdmitMoveRequest
 	(*FenceStoresRequest)(nil),            // 24: cutwater.FenceStoresRequest
 	(*FenceStoresResponse)(nil),           // 25: cutwater.FenceStoresResponse
-	(*ShardTerms)(nil),                    // 26: cutwater.ShardTerms
-	(*RegisteredShards)(nil),              // 27: cutwater.RegisteredShards
-	(*PeerMembership)(nil),                // 28: cutwater.PeerMembership
-	(*IncarnationRequest)(nil),            // 29: cutwater.IncarnationRequest
-	(*IncarnationResponse)(nil),           // 30: cutwater.IncarnationResponse
-	(*PeerIncarnations)(nil),              // 31: cutwater.PeerIncarnations
-	(*RecoveryWait)(nil),                  // 32: cutwater.RecoveryWait
-	(*ClusterStatus)(nil),                 // 33: cutwater.ClusterStatus
-	(*WorkerStatus)(nil),                  // 34: cutwater.WorkerStatus
-	(*CoordinatorStatus)(nil),             // 35: cutwater.CoordinatorStatus
-	(*StoreStatus)(nil),                   // 36: cutwater.StoreStatus
-	(*ShardStatus)(nil),                   // 37: cutwater.ShardStatus
-	(*CoordinatorState)(nil),              // 38: cutwater.CoordinatorState
-	(*CollectorState)(nil),                // 39: cutwater.CollectorState
-	(*Rebuild)(nil),                       // 40: cutwater.Rebuild
-	(*CoordinatorCommand)(nil),            // 41: cutwater.CoordinatorCommand
-	nil,                                   // 42: cutwater.HeartbeatRequest.EventsEntry
-	nil,                                   // 43: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 44: cutwater.ShardTerms.TermsEntry
-	nil,                                   // 45: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 46: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 47: cutwater.CoordinatorState.ShardTermsEntry
-	nil,                                   // 48: cutwater.CoordinatorState.ShardCommitsEntry
-	nil,                                   // 49: cutwater.CoordinatorState.StoreIncarnationsEntry
-	(*CollectorState_Sample)(nil),         // 50: cutwater.CollectorState.Sample
-	nil,                                   // 51: cutwater.CoordinatorCommand.ShardTermsEntry
-	(*CoordinatorGroup)(nil),              // 52: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 53: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 54: cutwater.ShardLocation
-	(*History)(nil),                       // 55: cutwater.History
-	(*ShardDescriptor)(nil),               // 56: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 57: cutwater.Membership
-	(*LinkFault)(nil),                     // 58: cutwater.LinkFault
-	(*Timeline)(nil),                      // 59: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 60: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 61: cutwater.TermCommand
-	(*RegisterCommitsRequest)(nil),        // 62: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 63: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 64: cutwater.TimestampRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 65: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 66: cutwater.LinkReport
-	(*TimestampResponse)(nil),             // 67: cutwater.TimestampResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 68: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 69: cutwater.RegisterCommitsResponse
+	(*RegisteredShards)(nil),              // 26: cutwater.RegisteredShards
+	(*PeerMembership)(nil),                // 27: cutwater.PeerMembership
+	(*IncarnationRequest)(nil),            // 28: cutwater.IncarnationRequest
+	(*IncarnationResponse)(nil),           // 29: cutwater.IncarnationResponse
+	(*PeerIncarnations)(nil),              // 30: cutwater.PeerIncarnations
+	(*RecoveryWait)(nil),                  // 31: cutwater.RecoveryWait
+	(*ClusterStatus)(nil),                 // 32: cutwater.ClusterStatus
+	(*WorkerStatus)(nil),                  // 33: cutwater.WorkerStatus
+	(*CoordinatorStatus)(nil),             // 34: cutwater.CoordinatorStatus
+	(*StoreStatus)(nil),                   // 35: cutwater.StoreStatus
+	(*ShardStatus)(nil),                   // 36: cutwater.ShardStatus
+	(*CoordinatorState)(nil),              // 37: cutwater.CoordinatorState
+	(*CollectorState)(nil),                // 38: cutwater.CollectorState
+	(*Rebuild)(nil),                       // 39: cutwater.Rebuild
+	(*CoordinatorCommand)(nil),            // 40: cutwater.CoordinatorCommand
+	nil,                                   // 41: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 42: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 43: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 44: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 45: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 46: cutwater.CollectorState.Sample
+	(*CoordinatorGroup)(nil),              // 47: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 48: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 49: cutwater.ShardLocation
+	(*History)(nil),                       // 50: cutwater.History
+	(*ShardDescriptor)(nil),               // 51: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 52: cutwater.Membership
+	(*LinkFault)(nil),                     // 53: cutwater.LinkFault
+	(*Timeline)(nil),                      // 54: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 55: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 56: cutwater.TermCommand
+	(*RegisterCommitsRequest)(nil),        // 57: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 58: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 59: cutwater.TimestampRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 60: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 61: cutwater.LinkReport
+	(*TimestampResponse)(nil),             // 62: cutwater.TimestampResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 63: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 64: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
-	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	32,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	4,   // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	52,  // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	53,  // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	6,   // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	4,   // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	54,  // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	7,   // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	55,  // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	56,  // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,   // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	12,  // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	53,  // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,   // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	11,  // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	42,  // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	43,  // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,   // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	32,  // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	12,  // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,   // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	52,  // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	6,   // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	53,  // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,   // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	56,  // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	56,  // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13,  // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	52,  // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17,  // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,   // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	55,  // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	44,  // 34: cutwater.ShardTerms.terms:type_name -> cutwater.ShardTerms.TermsEntry
-	56,  // 35: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	57,  // 36: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	45,  // 37: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	35,  // 38: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	36,  // 39: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	37,  // 40: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	34,  // 41: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19,  // 42: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	58,  // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	55,  // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	57,  // 45: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	3,   // 46: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 47: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 48: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	46,  // 49: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 50: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 51: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 52: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	57,  // 53: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 54: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	56,  // 55: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 56: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	47,  // 57: cutwater.CoordinatorState.shard_terms:type_name -> cutwater.CoordinatorState.ShardTermsEntry
-	48,  // 58: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	40,  // 59: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	49,  // 60: cutwater.CoordinatorState.store_incarnations:type_name -> cutwater.CoordinatorState.StoreIncarnationsEntry
-	59,  // 61: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	60,  // 62: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	61,  // 63: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	56,  // 64: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	39,  // 65: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	50,  // 66: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,   // 67: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	56,  // 68: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 69: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	51,  // 70: cutwater.CoordinatorCommand.shard_terms:type_name -> cutwater.CoordinatorCommand.ShardTermsEntry
-	62,  // 71: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	40,  // 72: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	29,  // 73: cutwater.CoordinatorCommand.store_incarnation:type_name -> cutwater.IncarnationRequest
-	59,  // 74: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	59,  // 75: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	60,  // 76: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	56,  // 77: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	39,  // 78: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	63,  // 79: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,   // 80: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	64,  // 81: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 82: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 83: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	14,  // 84: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 85: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 86: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	20,  // 87: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	59,  // 88: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	65,  // 89: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 90: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 91: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 92: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 93: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	26,  // 94: cutwater.Coordinator.RegisterTerms:input_type -> cutwater.ShardTerms
-	62,  // 95: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	27,  // 96: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 97: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	66,  // 98: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	29,  // 99: cutwater.Coordinator.RegisterStoreIncarnation:input_type -> cutwater.IncarnationRequest
-	29,  // 100: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 101: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,   // 102: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	67,  // 103: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 104: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 105: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	15,  // 106: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 107: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 108: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,   // 109: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 110: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	68,  // 111: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 112: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 113: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 114: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 115: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	26,  // 116: cutwater.Coordinator.RegisterTerms:output_type -> cutwater.ShardTerms
-	69,  // 117: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	27,  // 118: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	28,  // 119: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 120: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	30,  // 121: cutwater.Coordinator.RegisterStoreIncarnation:output_type -> cutwater.IncarnationResponse
-	30,  // 122: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	33,  // 123: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	102, // [102:124] is the sub-list for method output_type
-	80,  // [80:102] is the sub-list for method input_type
-	80,  // [80:80] is the sub-list for extension type_name
-	80,  // [80:80] is the sub-list for extension extendee
-	0,   // [0:80] is the sub-list for field type_name
+	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
+	31, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
+	47, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	48, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,  // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	4,  // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	49, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	7,  // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	50, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	51, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,  // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	12, // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
+	48, // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,  // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11, // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	41, // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	42, // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,  // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	31, // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12, // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,  // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	47, // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	6,  // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	48, // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,  // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	51, // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	51, // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13, // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	47, // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17, // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,  // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,  // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	50, // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	51, // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	52, // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	43, // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34, // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35, // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36, // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33, // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19, // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	53, // 42: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	50, // 43: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	52, // 44: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	3,  // 45: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 46: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 47: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	44, // 48: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12, // 49: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 50: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11, // 51: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	52, // 52: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,  // 53: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	51, // 54: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	51, // 55: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	45, // 56: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39, // 57: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	54, // 58: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	55, // 59: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	56, // 60: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	51, // 61: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 62: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	46, // 63: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	4,  // 64: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	51, // 65: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	51, // 66: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	57, // 67: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39, // 68: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	54, // 69: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	54, // 70: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	55, // 71: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	51, // 72: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 73: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	58, // 74: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	1,  // 75: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	59, // 76: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,  // 77: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 78: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	14, // 79: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16, // 80: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19, // 81: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	20, // 82: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	54, // 83: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	60, // 84: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21, // 85: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22, // 86: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24, // 87: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23, // 88: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	57, // 89: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26, // 90: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 91: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	61, // 92: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28, // 93: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 94: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 95: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	62, // 96: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,  // 97: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10, // 98: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	15, // 99: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18, // 100: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 101: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	1,  // 102: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 103: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	63, // 104: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,  // 105: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 106: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25, // 107: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 108: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	64, // 109: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26, // 110: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27, // 111: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 112: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29, // 113: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32, // 114: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	95, // [95:115] is the sub-list for method output_type
+	75, // [75:95] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -4155,7 +4049,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,28 +19,26 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Coordinator_Identify_FullMethodName                 = "/cutwater.Coordinator/Identify"
-	Coordinator_AllocateTimestamps_FullMethodName       = "/cutwater.Coordinator/AllocateTimestamps"
-	Coordinator_LocateShards_FullMethodName             = "/cutwater.Coordinator/LocateShards"
-	Coordinator_AllocateShardID_FullMethodName          = "/cutwater.Coordinator/AllocateShardID"
-	Coordinator_Heartbeat_FullMethodName                = "/cutwater.Coordinator/Heartbeat"
-	Coordinator_AssignStores_FullMethodName             = "/cutwater.Coordinator/AssignStores"
-	Coordinator_PinSnapshot_FullMethodName              = "/cutwater.Coordinator/PinSnapshot"
-	Coordinator_AdvanceOracle_FullMethodName            = "/cutwater.Coordinator/AdvanceOracle"
-	Coordinator_RaiseCheckpoints_FullMethodName         = "/cutwater.Coordinator/RaiseCheckpoints"
-	Coordinator_CheckLegacyCheckpoint_FullMethodName    = "/cutwater.Coordinator/CheckLegacyCheckpoint"
-	Coordinator_StartHistory_FullMethodName             = "/cutwater.Coordinator/StartHistory"
-	Coordinator_RetireStore_FullMethodName              = "/cutwater.Coordinator/RetireStore"
-	Coordinator_FenceStores_FullMethodName              = "/cutwater.Coordinator/FenceStores"
-	Coordinator_AdmitMove_FullMethodName                = "/cutwater.Coordinator/AdmitMove"
-	Coordinator_RegisterTerms_FullMethodName            = "/cutwater.Coordinator/RegisterTerms"
-	Coordinator_RegisterCommits_FullMethodName          = "/cutwater.Coordinator/RegisterCommits"
-	Coordinator_RegisterShards_FullMethodName           = "/cutwater.Coordinator/RegisterShards"
-	Coordinator_GetPeerMembership_FullMethodName        = "/cutwater.Coordinator/GetPeerMembership"
-	Coordinator_ReportLinks_FullMethodName              = "/cutwater.Coordinator/ReportLinks"
-	Coordinator_RegisterStoreIncarnation_FullMethodName = "/cutwater.Coordinator/RegisterStoreIncarnation"
-	Coordinator_RegisterPeerIncarnation_FullMethodName  = "/cutwater.Coordinator/RegisterPeerIncarnation"
-	Coordinator_GetStatus_FullMethodName                = "/cutwater.Coordinator/GetStatus"
+	Coordinator_Identify_FullMethodName                = "/cutwater.Coordinator/Identify"
+	Coordinator_AllocateTimestamps_FullMethodName      = "/cutwater.Coordinator/AllocateTimestamps"
+	Coordinator_LocateShards_FullMethodName            = "/cutwater.Coordinator/LocateShards"
+	Coordinator_AllocateShardID_FullMethodName         = "/cutwater.Coordinator/AllocateShardID"
+	Coordinator_Heartbeat_FullMethodName               = "/cutwater.Coordinator/Heartbeat"
+	Coordinator_AssignStores_FullMethodName            = "/cutwater.Coordinator/AssignStores"
+	Coordinator_PinSnapshot_FullMethodName             = "/cutwater.Coordinator/PinSnapshot"
+	Coordinator_AdvanceOracle_FullMethodName           = "/cutwater.Coordinator/AdvanceOracle"
+	Coordinator_RaiseCheckpoints_FullMethodName        = "/cutwater.Coordinator/RaiseCheckpoints"
+	Coordinator_CheckLegacyCheckpoint_FullMethodName   = "/cutwater.Coordinator/CheckLegacyCheckpoint"
+	Coordinator_StartHistory_FullMethodName            = "/cutwater.Coordinator/StartHistory"
+	Coordinator_RetireStore_FullMethodName             = "/cutwater.Coordinator/RetireStore"
+	Coordinator_FenceStores_FullMethodName             = "/cutwater.Coordinator/FenceStores"
+	Coordinator_AdmitMove_FullMethodName               = "/cutwater.Coordinator/AdmitMove"
+	Coordinator_RegisterCommits_FullMethodName         = "/cutwater.Coordinator/RegisterCommits"
+	Coordinator_RegisterShards_FullMethodName          = "/cutwater.Coordinator/RegisterShards"
+	Coordinator_GetPeerMembership_FullMethodName       = "/cutwater.Coordinator/GetPeerMembership"
+	Coordinator_ReportLinks_FullMethodName             = "/cutwater.Coordinator/ReportLinks"
+	Coordinator_RegisterPeerIncarnation_FullMethodName = "/cutwater.Coordinator/RegisterPeerIncarnation"
+	Coordinator_GetStatus_FullMethodName               = "/cutwater.Coordinator/GetStatus"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -70,9 +68,7 @@ type CoordinatorClient interface {
 	FenceStores(ctx context.Context, in *FenceStoresRequest, opts ...grpc.CallOption) (*FenceStoresResponse, error)
 	// A shard's leader calls it before it adds a learner. It fails for a draining store.
 	AdmitMove(ctx context.Context, in *AdmitMoveRequest, opts ...grpc.CallOption) (*Empty, error)
-	// Raises the registered terms of shards, and returns them.
-	RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error)
-	// Records candidates, and commits that only a quorum holds: see multiraft.CommitRegistry.
+	// Records candidates and commits: see multiraft.CommitRegistry.
 	RegisterCommits(ctx context.Context, in *RegisterCommitsRequest, opts ...grpc.CallOption) (*RegisterCommitsResponse, error)
 	// Records applied descriptors. Returns for each, in order, the newest that has held its first row.
 	RegisterShards(ctx context.Context, in *RegisteredShards, opts ...grpc.CallOption) (*RegisteredShards, error)
@@ -80,10 +76,8 @@ type CoordinatorClient interface {
 	GetPeerMembership(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*PeerMembership, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
 	ReportLinks(ctx context.Context, in *LinkReport, opts ...grpc.CallOption) (*Empty, error)
-	// Each raises the incarnation that is held for a node, and returns it: see
-	// internal/multiraft/restart. The group holds those of stores, and each
-	// coordinator those of its peers.
-	RegisterStoreIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error)
+	// Raises the incarnation that this coordinator holds for a peer, and returns it: see
+	// internal/multiraft/restart.
 	RegisterPeerIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
 }
@@ -239,16 +233,6 @@ func (c *coordinatorClient) AdmitMove(ctx context.Context, in *AdmitMoveRequest,
 	return out, nil
 }
 
-func (c *coordinatorClient) RegisterTerms(ctx context.Context, in *ShardTerms, opts ...grpc.CallOption) (*ShardTerms, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ShardTerms)
-	err := c.cc.Invoke(ctx, Coordinator_RegisterTerms_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *coordinatorClient) RegisterCommits(ctx context.Context, in *RegisterCommitsRequest, opts ...grpc.CallOption) (*RegisterCommitsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RegisterCommitsResponse)
@@ -283,16 +267,6 @@ func (c *coordinatorClient) ReportLinks(ctx context.Context, in *LinkReport, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Coordinator_ReportLinks_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *coordinatorClient) RegisterStoreIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(IncarnationResponse)
-	err := c.cc.Invoke(ctx, Coordinator_RegisterStoreIncarnation_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -346,9 +320,7 @@ type CoordinatorServer interface {
 	FenceStores(context.Context, *FenceStoresRequest) (*FenceStoresResponse, error)
 	// A shard's leader calls it before it adds a learner. It fails for a draining store.
 	AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error)
-	// Raises the registered terms of shards, and returns them.
-	RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error)
-	// Records candidates, and commits that only a quorum holds: see multiraft.CommitRegistry.
+	// Records candidates and commits: see multiraft.CommitRegistry.
 	RegisterCommits(context.Context, *RegisterCommitsRequest) (*RegisterCommitsResponse, error)
 	// Records applied descriptors. Returns for each, in order, the newest that has held its first row.
 	RegisterShards(context.Context, *RegisteredShards) (*RegisteredShards, error)
@@ -356,10 +328,8 @@ type CoordinatorServer interface {
 	GetPeerMembership(context.Context, *Empty) (*PeerMembership, error)
 	// A process repeats it while it has faults, which ClusterStatus then lists.
 	ReportLinks(context.Context, *LinkReport) (*Empty, error)
-	// Each raises the incarnation that is held for a node, and returns it: see
-	// internal/multiraft/restart. The group holds those of stores, and each
-	// coordinator those of its peers.
-	RegisterStoreIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error)
+	// Raises the incarnation that this coordinator holds for a peer, and returns it: see
+	// internal/multiraft/restart.
 	RegisterPeerIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
 	mustEmbedUnimplementedCoordinatorServer()
@@ -414,9 +384,6 @@ func (UnimplementedCoordinatorServer) FenceStores(context.Context, *FenceStoresR
 func (UnimplementedCoordinatorServer) AdmitMove(context.Context, *AdmitMoveRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdmitMove not implemented")
 }
-func (UnimplementedCoordinatorServer) RegisterTerms(context.Context, *ShardTerms) (*ShardTerms, error) {
-	return nil, status.Error(codes.Unimplemented, "method RegisterTerms not implemented")
-}
 func (UnimplementedCoordinatorServer) RegisterCommits(context.Context, *RegisterCommitsRequest) (*RegisterCommitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterCommits not implemented")
 }
@@ -428,9 +395,6 @@ func (UnimplementedCoordinatorServer) GetPeerMembership(context.Context, *Empty)
 }
 func (UnimplementedCoordinatorServer) ReportLinks(context.Context, *LinkReport) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReportLinks not implemented")
-}
-func (UnimplementedCoordinatorServer) RegisterStoreIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RegisterStoreIncarnation not implemented")
 }
 func (UnimplementedCoordinatorServer) RegisterPeerIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterPeerIncarnation not implemented")
@@ -700,24 +664,6 @@ func _Coordinator_AdmitMove_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Coordinator_RegisterTerms_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ShardTerms)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CoordinatorServer).RegisterTerms(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Coordinator_RegisterTerms_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).RegisterTerms(ctx, req.(*ShardTerms))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Coordinator_RegisterCommits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RegisterCommitsRequest)
 	if err := dec(in); err != nil {
@@ -786,24 +732,6 @@ func _Coordinator_ReportLinks_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).ReportLinks(ctx, req.(*LinkReport))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Coordinator_RegisterStoreIncarnation_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(IncarnationRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CoordinatorServer).RegisterStoreIncarnation(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Coordinator_RegisterStoreIncarnation_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CoordinatorServer).RegisterStoreIncarnation(ctx, req.(*IncarnationRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -904,10 +832,6 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Coordinator_AdmitMove_Handler,
 		},
 		{
-			MethodName: "RegisterTerms",
-			Handler:    _Coordinator_RegisterTerms_Handler,
-		},
-		{
 			MethodName: "RegisterCommits",
 			Handler:    _Coordinator_RegisterCommits_Handler,
 		},
@@ -922,10 +846,6 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReportLinks",
 			Handler:    _Coordinator_ReportLinks_Handler,
-		},
-		{
-			MethodName: "RegisterStoreIncarnation",
-			Handler:    _Coordinator_RegisterStoreIncarnation_Handler,
 		},
 		{
 			MethodName: "RegisterPeerIncarnation",

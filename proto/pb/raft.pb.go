@@ -956,8 +956,6 @@ type RecoveryReply struct {
 	// The last entry that the asking replica acknowledged, if the peer leads.
 	MatchTerm  uint64 `protobuf:"varint,8,opt,name=match_term,json=matchTerm,proto3" json:"match_term,omitempty"`
 	MatchIndex uint64 `protobuf:"varint,9,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	// The last term that the peer has led since it started, or zero.
-	WonTerm uint64 `protobuf:"varint,40,opt,name=won_term,json=wonTerm,proto3" json:"won_term,omitempty"`
 	// The peer's disk is known to lack synced writes, and its replica has not caught up.
 	HasLostWrites bool `protobuf:"varint,41,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	// The peer has applied a command after the entry of its membership, so it votes for no removed voter.
@@ -1058,13 +1056,6 @@ func (x *RecoveryReply) GetMatchTerm() uint64 {
 func (x *RecoveryReply) GetMatchIndex() uint64 {
 	if x != nil {
 		return x.MatchIndex
-	}
-	return 0
-}
-
-func (x *RecoveryReply) GetWonTerm() uint64 {
-	if x != nil {
-		return x.WonTerm
 	}
 	return 0
 }
@@ -1287,7 +1278,7 @@ type NodeIdentity struct {
 	ClusterId uint64 `protobuf:"fixed64,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// In a store, the generation of the newest coordinator group that it has followed.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
-	// In a store, the greatest incarnation that it has begun to register from this directory.
+	// Unused. The checksum in a store's directory of format version 6 covers it.
 	Incarnation uint64 `protobuf:"varint,131,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The CRC-32 of the binary encoding of the other fields. Unset before format version 5.
 	Checksum      *uint32 `protobuf:"fixed32,130,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
@@ -1458,7 +1449,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"A\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bmin_term\x18\xac\x02 \x01(\x04R\aminTerm\"\xe8\x03\n" +
+	"\bmin_term\x18\xac\x02 \x01(\x04R\aminTerm\"\xd3\x03\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\x12!\n" +
@@ -1473,11 +1464,10 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\n" +
 	"match_term\x18\b \x01(\x04R\tmatchTerm\x12\x1f\n" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
-	"matchIndex\x12\x19\n" +
-	"\bwon_term\x18( \x01(\x04R\awonTerm\x12&\n" +
+	"matchIndex\x12&\n" +
 	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\x12?\n" +
 	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\x127\n" +
-	"\x17last_membership_version\x18\xac\x02 \x01(\x04R\x15lastMembershipVersion\"\xf5\x02\n" +
+	"\x17last_membership_version\x18\xac\x02 \x01(\x04R\x15lastMembershipVersionJ\x04\b(\x10)\"\xf5\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +

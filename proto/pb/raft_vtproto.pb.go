@@ -330,7 +330,6 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.Membership = m.Membership.CloneVT()
 	r.MatchTerm = m.MatchTerm
 	r.MatchIndex = m.MatchIndex
-	r.WonTerm = m.WonTerm
 	r.HasLostWrites = m.HasLostWrites
 	r.HasCommandAfterMembership = m.HasCommandAfterMembership
 	r.LastMembershipVersion = m.LastMembershipVersion
@@ -879,9 +878,6 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.MatchIndex != that.MatchIndex {
-		return false
-	}
-	if this.WonTerm != that.WonTerm {
 		return false
 	}
 	if this.HasLostWrites != that.HasLostWrites {
@@ -1897,13 +1893,6 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.WonTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WonTerm))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0xc0
-	}
 	if m.MatchIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchIndex))
 		i--
@@ -2547,9 +2536,6 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	}
 	if m.MatchIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchIndex))
-	}
-	if m.WonTerm != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WonTerm))
 	}
 	if m.HasLostWrites {
 		n += 3
@@ -4809,25 +4795,6 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MatchIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WonTerm", wireType)
-			}
-			m.WonTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WonTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7609,25 +7576,6 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MatchIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 40:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WonTerm", wireType)
-			}
-			m.WonTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WonTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -2851,8 +2851,10 @@ type ReplicaDescription struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State *ShardState            `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The end of the replica's log.
-	LastTerm      uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,2,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The replica's stored term.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,6 +2906,13 @@ func (x *ReplicaDescription) GetLastTerm() uint64 {
 func (x *ReplicaDescription) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReplicaDescription) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -4505,12 +4514,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
 	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x128\n" +
 	"\x18answered_heartbeat_count\x18| \x01(\x04R\x16answeredHeartbeatCount\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"|\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\x90\x01\n" +
 	"\x12ReplicaDescription\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12\x1b\n" +
 	"\tlast_term\x18\x02 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x03 \x01(\x04R\tlastIndex\"\xbe\x02\n" +
+	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\xbe\x02\n" +
 	"\x0eSalvageRequest\x121\n" +
 	"\x06source\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x06source\x121\n" +
 	"\x06shards\x18\x02 \x03(\v2\x19.cutwater.ShardDescriptorR\x06shards\x12C\n" +

@@ -1,6 +1,7 @@
 package endtoend
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -73,19 +74,18 @@ func TestWaitAfterPowerFailureNamesMissingNodeAndCommand(t *testing.T) {
 		coordinator.stop(syscall.SIGKILL)
 		coordinator.start(strings.Fields(remedy)...)
 	}
-	remedy = "cutwater declare-lost store-3"
-	d.stores[0].requireReportedWait(remedy)
-	d.declareLost(d.stores[2])
 	waitUntilReady(running...)
 
-	// With a gateway that is ready, the wait is part of a whole status. Store 3 is no longer
-	// lost once it has returned.
-	d.stores[2].start()
-	waitUntilReady(d.stores[2])
-	d.waitForReplication()
-	for _, store := range d.stores {
+	// With a gateway that is ready, the wait is part of a whole status. Only store 1 keeps the crawl.
+	dataDirectory := d.stores[1].getDataDirectory()
+	d.stores[1].cutPower()
+	require.NoError(t, os.CopyFS(dataDirectory+".old", os.DirFS(dataDirectory)))
+	startProcesses(d.stores[1], d.workers[0])
+	d.ingestCrawl(quorumChangeCount)
+	for _, store := range d.stores[:2] {
 		store.cutPower()
 	}
+	require.NoError(t, errors.Join(os.RemoveAll(dataDirectory), os.Rename(dataDirectory+".old", dataDirectory)))
 	startProcesses(d.stores[1:]...)
 	d.stores[1].requireReportedWait("cutwater declare-lost store-1")
 	d.stores[0].start()

@@ -1,6 +1,6 @@
 /*
  * Three Raft replicas, of which one restarts once, on a copy of its disk from any earlier
- * time. It recovers by the rules of internal/multiraft/recovery.go and registry.go.
+ * time. It recovers from both peers, without a registry, as in internal/multiraft/recovery.
  *
  * A vote or an acknowledgement takes effect at its receiver in a later step, or never,
  * so it can be delayed across the restart.
@@ -20,12 +20,11 @@
 /* Two committed logs never diverge, and a later leader has every committed entry. */
 #define LOG_AGREEMENT 1
 
-byte term[REPLICA_COUNT], log[REPLICA_COUNT], won_term[REPLICA_COUNT];
+byte term[REPLICA_COUNT], log[REPLICA_COUNT];
 bool has_voted[REPLICA_COUNT], is_candidate[REPLICA_COUNT], has_second_vote[REPLICA_COUNT], is_leader[REPLICA_COUNT];
 /* The longest log that a follower has acknowledged to each leader. */
 byte acknowledged[REPLICA_COUNT];
 byte committed, committed_term;
-byte registered_term;
 
 mtype = { RUNNING, COPIED, RECOVERING, RECOVERED };
 mtype phase = RUNNING;
@@ -33,20 +32,20 @@ byte copied_term, copied_log;
 bool copied_vote;
 
 /* What the restarted replica has learned. replies has a bit for each peer. */
-byte replies, learned_term, learned_position, learned_won_term, learned_registered_term;
+byte replies, learned_term, learned_position;
 bool has_met_leader;
 
 #define IS_ACTIVE(r) (r != RESTARTED || phase != RECOVERING)
 #define IS_CAUGHT_UP(r) (r != RESTARTED || POSITION(log[r]) >= learned_position)
-#ifdef IGNORE_STANDING
+#ifdef IGNORE_BOUNDS
 #define ADMITS_VOTE(r, candidate) true
 #else
 #define ADMITS_VOTE(r, candidate) (r != RESTARTED || (term[candidate] > learned_term && POSITION(log[candidate]) >= learned_position))
 #endif
 #ifdef TRUST_ANY_LEADER
-#define HAS_LAST_WINNER has_met_leader
+#define HAS_ENOUGH_REPLIES (replies == 5 || has_met_leader)
 #else
-#define HAS_LAST_WINNER (learned_registered_term != 0 && learned_won_term >= learned_registered_term)
+#define HAS_ENOUGH_REPLIES (replies == 5)
 #endif
 
 inline raise(variable, value) {
@@ -74,19 +73,15 @@ inline follow_term(r, new_term) {
 		log[r] = (IS_PREFIX(log[p], log[r]) -> log[r] : log[p]); acknowledged[p] = log[p] } \
 	:: d_step { r == RESTARTED && phase == RECOVERING && (replies & (1 << (p))) == 0 -> \
 		replies = replies | (1 << (p)); has_met_leader = has_met_leader || is_leader[p]; \
-		raise(learned_term, term[p]); raise(learned_position, POSITION(log[p])); raise(learned_won_term, won_term[p]) }
+		raise(learned_term, term[p]); raise(learned_position, POSITION(log[p])) }
 
 active [REPLICA_COUNT] proctype replica() {
 	do
 	:: d_step { IS_ACTIVE(_pid) && IS_CAUGHT_UP(_pid) && term[_pid] < MAX_TERM ->
-		follow_term(_pid, term[_pid] + 1); has_voted[_pid] = true; is_candidate[_pid] = true;
-#ifndef REGISTER_AFTER_WIN
-		raise(registered_term, term[_pid])
-#endif
-	}
+		follow_term(_pid, term[_pid] + 1); has_voted[_pid] = true; is_candidate[_pid] = true }
 	:: d_step { is_candidate[_pid] && has_second_vote[_pid] ->
 		assert(term[_pid] < committed_term || IS_PREFIX(committed, log[_pid]));
-		step_down(_pid); is_leader[_pid] = true; won_term[_pid] = term[_pid]; raise(registered_term, term[_pid]) }
+		step_down(_pid); is_leader[_pid] = true }
 	:: d_step { is_leader[_pid] && LENGTH(log[_pid]) < MAX_LENGTH -> log[_pid] = log[_pid] * BASE + term[_pid] }
 	:: d_step { is_leader[_pid] && acknowledged[_pid] % BASE == term[_pid] && !IS_PREFIX(acknowledged[_pid], committed) ->
 		assert(IS_PREFIX(committed, acknowledged[_pid]));
@@ -102,10 +97,9 @@ active proctype restart() {
 	d_step {
 		term[RESTARTED] = copied_term; log[RESTARTED] = copied_log; has_voted[RESTARTED] = copied_vote;
 		copied_term = 0; copied_log = 0; copied_vote = false;
-		step_down(RESTARTED); won_term[RESTARTED] = 0; phase = RECOVERING
+		step_down(RESTARTED); phase = RECOVERING
 	};
-	learned_registered_term = registered_term;
-	d_step { replies == 5 || HAS_LAST_WINNER ->
+	d_step { HAS_ENOUGH_REPLIES ->
 		follow_term(RESTARTED, learned_term); phase = RECOVERED;
-		replies = 0; learned_won_term = 0; learned_registered_term = 0; has_met_leader = false }
+		replies = 0; has_met_leader = false }
 }

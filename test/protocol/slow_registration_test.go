@@ -23,7 +23,11 @@ func TestShardElectsLeaderWhileRegistrationOutlastsItsTimeout(t *testing.T) {
 		f := startFixture(t, clustertest.Options{StoreCount: 3}, grpc.WithChainUnaryInterceptor(func(
 			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 		) error {
-			if method == pb.Coordinator_RegisterTerms_FullMethodName && isDelayed.Load() {
+			commits, _ := request.(*pb.RegisterCommitsRequest)
+			isCandidacy := func(registration *pb.CommitRegistration) bool {
+				return registration.IsWrite() && registration.Index == 0
+			}
+			if slices.ContainsFunc(commits.GetRegistrations(), isCandidacy) && isDelayed.Load() {
 				_ = rpc.Sleep(ctx, 10*time.Second)
 			}
 			return invoke(ctx, method, request, response, connection, options...)

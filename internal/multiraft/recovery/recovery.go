@@ -4,7 +4,7 @@
 // replica once gave. So a replica passes through three states:
 //
 //	recovering  It ignores Raft. It asks a source outside its disk for the membership,
-//	            and its peers for their term and log position.
+//	            and the registry or its peers for a term and a log position.
 //	recovered   It knows the Bounds of what it may have forgotten. It follows a leader
 //	            and votes within those bounds, but does not campaign.
 //	caught up   Its own log has reached the bounds, and the rules of Raft suffice.
@@ -12,8 +12,8 @@
 // A replica whose bounds are known at its start skips the first state: see package restart.
 //
 // A Tracker has no I/O, goroutine or clock. Each input returns an Output that the caller
-// must carry out before it gives Raft another message. test/model/model_recovery.pml
-// checks the rules.
+// must carry out before it gives Raft another message. test/model/model_recovery.pml and
+// model_registry.pml check the rules.
 package recovery
 
 import (
@@ -57,8 +57,7 @@ type Config struct {
 	IsLost func(nodeID uint64) bool
 	// NewNonce returns a number that no run of the replica has used.
 	NewNonce func() uint64
-	// HasRegistry is set if every candidate of the group registers its term outside the
-	// group before it asks for a vote.
+	// HasRegistry is set if the group registers each candidate and each commit: see registry.go.
 	HasRegistry bool
 	// HasMembershipSource is set if each round needs a call of ReceiveMembership.
 	HasMembershipSource bool
@@ -77,7 +76,7 @@ type Output struct {
 	Queries map[uint64]uint64
 	// QueryTerm is their MinTerm.
 	QueryTerm uint64
-	// ReadsRegistry asks for one call of ReceiveRegisteredTerm, with a term that is read
+	// ReadsRegistry asks for one call of ReceiveRecord, with a record that is read
 	// after this output.
 	ReadsRegistry bool
 	// ReadsMembership asks for one call of ReceiveMembership, with a membership that is read
@@ -95,6 +94,8 @@ type Output struct {
 	// Failure is the error of Config.CheckLostWrites, if this disk and the lost ones were a
 	// quorum, or if every voter has lost writes. The replica has not recovered.
 	Failure error
+	// LostCommit, if not nil, has a position that no voter reaches, except for lost ones.
+	LostCommit *pb.ShardCommit
 }
 
 // Tracker is the recovery state of one run of one replica. It needs one caller at a time.
@@ -180,7 +181,7 @@ func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uin
 	r := t.round
 	// Replaying the log can reach a membership that no peer has applied.
 	r.adoptMembership(membership)
-	if r.tickCount++; t.IsRecovered() && r.tickCount <= t.config.RefreshTicks {
+	if r.tickCount++; r.tickCount <= r.delayTicks {
 		return Output{}
 	}
 	if t.advanceFence(); t.isRoundComplete() {
@@ -189,18 +190,13 @@ func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uin
 	// After a long rollback, every member that the disk knows of may be gone, and only
 	// those that make contact can report the present membership. Peers that have replied
 	// are asked again: they may since have removed a silent one.
-	output := Output{Nonce: r.nonce, Queries: maps.Collect(contacts), QueryTerm: r.fence.term}
+	output := Output{Nonce: r.nonce, Queries: maps.Collect(contacts), QueryTerm: r.fence.term, ReadsRegistry: r.tickCount == r.recordRefreshTick}
 	for _, member := range r.membership.Members {
 		output.Queries[member.ReplicaId] = member.NodeId
 	}
 	delete(output.Queries, t.config.ReplicaID)
-	// The registry is read only when a peer has won an election, and the others have not
-	// answered within a tick.
-	if t.config.HasRegistry && r.wonTerm != 0 && !r.hasReadRegistry {
-		r.hasReadRegistry, output.ReadsRegistry = true, true
-	}
-	if r.awaitsMembership && !r.hasReadMembership {
-		r.hasReadMembership, output.ReadsMembership = true, true
+	if !r.hasCalledSources {
+		r.hasCalledSources, output.ReadsMembership, output.ReadsRegistry = true, r.awaitsMembership, t.config.HasRegistry && !r.awaitsMembership
 	}
 	return output
 }
@@ -208,21 +204,34 @@ func (t *Tracker) Tick(membership *pb.Membership, contacts iter.Seq2[uint64, uin
 func (t *Tracker) startRound(membership *pb.Membership) {
 	t.round = &round{nonce: t.config.NewNonce(), replies: map[uint64]*pb.RecoveryReply{}, membership: membership, awaitsMembership: t.config.HasMembershipSource}
 	t.round.lostNodeIDs = t.round.listLostVoters(t.config.IsLost)
+	if t.IsRecovered() {
+		t.round.delayTicks = t.config.RefreshTicks
+	}
 }
 
 func (t *Tracker) isRoundComplete() bool {
 	if t.round.fence.phase == fenceComplete {
 		return true
 	}
+	if t.config.HasRegistry && t.round.record == nil {
+		return false
+	}
+	if t.round.record.GetIsComplete() {
+		return t.isRegistryRoundComplete()
+	}
 	return !t.round.awaitsMembership && !t.round.hasNewLoss(t.config.IsLost) && t.round.isComplete(t.config.ReplicaID, t.config.IsLost)
 }
 
 // ReceiveMembership answers Output.ReadsMembership. current is nil if the source knows none.
 func (t *Tracker) ReceiveMembership(nonce uint64, current *pb.Membership) Output {
-	return t.updateRound(nonce, func(r *round) {
-		r.awaitsMembership = false
+	readsRegistry := false
+	output := t.updateRound(nonce, func(r *round) {
+		r.awaitsMembership, readsRegistry = false, t.config.HasRegistry
 		r.adoptMembership(current)
 	})
+	// The source waits for a rebuild or an accepted loss, which change the record, so that is read second.
+	output.Nonce, output.ReadsRegistry = nonce, readsRegistry
+	return output
 }
 
 // ReceiveQuery notes that a peer runs. A recovering replica asks it at once, so that
@@ -239,22 +248,31 @@ func (t *Tracker) ReceiveQuery(replicaID, nodeID uint64) Output {
 
 // ReceiveReply takes the reply of a replica. Replies may be lost, repeated or reordered.
 func (t *Tracker) ReceiveReply(replicaID uint64, reply *pb.RecoveryReply) Output {
-	return t.updateRound(reply.Nonce, func(r *round) { r.addReply(replicaID, reply) })
+	output := t.updateRound(reply.Nonce, func(r *round) { r.addReply(replicaID, reply) })
+	if t.IsRecovered() {
+		t.detectForgottenAcknowledgement(reply, &output)
+	}
+	return output
 }
 
-// ReceiveRegisteredTerm answers Output.ReadsRegistry. A term of zero is unknown.
-func (t *Tracker) ReceiveRegisteredTerm(nonce, term uint64) Output {
-	return t.updateRound(nonce, func(r *round) { r.registeredTerm = term })
+// detectForgottenAcknowledgement adds to output the end of the term of reply, if its leader holds an
+// acknowledgement that the log lacks. Only a new term makes the leader forget that.
+func (t *Tracker) detectForgottenAcknowledgement(reply *pb.RecoveryReply, output *Output) {
+	if reply.MatchIndex != 0 && !t.config.Log.HasPosition(raftlog.Position{Term: reply.MatchTerm, Index: reply.MatchIndex}) {
+		output.MinTerm, output.ForgottenIndex = max(output.MinTerm, reply.Term+1), max(output.ForgottenIndex, reply.MatchIndex)
+	}
 }
 
-// ListMissingNodes returns the nodes whose silence has kept the replica recovering for
-// more than tickCount ticks. The ID zero stands for the source of the membership.
+// ListMissingNodes returns the nodes whose silence has, for more than tickCount ticks, kept the replica
+// recovering, or without a holder of the registered commit. The ID zero stands for the source of the
+// membership and the registry.
 func (t *Tracker) ListMissingNodes(tickCount int) []uint64 {
-	if t.IsRecovered() || t.round == nil || t.round.tickCount <= tickCount {
+	r := t.round
+	if r == nil || r.tickCount <= r.delayTicks+tickCount || (t.IsRecovered() && !r.record.GetIsComplete()) {
 		return nil
 	}
-	nodeIDs := t.round.listSilentNodes(t.config.ReplicaID, t.config.IsLost)
-	if len(nodeIDs) == 0 && t.round.awaitsMembership {
+	nodeIDs := r.listSilentNodes(t.config.ReplicaID, t.config.IsLost)
+	if len(nodeIDs) == 0 && (r.awaitsMembership || (t.config.HasRegistry && r.record == nil)) {
 		return []uint64{0}
 	}
 	return nodeIDs
@@ -273,29 +291,34 @@ func (t *Tracker) updateRound(nonce uint64, update func(*round)) Output {
 }
 
 func (t *Tracker) finishRound() Output {
+	if t.round.record.GetIsComplete() {
+		return t.finishRegistryRound()
+	}
 	if t.config.CheckLostWrites != nil && !t.IsRecovered() &&
 		(t.round.hasQuorumOfLostVoters(t.config.ReplicaID, t.config.IsLost) || !t.round.hasIntactPeer(t.config.ReplicaID)) {
 		if err := t.config.CheckLostWrites(); err != nil {
 			return Output{Failure: err}
 		}
 	}
-	replies, bounds := t.round.replies, t.round.getBounds()
+	bounds := t.round.getBounds().includeRecord(t.round.record)
 	if !t.config.HasRegistry && t.round.mayElectRemovedVoter(t.config.ReplicaID) {
 		bounds.Term++
 	}
-	t.round = nil
 	if t.IsRecovered() {
-		t.bounds = &Bounds{Term: t.bounds.Term, Position: bounds.Position, LastIndex: t.bounds.LastIndex}
-		return Output{Bounds: t.bounds}
+		lostCommit := t.findLostCommit()
+		t.round, t.bounds = nil, &Bounds{Term: t.bounds.Term, Position: bounds.Position, LastIndex: t.bounds.LastIndex}
+		return Output{Bounds: t.bounds, LostCommit: lostCommit}
 	}
+	return t.finishRecovery(bounds)
+}
+
+// finishRecovery ends the round, and leaves the state recovering.
+func (t *Tracker) finishRecovery(bounds Bounds) Output {
 	bounds.LastIndex = max(bounds.LastIndex, t.config.Log.GetLastPosition().Index)
-	t.bounds = &bounds
-	output := Output{Bounds: t.bounds, HasRecovered: true, MinTerm: bounds.Term}
-	for _, reply := range replies {
-		if reply.MatchIndex != 0 && !t.config.Log.HasPosition(raftlog.Position{Term: reply.MatchTerm, Index: reply.MatchIndex}) {
-			// Only a new term makes the leader forget the acknowledgement.
-			output.MinTerm, output.ForgottenIndex = max(output.MinTerm, reply.Term+1), max(output.ForgottenIndex, reply.MatchIndex)
-		}
+	output := Output{Bounds: &bounds, HasRecovered: true, MinTerm: bounds.Term}
+	for _, reply := range t.round.replies {
+		t.detectForgottenAcknowledgement(reply, &output)
 	}
+	t.round, t.bounds = nil, &bounds
 	return output
 }

@@ -31,7 +31,7 @@ func newTranscript(t *testing.T, last raftlog.Position, bounds *Bounds) *transcr
 	t.Parallel()
 	s := &transcript{t: t, last: last}
 	s.Tracker = NewTracker(Config{
-		ReplicaID: 1, Bounds: bounds, Log: s, HasRegistry: true, RefreshTicks: 2,
+		ReplicaID: 1, Bounds: bounds, Log: s, RefreshTicks: 2,
 		IsLost:   func(nodeID uint64) bool { return nodeID == s.lostNodeID },
 		NewNonce: func() uint64 { s.nonce += 100; return s.nonce },
 	})
@@ -64,6 +64,9 @@ func (s *transcript) requireOutput(output Output, expected string) {
 	if output.ForgottenIndex != 0 {
 		parts = append(parts, fmt.Sprint("forgot index ", output.ForgottenIndex))
 	}
+	if output.LostCommit != nil {
+		parts = append(parts, fmt.Sprint("lost index ", output.LostCommit.Index))
+	}
 	require.Equal(s.t, expected, cmp.Or(strings.Join(parts, "; "), "nothing"))
 }
 
@@ -77,11 +80,6 @@ func (s *transcript) receiveReply(replicaID uint64, reply *pb.RecoveryReply, exp
 	s.t.Helper()
 	reply.Nonce = cmp.Or(reply.Nonce, s.nonce)
 	s.requireOutput(s.ReceiveReply(replicaID, reply), expected)
-}
-
-func (s *transcript) receiveRegisteredTerm(term uint64, expected string) {
-	s.t.Helper()
-	s.requireOutput(s.ReceiveRegisteredTerm(s.nonce, term), expected)
 }
 
 func (s *transcript) receiveMessage(messageType raftpb.MessageType, message *pb.RaftMessage, expected string) {
@@ -123,6 +121,7 @@ func TestReplicaRecoversFromAllVotersAndThenCatchesUp(t *testing.T) {
 
 func TestRecoveredReplicaVotesOnlyInLaterTermForNewestLog(t *testing.T) {
 	s := newTranscript(t, newPosition(1, 1), &Bounds{Term: 5, Position: newPosition(4, 10)})
+	s.config.HasRegistry = true
 	for _, vote := range []raftpb.MessageType{raftpb.MsgPreVote, raftpb.MsgVote} {
 		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 4, Index: 10}, "admitted")
 		s.receiveMessage(vote, &pb.RaftMessage{Term: 6, LogTerm: 5, Index: 2}, "admitted")
@@ -137,6 +136,7 @@ func TestRecoveredReplicaVotesOnlyInLaterTermForNewestLog(t *testing.T) {
 // They drop its pre-votes for term 5, so it never reaches a term in which they may vote.
 func TestPreVoteIsAnsweredInTermOfForgottenVote(t *testing.T) {
 	s := newTranscript(t, newPosition(4, 9), &Bounds{Term: 5, Position: newPosition(4, 10)})
+	s.config.HasRegistry = true
 	s.receiveMessage(raftpb.MsgPreVote, &pb.RaftMessage{Term: 5, LogTerm: 4, Index: 10}, "admitted")
 }
 
@@ -160,27 +160,6 @@ func TestRecoveryIgnoresRepliesToEarlierRun(t *testing.T) {
 	s.receiveReply(3, &pb.RecoveryReply{Nonce: 1, Term: 4, LastTerm: 2, LastIndex: 9}, "nothing")
 	s.receiveReply(2, &pb.RecoveryReply{Term: 4, LastTerm: 2, LastIndex: 20}, "nothing")
 	s.receiveReply(3, &pb.RecoveryReply{Term: 5, LastTerm: 2, LastIndex: 30}, "recovered in term 5; bounds term=5 position=2/30 last=30")
-}
-
-func TestWinnerOfLastRegisteredTermIsEnough(t *testing.T) {
-	s := newTranscript(t, newPosition(3, 7), nil)
-	s.advanceTick("query [2 3]")
-	s.receiveReply(2, &pb.RecoveryReply{Term: 3, WonTerm: 3, LastTerm: 3, LastIndex: 9, MatchTerm: 3, MatchIndex: 8}, "nothing")
-	s.receiveReply(2, &pb.RecoveryReply{Term: 2, LastTerm: 2, LastIndex: 4}, "nothing") // It was sent before the win.
-	s.advanceTick("query [2 3]; read registry")
-	s.advanceTick("query [2 3]")
-	s.receiveRegisteredTerm(3, "recovered in term 4; bounds term=3 position=3/9 last=9; forgot index 8")
-}
-
-func TestDeposedWinnerIsEnoughOnlyOnceThirdIsLost(t *testing.T) {
-	s := newTranscript(t, newPosition(3, 11), nil)
-	s.advanceTick("query [2 3]")
-	s.receiveReply(2, &pb.RecoveryReply{Term: 3, WonTerm: 3, LastTerm: 3, LastIndex: 9}, "nothing")
-	s.advanceTick("query [2 3]; read registry")
-	s.receiveRegisteredTerm(4, "nothing")
-	s.advanceTick("query [2 3]")
-	s.lostNodeID = 3
-	s.advanceTick("recovered in term 3; bounds term=3 position=3/9 last=11")
 }
 
 func TestReplicaLearnsPresentMembershipFromContact(t *testing.T) {

@@ -25,7 +25,6 @@ func TestRecoveryWithoutRegistrySkipsTermWhileRemovedVoterMayWin(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTranscript(t, newPosition(0, 0), nil)
-			s.config.HasRegistry = false
 			s.advanceTick("query [2 3]")
 			s.receiveReply(2, &pb.RecoveryReply{Term: 5, Membership: c.first, HasCommandAfterMembership: true}, "nothing")
 			s.receiveReply(3, &pb.RecoveryReply{Term: 4, Membership: c.second, HasCommandAfterMembership: c.hasCommand}, c.expected)
@@ -35,6 +34,5 @@ func TestRecoveryWithoutRegistrySkipsTermWhileRemovedVoterMayWin(t *testing.T) {
 
 func TestPreVoteWithoutRegistryRaisesTermToThatOfItsSender(t *testing.T) {
 	s := newTranscript(t, newPosition(1, 1), &Bounds{})
-	s.config.HasRegistry = false
 	s.receiveMessage(raftpb.MsgPreVote, &pb.RaftMessage{Term: 9, LogTerm: 1, Index: 1}, "admitted in term 8")
 }

@@ -11,26 +11,25 @@ import (
 type round struct {
 	nonce     uint64
 	tickCount int
-	fence     fence
+	// delayTicks pass before the first query.
+	delayTicks int
+	fence      fence
 	// replies has the last of each replica.
 	replies map[uint64]*pb.RecoveryReply
 	// membership is the newest that any replica or the source has reported.
-	membership                          *pb.Membership
-	awaitsMembership, hasReadMembership bool
+	membership                         *pb.Membership
+	awaitsMembership, hasCalledSources bool
 	// lostNodeIDs has the voters that were lost before the first query.
 	lostNodeIDs []uint64
 	// querierIDs has the replicas whose own queries have arrived.
 	querierIDs []uint64
-	// wonTerm is the greatest of the replies'. registeredTerm is zero until it is known.
-	wonTerm, registeredTerm uint64
-	hasReadRegistry         bool
+	// record is nil until the registry has answered.
+	record            *pb.ShardCommit
+	recordRefreshTick int
 }
 
 func (r *round) addReply(replicaID uint64, reply *pb.RecoveryReply) {
-	// A delayed reply must not replace the one that showed the win.
-	if reply.WonTerm >= r.replies[replicaID].GetWonTerm() {
-		r.replies[replicaID], r.wonTerm = reply, max(r.wonTerm, reply.WonTerm)
-	}
+	r.replies[replicaID] = reply
 	r.adoptMembership(reply.Membership)
 }
 
@@ -72,7 +71,7 @@ func (r *round) hasNewLoss(isLost func(nodeID uint64) bool) bool {
 // hasQuorumOfLostVoters reports whether self and the lost voters may alone have committed an entry.
 func (r *round) hasQuorumOfLostVoters(self uint64, isLost func(nodeID uint64) bool) bool {
 	lostNodeIDs := r.listLostVoters(isLost)
-	return !r.membership.FindReplica(self).IsLearner && !r.hasLastWinner() && r.membership.HasMajorityOfAnySet(func(member *pb.Member) bool {
+	return !r.membership.FindReplica(self).IsLearner && r.membership.HasMajorityOfAnySet(func(member *pb.Member) bool {
 		return member.ReplicaId == self || slices.Contains(lostNodeIDs, member.NodeId)
 	})
 }
@@ -85,12 +84,9 @@ func (r *round) hasIntactPeer(self uint64) bool {
 	})
 }
 
-func (r *round) hasLastWinner() bool { return r.registeredTerm != 0 && r.wonTerm >= r.registeredTerm }
-
 // isComplete reports whether the replies cover every quorum that self was in. That holds
 // if every other voter has answered or is lost, given that only a minority of disks are
-// rolled back or lost. The winner of the last registered term covers them alone: no
-// replica has voted in a later term, and it has every committed entry.
+// rolled back or lost.
 //
 // A majority of recovered peers does not: a silent leader or candidate may hold an
 // acknowledgement or a vote of self, and complete its quorum later. It is enough for a
@@ -105,16 +101,16 @@ func (r *round) isComplete(self uint64, isLost func(nodeID uint64) bool) bool {
 	own := r.membership.FindReplica(self)
 	hasAllVoters := r.membership.HasMemberQuorum(isPresent) && len(r.listSilentNodes(self, isLost)) == 0
 	isCoveredLearner := own.GetIsLearner() && r.membership.GetVoterSetSize()%2 == 1 && r.membership.HasMemberQuorum(isRecovered)
-	return own != nil && (hasAllVoters || r.hasLastWinner() || isCoveredLearner)
+	return own != nil && (hasAllVoters || isCoveredLearner)
 }
 
-// getBounds returns the greatest values in the replies. The position is that of a voter or of the
-// last winner. Another replica may have entries that no candidate has, and no quorum had.
+// getBounds returns the greatest values in the replies. The position is that of a voter.
+// Another replica may have entries that no candidate has, and no quorum had.
 func (r *round) getBounds() (bounds Bounds) {
 	for replicaID, reply := range r.replies {
 		bounds.Term, bounds.LastIndex = max(bounds.Term, reply.Term), max(bounds.LastIndex, reply.LastIndex)
 		member := r.membership.FindReplica(replicaID)
-		isCounted := (member != nil && !member.IsLearner) || (r.hasLastWinner() && reply.WonTerm == r.wonTerm)
+		isCounted := member != nil && !member.IsLearner
 		if last := (raftlog.Position{Term: reply.LastTerm, Index: reply.LastIndex}); isCounted && last.IsAtLeast(bounds.Position) {
 			bounds.Position = last
 		}

@@ -1,4 +1,4 @@
-// Package restart lets a node prove that its data directory is the one on which it last
+// Package restart lets a coordinator prove that its data directory is the one on which it last
 // ran, so that its replicas need not wait for their peers as package recovery describes.
 //
 // The proof is a Record in memory that outlives the process but not the boot, and which no
@@ -7,7 +7,7 @@
 //   - the tail of each log in the directory, written after each fsync and before anything
 //     that depends on the fsync is sent, and the last old copy of that log that was opened;
 //   - the recovery.Bounds of each replica that has recovered;
-//   - an incarnation, which a node replaces at every start without a proof, and a store at every start.
+//   - an incarnation, which a node replaces at every start without a proof.
 //
 // A process inherits the bounds if each log continues its recorded tail, and witnesses
 // hold the recorded incarnation as the node's last. The first condition excludes an older
@@ -62,12 +62,6 @@ type Record struct {
 	mutex       sync.Mutex
 	file        slotFile
 	incarnation uint64
-	// nextIncarnation, unless zero, is one that an interrupted Renew may have registered.
-	nextIncarnation uint64
-	// incarnationFloor is below every incarnation that this run chooses.
-	incarnationFloor uint64
-	// openedSlots has the tails and the incarnation as Open has read them.
-	openedSlots [firstReplicaSlot]slot
 	// isClaimPending is set while the replicas are those of an earlier process, and the
 	// proof has neither failed nor been completed.
 	isClaimPending, isProven bool
@@ -103,12 +97,11 @@ func Open(fs vfs.FS, directory string, logger *slog.Logger) (*Record, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the restart record in %s: %w", directory, err), r.Close())
 	}
-	copy(r.openedSlots[:], slots)
 	for kind, s := range slots[:logKindCount] {
 		r.uncheckedTails[kind] = raftlog.Tail{Salt: s[0], Length: s[1], NextSalt: s[2]}
 		r.oldCopies[kind] = oldCopy{salt: s[3], length: s[4], incarnation: s[5]}
 	}
-	r.incarnation, r.nextIncarnation = slots[incarnationSlot][0], slots[incarnationSlot][1]
+	r.incarnation = slots[incarnationSlot][0]
 	r.isClaimPending = r.incarnation != 0
 	for index := firstReplicaSlot; index < len(slots); index++ {
 		if s := slots[index]; s == (slot{}) {
@@ -170,26 +163,6 @@ func (r *Record) DetectLostWrites(kind LogKind, tail raftlog.Tail) (isLost bool,
 	}
 }
 
-// RevertRun restores the tails and the incarnation of the previous run, so that the next start is
-// checked against those. This run must have registered nothing, and must write no log afterwards.
-func (r *Record) RevertRun() error {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for index, s := range r.openedSlots {
-		if err := r.file.writeSlot(index, s); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// SetIncarnationFloor makes Register and Renew choose an incarnation above floor.
-func (r *Record) SetIncarnationFloor(floor uint64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.incarnationFloor = floor
-}
-
 // IsClaimPending reports whether the result of ResolveClaim depends on the witnesses.
 func (r *Record) IsClaimPending() bool {
 	r.mutex.Lock()
@@ -220,10 +193,10 @@ func (r *Record) ResolveClaim(witnessed ...uint64) error {
 		return nil
 	case r.uncheckedTails != [logKindCount]raftlog.Tail{}:
 		return r.rejectClaim(errors.New("a recorded log was not opened"))
-	case last != r.incarnation && (last != r.nextIncarnation || last == 0):
+	case last != r.incarnation:
 		return r.rejectClaim(fmt.Errorf("the node last ran on this machine as incarnation %d, but the coordinators know incarnation %d", r.incarnation, last))
 	}
-	r.incarnation, r.isClaimPending, r.isProven = last, false, true
+	r.isClaimPending, r.isProven = false, true
 	return nil
 }
 
@@ -282,38 +255,13 @@ func (r *Record) Register(witness Witness) error {
 	}
 }
 
-// Renew replaces the incarnation of a proven run at its only witness, so that a copy of the
-// record from before this run proves nothing. An interruption keeps the proof.
-func (r *Record) Renew(witness Witness) error {
-	r.mutex.Lock()
-	// The registration of an interrupted call may still arrive, so its incarnation is repeated.
-	if r.nextIncarnation <= r.incarnation {
-		r.nextIncarnation = chooseIncarnation(max(r.incarnation, r.incarnationFloor))
-	}
-	next, err := r.nextIncarnation, r.file.writeSlot(incarnationSlot, slot{r.incarnation, r.nextIncarnation})
-	r.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	witnessed, err := witness(next)
-	if err != nil {
-		return err
-	} else if witnessed != next {
-		return fmt.Errorf("another run of this node has registered incarnation %d", witnessed)
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.incarnation = next
-	return r.file.writeSlot(incarnationSlot, slot{next})
-}
-
 func (r *Record) getIncarnationAbove(floor uint64) (incarnation uint64, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isClaimPending {
 		return 0, errors.New("the claim of the restart record is not resolved")
 	}
-	if floor = max(floor, r.incarnationFloor); r.incarnation <= floor {
+	if r.incarnation <= floor {
 		err = r.replaceIncarnation(floor)
 	}
 	return r.incarnation, err
@@ -344,24 +292,6 @@ func (r *Record) PutBounds(id raftlog.ID, bounds recovery.Bounds) error {
 	}
 	r.replicas[id] = replica{stored.slotIndex, bounds}
 	return r.file.writeSlot(stored.slotIndex, slot{id.Group, id.Replica, bounds.Term, bounds.Position.Term, bounds.Position.Index, bounds.LastIndex})
-}
-
-// firstNewGroupID names no replica. Its slot holds the result of GetFirstNewGroup, which is
-// so inherited and discarded together with the bounds.
-var firstNewGroupID = raftlog.ID{Group: math.MaxUint64}
-
-// GetFirstNewGroup returns what PutFirstNewGroup has stored for this directory, or zero.
-func (r *Record) GetFirstNewGroup() (groupID uint64) {
-	if bounds := r.GetBounds(firstNewGroupID); bounds != nil {
-		return bounds.LastIndex
-	}
-	return 0
-}
-
-// PutFirstNewGroup stores that no group from groupID on existed when the node last started
-// without a proof. The directory then knows every replica of them that has run on the node.
-func (r *Record) PutFirstNewGroup(groupID uint64) error {
-	return r.PutBounds(firstNewGroupID, recovery.Bounds{LastIndex: groupID})
 }
 
 // DeleteBounds must precede any change by which a replica's log forgets a promise.

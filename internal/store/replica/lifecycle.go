@@ -190,11 +190,6 @@ func (s *Set) removeLogs(ids ...raftlog.ID) error {
 // or isAllowed, which runs under the lifecycle lock, rejects. The tombstone is
 // zero for a replica that should be rebuilt from a snapshot.
 func (s *Set) DestroyReplica(r *Replica, tombstone uint64, removal *pb.Membership, isAllowed func() bool) {
-	s.destroyReplicaAndLog(r, tombstone, removal, isAllowed, s.host.RemoveLog)
-}
-
-// destroyReplicaAndLog is DestroyReplica with the function that removes the log.
-func (s *Set) destroyReplicaAndLog(r *Replica, tombstone uint64, removal *pb.Membership, isAllowed func() bool, removeLog func(raftlog.ID) error) {
 	_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error {
 		if s.FindShardReplica(r.GetShard()) != r || (isAllowed != nil && !isAllowed()) {
 			return nil
@@ -204,7 +199,7 @@ func (s *Set) destroyReplicaAndLog(r *Replica, tombstone uint64, removal *pb.Mem
 		if err := s.Engine.Catalog.Commit(new(storage.CatalogEdit).RemoveReplica(r.ID.Group, s.recordTombstone(r.ID.Group, tombstone, removal))); err != nil {
 			return err
 		}
-		return removeLog(r.ID)
+		return s.host.RemoveLog(r.ID)
 	}))
 }
 

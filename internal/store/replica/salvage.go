@@ -141,7 +141,7 @@ func (s *Set) DescribeReplicas() (descriptions []*pb.ReplicaDescription, err err
 	err = s.WithLifecycle(s.ctx.Done(), func() error {
 		for _, r := range s.ListReplicas() {
 			last := r.Group.GetLastPosition()
-			descriptions = append(descriptions, &pb.ReplicaDescription{State: r.GetState(), LastTerm: last.Term, LastIndex: last.Index})
+			descriptions = append(descriptions, &pb.ReplicaDescription{State: r.GetState(), LastTerm: last.Term, LastIndex: last.Index, Term: r.Group.GetStoredTerm()})
 		}
 		return nil
 	})

@@ -34,10 +34,8 @@ type Config struct {
 	// RequestHeartbeat is called when the coordinator's view of a led shard is out of date.
 	RequestHeartbeat func()
 
-	// DeclareReplicaIfNew runs under the lifecycle lock, before a snapshot creates a replica.
-	DeclareReplicaIfNew func(*pb.ShardDescriptor) error
 	// MayBeLastCopy reports whether a snapshot must not drop rows of a stale replica.
-	MayBeLastCopy func(*Replica) bool
+	MayBeLastCopy func(stale *Replica, replacement *pb.ShardDescriptor) bool
 	// CheckTransferTarget implements multiraft.GroupConfig.CheckTransferTarget for r.
 	CheckTransferTarget func(ctx context.Context, r *Replica, nodeID, commitIndex uint64) error
 }

@@ -66,7 +66,7 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 		if !isOlderCopy && (!IsMergedAway(r.GetShard(), shard) || (mergeTarget != nil && !slices.Contains(replaced, mergeTarget))) {
 			return nil, fmt.Errorf("snapshot of shard %d overlaps replica %d of shard %d", shard.Id, r.ID.Replica, r.ID.Group)
 		}
-		if bytes.Compare(r.GetShard().End, shard.End) > 0 && s.MayBeLastCopy(r) {
+		if bytes.Compare(r.GetShard().End, shard.End) > 0 && s.MayBeLastCopy(r, shard) {
 			return nil, fmt.Errorf("snapshot of shard %d lacks rows of which replica %d of shard %d may be the last copy", shard.Id, r.ID.Replica, r.ID.Group)
 		}
 	}
@@ -75,10 +75,10 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 
 // FreeSpaceForSnapshot deletes the replica that the snapshot would replace, if the disk
 // holds only one of the two. The sender's log no longer reaches that replica, so a majority
-// has committed more than it has. The restart record keeps the bounds of its promises.
+// has committed more than it has. The commit registry has the bounds of its promises.
 func (s *Set) FreeSpaceForSnapshot(shard *pb.ShardDescriptor, lackingBytes int64) {
 	if r := s.FindShardReplica(shard); r != nil && lackingBytes > 0 && lackingBytes <= r.Storage.Tree.GetStatus().DiskBytes {
-		s.destroyReplicaAndLog(r, 0, nil, func() bool { return s.findMergeTarget(r) == nil && !r.isSalvageSource.Load() }, s.host.DiscardLog)
+		s.DestroyReplica(r, 0, nil, func() bool { return s.findMergeTarget(r) == nil && !r.isSalvageSource.Load() })
 	}
 }
 
@@ -90,9 +90,6 @@ func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, checkpoint *pb
 		if s.host.HasPosition(id, multiraft.GetAppliedPosition(checkpoint.State)) {
 			return s.startReplica(id.Group, false)
 		}
-	}
-	if err := s.DeclareReplicaIfNew(checkpoint.State.Shard); err != nil {
-		return err
 	}
 	edit := &storage.CatalogEdit{}
 	var removedLogs []raftlog.ID

@@ -36,6 +36,8 @@ func TestShardElectsLeaderAfterSnapshotWithoutSpaceWhileStoreIsDown(t *testing.T
 		f.WaitForMessages("the leader offers a snapshot", 1, func(m fixture.Message) bool { return m.OffersSnapshot(fixture.FirstShardID) })
 		time.Sleep(5 * time.Second)
 		leader.Stop()
+		// Nothing in the store's memory may be needed to recreate the replica.
+		fixture.RestartWithDisk(lagging, lagging.Disk)
 		lagging.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
 		leader.Start()
 		errorWhileStopped := f.ReadWithTimeout(fixture.LeftRow, 30*time.Second)

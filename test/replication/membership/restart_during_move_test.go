@@ -22,20 +22,13 @@ func removeReplica(f *fixture.Fixture, node *clustertest.Node) {
 // removed. It never asks those two again, so it waits for the removed one for ever.
 func TestRecoveringReplicaLearnsThatSilentPeerWasRemoved(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
+		f := fixture.Start(t, clustertest.Options{}, fixture.ReportIncompleteRecords())
 		leader, removed, restarted := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
 		f.TransferLeader(fixture.LeftRow, leader)
 		f.AddVoter(f.AddStore())
 		f.SetCell(fixture.LeftRow, "value")
 		restarted.Stop()
 		f.AddFilter(func(m fixture.Message) bool { return m.InvolvesNode(removed.Name) && m.InvolvesNode(restarted.Name) })
-		// The replica must not recover from the winner of the last election alone.
-		f.AddFilter(func(m fixture.Message) bool {
-			if reply := m.Raft.GetRecoveryReply(); reply != nil {
-				reply.WonTerm = 0
-			}
-			return false
-		})
 		leaderReplies := f.CountMessages(func(m fixture.Message) bool {
 			return m.From == leader.Name && m.Raft.GetRecoveryReply().GetIsRecovered()
 		})
@@ -56,7 +49,7 @@ func TestRecoveringReplicaLearnsThatSilentPeerWasRemoved(t *testing.T) {
 // removed replica for ever.
 func TestRecoveringReplicaUsesMembershipThatItReplayed(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
+		f := fixture.Start(t, clustertest.Options{}, fixture.ReportIncompleteRecords())
 		leader, removed, lagging, added := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2], f.AddStore()
 		f.TransferLeader(fixture.LeftRow, leader)
 		f.GetStoreID(added)

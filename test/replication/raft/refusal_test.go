@@ -25,7 +25,7 @@ func TestStoreRepeatsCallThatCoordinatorRefused(t *testing.T) {
 	refusal := status.Error(codes.Unavailable, "handshake failed: incompatible connection: the peer requires TLS")
 	_, isRefusal := rpc.GetRefusal(refusal)
 	require.True(t, isRefusal)
-	for _, refusedMethod := range []string{"RegisterTerms", "AllocateTimestamps"} {
+	for _, refusedMethod := range []string{"RegisterCommits", "RegisterShards", "AllocateTimestamps"} {
 		t.Run(refusedMethod, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				// Start returns once the first shard has a leader and a stable timestamp.

@@ -58,7 +58,7 @@ func TestSoleReplicaOnCopyAfterRebuildIsRefused(t *testing.T) {
 // elect a leader, which replaces the entry of the third.
 func TestStoreThatResumesBeforeRebuildElectsNoLeaderThatLacksCommits(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{}, fixture.SkipHeldCommitCheck())
+		f := fixture.Start(t, clustertest.Options{}, fixture.SkipStoreRecovery())
 		intact, resumed := f.StoreNodes[0], f.StoreNodes[1]
 		f.TransferLeader(fixture.LeftRow, intact)
 		f.Workload.VerifyReplicas()

@@ -23,7 +23,7 @@ func TestRestoredFormerMembersElectNoLeader(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := fixture.Start(t, clustertest.Options{}, fixture.SkipHeldCommitCheck())
+				f := fixture.Start(t, clustertest.Options{}, fixture.SkipStoreRecovery())
 				f.SplitShard(fixture.BoundaryRow)
 				former, leader := f.StoreNodes[:2], f.StoreNodes[2]
 				for _, row := range []string{fixture.LeftRow, fixture.RightRow} {

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -191,8 +192,13 @@ func TestStoresThatAllLostWritesServeOnlyInNewHistory(t *testing.T) {
 			fixture.RestartWithDisk(store, disks[index])
 		}
 		requireSomeStoreRefused(f)
+		record := registerCommit(f, &pb.CommitRegistration{ShardId: fixture.FirstShardID})
 		for _, store := range f.StoreNodes {
-			acceptLoss(f, store)
+			if record.FindHolder(f.GetStoreID(store)) != nil {
+				acceptLoss(f, store)
+			} else {
+				store.Start()
+			}
 		}
 		require.Equal(t, "kept", f.GetCell(fixture.LeftRow))
 		require.Greater(t, f.GetHistoryStart(), historyStart)

@@ -2,7 +2,6 @@ package rollback
 
 import (
 	"bytes"
-	"context"
 	"testing"
 	"testing/synctest"
 
@@ -11,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -197,18 +195,14 @@ func TestRebootedStoreOnCopyOfItsLastRunExcusesNoLostStore(t *testing.T) {
 // a virtual machine with its memory.
 func TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits(t *testing.T) {
 	t.Parallel()
-	// A resumed process does not ask the coordinators what it has acknowledged.
 	for name, isResumed := range map[string]bool{"restarted": false, "resumed": true} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
-				f := fixture.Start(t, clustertest.Options{}, grpc.WithChainUnaryInterceptor(func(
-					ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-				) error {
-					if commits, _ := request.(*pb.RegisterCommitsRequest); isResumed && commits.GetHolderNodeId() != 0 {
-						return nil
-					}
-					return invoke(ctx, method, request, response, connection, options...)
-				}))
+				var dialOptions []grpc.DialOption
+				if isResumed {
+					dialOptions = append(dialOptions, fixture.SkipStoreRecovery())
+				}
+				f := fixture.Start(t, clustertest.Options{}, dialOptions...)
 				leader, restored := f.StoreNodes[0], f.StoreNodes[1]
 				f.TransferLeader(fixture.LeftRow, leader)
 				f.Workload.VerifyReplicas()

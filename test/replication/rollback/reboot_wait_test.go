@@ -37,6 +37,10 @@ func TestMajorityWithRebootedNodeServesWhileLeaderIsDown(t *testing.T) {
 				err := f.ReadWithTimeout(fixture.LeftRow, 30*time.Second)
 				leader.Start()
 				require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
+				if name == "store" {
+					require.NoError(t, err)
+					return
+				}
 				knownbug.ExpectFailure(t, "rebooted-node-waits-for-missing-peer", func(t require.TestingT) { require.NoError(t, err) })
 			})
 		})

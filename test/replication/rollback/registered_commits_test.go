@@ -93,7 +93,7 @@ func registerCommit(f *fixture.Fixture, registration *pb.CommitRegistration) *pb
 // of its previous term takes its log past the registered position, and it leads a second history.
 func TestRestoredFormerSoleVoterLeadsNoSecondHistory(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{StoreCount: 1}, fixture.SkipHeldCommitCheck())
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1}, fixture.SkipStoreRecovery())
 		restored := f.StoreNodes[0]
 		f.SetCell(fixture.LeftRow, "copied")
 		synctest.Wait()

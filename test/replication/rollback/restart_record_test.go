@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
@@ -26,7 +27,7 @@ type replicaGroup struct {
 }
 
 // runForEachRole calls test once all three replicas of the group take part.
-func runForEachRole(t *testing.T, test func(replicaGroup)) {
+func runForEachRole(t *testing.T, test func(replicaGroup), storeDialOptions ...grpc.DialOption) {
 	t.Parallel()
 	t.Run("coordinator", func(t *testing.T) {
 		clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -42,7 +43,7 @@ func runForEachRole(t *testing.T, test func(replicaGroup)) {
 	})
 	t.Run("store", func(t *testing.T) {
 		clustertest.RunInVirtualTime(t, func(t *testing.T) {
-			f := fixture.Start(t, clustertest.Options{})
+			f := fixture.Start(t, clustertest.Options{}, storeDialOptions...)
 			f.Workload.VerifyReplicas()
 			test(replicaGroup{f, fixture.FirstShardID, f.StoreNodes, func() {
 				f.Workload.CommitTransactions(2)
@@ -108,7 +109,7 @@ func TestNodeWithoutProofWaitsForMissingNode(t *testing.T) {
 				down.Start()
 				g.commit()
 				g.WaitUntil("no wait is reported", func() bool { return len(admin.New(g.Client).ListRecoveryWaits(g.Ctx)) == 0 })
-			})
+			}, fixture.ReportIncompleteRecords())
 		})
 	}
 }

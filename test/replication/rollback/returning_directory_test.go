@@ -81,10 +81,7 @@ func TestCurrentDirectoriesServeAfterAllCopiesWereRefused(t *testing.T) {
 		requireSomeStoreRefused(f)
 		swapDisks()
 		f.AdvanceTime(2 * fixture.ElectionDuration)
-		refusedCount := countRefusedStores(f)
-		knownbug.ExpectFailure(t, "current-directory-refused-after-old-copy", func(t require.TestingT) {
-			require.Zero(t, refusedCount)
-			require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
-		})
+		require.Zero(t, countRefusedStores(f))
+		require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
 	})
 }

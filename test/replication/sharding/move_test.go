@@ -278,11 +278,11 @@ func TestReplicasOfDeadStoreAreRebuilt(t *testing.T) {
 	})
 }
 
-// A replica whose machine reboots while the last leader is down cannot know that its disk is
+// After an upgrade, a replica that restarts while the last leader is down cannot know that its disk is
 // current. It waits for that peer until the operator declares it lost.
 func TestDeclareLostReleasesRestartedReplicaAndRebuilds(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
+		f := fixture.Start(t, clustertest.Options{}, fixture.ReportIncompleteRecords())
 		lost, restarted := f.StoreNodes[0], f.StoreNodes[1]
 		f.Workload.VerifyReplicas()
 		require.ErrorContains(t, admin.New(f.Client).DeclareLost(f.Ctx, lost.Name), "is running")
