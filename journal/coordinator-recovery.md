@@ -14,6 +14,6 @@ The replica learns the greatest term T, has the peers enter T, then T + 1, and o
 
 **Timeline.** The rebooted member may win that election, and at first then started a new timeline, which rejected every cursor. It now keeps the timeline if a blocking set of its peers has not rebooted.
 
-**Membership.** The quorums of one membership say nothing about those of the previous or the next. So a peer with a pending change does not count, and some peer must have applied a command after the last change. Within that window a rebooted member waits as before. This part is argued and has unit tests, but is not in the model.
+**Membership.** The quorums of one membership say nothing about those of the previous or the next. At first a peer with a pending change simply did not count. I took that for a window of a second, but an independent test showed that it can last for ever: the change cannot commit without the rebooted member. Peers now report each membership since their last applied command, proposed ones included, and the set must intersect the quorums of all. This part is argued and has unit tests, but is not in the model.
 
 **What still waits.** Three members with one down have no blocking set. Nor does any group whose members have all rebooted. I considered deleting `--declare-lost`, which would leave a rebuild as the only way past a machine that stays down after a power failure. That ends every feed's checkpoint, so the flag stays, with `--accept-data-loss`. A shortened `--coordinators` excused a voter in the same way with no flag at all, and now needs it too. The member that has the flag tells each peer when it registers its incarnation, so whichever is elected starts a new timeline.

@@ -162,13 +162,17 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 		if err := g.stateMachine.Apply(entries[appliedCount : index+1]); err != nil {
 			return nil, err
 		}
+		followsCommand := containsCommand(committed[appliedCount:index])
 		appliedCount = index + 1
 		if entry.Result == nil {
 			membership = next
 			g.post(func() {
+				if followsCommand {
+					g.recovery.RecordCommand()
+				}
+				g.recovery.RecordMembershipChange(g.membership)
 				g.membership = next
 				g.node.ApplyConfChange(change)
-				g.recovery.RecordAppliedEntry(true)
 				if g.leadership != nil {
 					g.leadership.restartReadRound()
 				}
@@ -185,10 +189,10 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			return nil, err
 		}
 	}
-	hasCommand := slices.ContainsFunc(committed[appliedCount:], func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
+	hasCommand := containsCommand(committed[appliedCount:])
 	g.post(func() {
 		if hasCommand {
-			g.recovery.RecordAppliedEntry(false)
+			g.recovery.RecordCommand()
 		}
 		g.deliver(task.message.Responses)
 		g.advanceApplied(committed[len(committed)-1].GetIndex())
@@ -197,6 +201,11 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 		p.done(entries[firstProposed+index].Result)
 	}
 	return membership, nil
+}
+
+// containsCommand takes entries that change no membership.
+func containsCommand(entries []*raftpb.Entry) bool {
+	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
 }
 
 func decodeMembershipChange(entry *raftpb.Entry) (raftpb.ConfChangeI, *pb.Membership, error) {

@@ -109,13 +109,18 @@ func (g *Group) ReadCommittedMembership() (membership *pb.Membership, err error)
 	if err != nil {
 		return nil, err
 	}
-	return g.readMembership(membership, appliedIndex, g.getLogState().HardState.Commit)
+	memberships, err := g.readMemberships(membership, appliedIndex, g.getLogState().HardState.Commit)
+	if err != nil {
+		return nil, err
+	}
+	return memberships[len(memberships)-1], nil
 }
 
-// readMembership returns the membership at lastIndex, given the one at appliedIndex.
-func (g *Group) readMembership(membership *pb.Membership, appliedIndex, lastIndex uint64) (*pb.Membership, error) {
+// readMemberships returns applied, the membership at appliedIndex, and its successors up to lastIndex.
+func (g *Group) readMemberships(applied *pb.Membership, appliedIndex, lastIndex uint64) ([]*pb.Membership, error) {
+	memberships := []*pb.Membership{applied}
 	if lastIndex <= appliedIndex {
-		return membership, nil
+		return memberships, nil
 	}
 	entries, err := g.host.config.Log.GetEntries(g.id, appliedIndex+1, lastIndex+1, math.MaxUint64)
 	for _, entry := range entries {
@@ -126,11 +131,11 @@ func (g *Group) readMembership(membership *pb.Membership, appliedIndex, lastInde
 		if err != nil {
 			return nil, err
 		}
-		if next.Version == membership.Version+1 {
-			membership = next
+		if next.Version == memberships[len(memberships)-1].Version+1 {
+			memberships = append(memberships, next)
 		}
 	}
-	return membership, err
+	return memberships, err
 }
 
 // CommitMembership tells the replica of a membership that is committed. If the leader was lost

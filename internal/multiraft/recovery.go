@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -158,19 +157,14 @@ func (g *Group) answerRecoveryQueries() {
 			// The term stays zero if the entry has been truncated.
 			reply.MatchTerm, _ = g.host.config.Log.GetTerm(g.id, reply.MatchIndex)
 			if g.host.config.CommitRegistry == nil {
-				reply.LastMembershipVersion = g.readLastMembershipVersion(state.Last.Index)
+				logged, err := g.readMemberships(g.membership, g.appliedIndex, state.Last.Index)
+				if err != nil {
+					// The peer repeats its query.
+					return
+				}
+				g.recovery.AddRecentMemberships(reply, logged)
 			}
 			g.send(&pb.RaftMessage{To: replicaID, RecoveryReply: reply})
 		}})
 	}
-}
-
-// readLastMembershipVersion returns the version that applying the log up to lastIndex would reach,
-// or the greatest value if the log cannot be read.
-func (g *Group) readLastMembershipVersion(lastIndex uint64) uint64 {
-	membership, err := g.readMembership(g.membership, g.appliedIndex, lastIndex)
-	if err != nil {
-		return math.MaxUint64
-	}
-	return membership.Version
 }

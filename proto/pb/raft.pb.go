@@ -960,11 +960,13 @@ type RecoveryReply struct {
 	HasLostWrites bool `protobuf:"varint,41,opt,name=has_lost_writes,json=hasLostWrites,proto3" json:"has_lost_writes,omitempty"`
 	// The peer has applied a command after the entry of its membership, so it votes for no removed voter.
 	HasCommandAfterMembership bool `protobuf:"varint,42,opt,name=has_command_after_membership,json=hasCommandAfterMembership,proto3" json:"has_command_after_membership,omitempty"`
-	// The version of the last membership in the peer's log, committed or not.
-	// Only a group without a registry sets it.
-	LastMembershipVersion uint64 `protobuf:"varint,300,opt,name=last_membership_version,json=lastMembershipVersion,proto3" json:"last_membership_version,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// In a group without a registry: the peer's memberships since the last command that it has
+	// applied, in order, those that its log only proposes included.
+	RecentMemberships []*Membership `protobuf:"bytes,300,rep,name=recent_memberships,json=recentMemberships,proto3" json:"recent_memberships,omitempty"`
+	// The peer has applied that command since it started, so no earlier membership can have a quorum.
+	HasAppliedCommand bool `protobuf:"varint,301,opt,name=has_applied_command,json=hasAppliedCommand,proto3" json:"has_applied_command,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -1074,11 +1076,18 @@ func (x *RecoveryReply) GetHasCommandAfterMembership() bool {
 	return false
 }
 
-func (x *RecoveryReply) GetLastMembershipVersion() uint64 {
+func (x *RecoveryReply) GetRecentMemberships() []*Membership {
 	if x != nil {
-		return x.LastMembershipVersion
+		return x.RecentMemberships
 	}
-	return 0
+	return nil
+}
+
+func (x *RecoveryReply) GetHasAppliedCommand() bool {
+	if x != nil {
+		return x.HasAppliedCommand
+	}
+	return false
 }
 
 type SnapshotHeader struct {
@@ -1449,7 +1458,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"A\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1a\n" +
-	"\bmin_term\x18\xac\x02 \x01(\x04R\aminTerm\"\xd3\x03\n" +
+	"\bmin_term\x18\xac\x02 \x01(\x04R\aminTerm\"\x91\x04\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1b\n" +
 	"\tis_absent\x18\x02 \x01(\bR\bisAbsent\x12!\n" +
@@ -1466,8 +1475,9 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\vmatch_index\x18\t \x01(\x04R\n" +
 	"matchIndex\x12&\n" +
 	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\x12?\n" +
-	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\x127\n" +
-	"\x17last_membership_version\x18\xac\x02 \x01(\x04R\x15lastMembershipVersionJ\x04\b(\x10)\"\xf5\x02\n" +
+	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\x12D\n" +
+	"\x12recent_memberships\x18\xac\x02 \x03(\v2\x14.cutwater.MembershipR\x11recentMemberships\x12/\n" +
+	"\x13has_applied_command\x18\xad\x02 \x01(\bR\x11hasAppliedCommandJ\x04\b(\x10)\"\xf5\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -1548,18 +1558,19 @@ var file_cutwater_raft_proto_depIdxs = []int32{
 	7,  // 7: cutwater.RaftMessage.pending_rounds:type_name -> cutwater.PendingRounds
 	8,  // 8: cutwater.RaftMessage.accepted_round:type_name -> cutwater.AcceptedRound
 	1,  // 9: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
-	13, // 10: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
-	2,  // 11: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
-	14, // 12: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
-	4,  // 13: cutwater.Raft.DelegateSnapshot:input_type -> cutwater.DelegateSnapshotRequest
-	3,  // 14: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
-	3,  // 15: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
-	5,  // 16: cutwater.Raft.DelegateSnapshot:output_type -> cutwater.DelegateSnapshotResponse
-	14, // [14:17] is the sub-list for method output_type
-	11, // [11:14] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 10: cutwater.RecoveryReply.recent_memberships:type_name -> cutwater.Membership
+	13, // 11: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
+	2,  // 12: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
+	14, // 13: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
+	4,  // 14: cutwater.Raft.DelegateSnapshot:input_type -> cutwater.DelegateSnapshotRequest
+	3,  // 15: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
+	3,  // 16: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
+	5,  // 17: cutwater.Raft.DelegateSnapshot:output_type -> cutwater.DelegateSnapshotResponse
+	15, // [15:18] is the sub-list for method output_type
+	12, // [12:15] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_raft_proto_init() }

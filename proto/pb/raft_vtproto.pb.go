@@ -332,7 +332,14 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.MatchIndex = m.MatchIndex
 	r.HasLostWrites = m.HasLostWrites
 	r.HasCommandAfterMembership = m.HasCommandAfterMembership
-	r.LastMembershipVersion = m.LastMembershipVersion
+	r.HasAppliedCommand = m.HasAppliedCommand
+	if rhs := m.RecentMemberships; rhs != nil {
+		tmpContainer := make([]*Membership, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.RecentMemberships = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -886,7 +893,24 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 	if this.HasCommandAfterMembership != that.HasCommandAfterMembership {
 		return false
 	}
-	if this.LastMembershipVersion != that.LastMembershipVersion {
+	if len(this.RecentMemberships) != len(that.RecentMemberships) {
+		return false
+	}
+	for i, vx := range this.RecentMemberships {
+		vy := that.RecentMemberships[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &Membership{}
+			}
+			if q == nil {
+				q = &Membership{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if this.HasAppliedCommand != that.HasAppliedCommand {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1862,12 +1886,31 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LastMembershipVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastMembershipVersion))
+	if m.HasAppliedCommand {
+		i--
+		if m.HasAppliedCommand {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x12
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xe8
+	}
+	if len(m.RecentMemberships) > 0 {
+		for iNdEx := len(m.RecentMemberships) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RecentMemberships[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+			i--
+			dAtA[i] = 0xe2
+		}
 	}
 	if m.HasCommandAfterMembership {
 		i--
@@ -2543,8 +2586,14 @@ func (m *RecoveryReply) SizeVT() (n int) {
 	if m.HasCommandAfterMembership {
 		n += 3
 	}
-	if m.LastMembershipVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastMembershipVersion))
+	if len(m.RecentMemberships) > 0 {
+		for _, e := range m.RecentMemberships {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.HasAppliedCommand {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4840,10 +4889,10 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HasCommandAfterMembership = bool(v != 0)
 		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastMembershipVersion", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentMemberships", wireType)
 			}
-			m.LastMembershipVersion = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4853,11 +4902,46 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastMembershipVersion |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecentMemberships = append(m.RecentMemberships, &Membership{})
+			if err := m.RecentMemberships[len(m.RecentMemberships)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAppliedCommand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAppliedCommand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7621,10 +7705,10 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HasCommandAfterMembership = bool(v != 0)
 		case 300:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastMembershipVersion", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentMemberships", wireType)
 			}
-			m.LastMembershipVersion = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7634,11 +7718,46 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LastMembershipVersion |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RecentMemberships = append(m.RecentMemberships, &Membership{})
+			if err := m.RecentMemberships[len(m.RecentMemberships)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAppliedCommand", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAppliedCommand = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

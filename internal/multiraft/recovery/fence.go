@@ -1,6 +1,11 @@
 package recovery
 
-import "github.com/cutwater/cutwater/proto/pb"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
 
 // Without a registry, a replica recovers while voters are silent from a blocking set: current peers
 // that intersect every quorum. Their positions alone bound nothing, since a silent leader or
@@ -55,16 +60,29 @@ func (t *Tracker) advanceFence() {
 }
 
 // hasBlockingSet reports whether the current peers that have reached the fence's term intersect
-// every quorum that self can have been in. No earlier membership has one once a command is
-// committed after the round's, and no later membership while those peers have no pending change.
+// every quorum that self can have been in. That takes each membership from one under which a command
+// is committed to the last that a peer's log proposes. A later one would need such a quorum first.
 func (r *round) hasBlockingSet(self uint64) bool {
-	isCounted := func(member *pb.Member) bool {
+	isUncounted := func(member *pb.Member) bool {
 		reply := r.replies[member.ReplicaId]
-		return reply.GetIsRecovered() && reply.Term >= r.fence.term && reply.LastMembershipVersion <= r.membership.Version
+		return !reply.GetIsRecovered() || reply.Term < r.fence.term
 	}
-	isEstablished := r.membership.Version == pb.NewMembership(nil).Version
+	firstVersion, memberships := pb.NewMembership(nil).Version, []*pb.Membership{r.membership}
 	for _, reply := range r.replies {
-		isEstablished = isEstablished || (reply.HasCommandAfterMembership && reply.Membership.GetVersion() == r.membership.Version)
+		if memberships = append(memberships, reply.RecentMemberships...); reply.HasAppliedCommand {
+			firstVersion = max(firstVersion, reply.RecentMemberships[0].Version)
+		}
 	}
-	return isEstablished && r.membership.FindReplica(self) != nil && !r.membership.HasMajorityOfAnySet(func(member *pb.Member) bool { return !isCounted(member) })
+	slices.SortFunc(memberships, func(first, second *pb.Membership) int { return cmp.Compare(first.Version, second.Version) })
+	nextVersion := firstVersion
+	for _, membership := range memberships {
+		if membership.Version < firstVersion {
+			continue
+		}
+		if membership.Version > nextVersion || membership.HasMajorityOfAnySet(isUncounted) {
+			return false
+		}
+		nextVersion = membership.Version + 1
+	}
+	return r.membership.FindReplica(self) != nil
 }

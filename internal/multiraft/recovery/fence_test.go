@@ -41,7 +41,7 @@ func (f fenceFixture) advanceTicks(tickCount int) (last Output) {
 }
 
 func (f fenceFixture) newReply(term, lastIndex uint64) *pb.RecoveryReply {
-	return &pb.RecoveryReply{Nonce: 1, IsRecovered: true, Term: term, LastTerm: 3, LastIndex: lastIndex, Membership: f.membership, LastMembershipVersion: f.membership.Version}
+	return &pb.RecoveryReply{Nonce: 1, IsRecovered: true, Term: term, LastTerm: 3, LastIndex: lastIndex, Membership: f.membership, RecentMemberships: []*pb.Membership{f.membership}}
 }
 
 func (f fenceFixture) receiveReplies(term, lastIndex uint64, replicaIDs ...uint64) (last Output) {
@@ -74,29 +74,33 @@ func TestRefreshOfBoundsEndsAtMostOneTerm(t *testing.T) {
 	}
 }
 
-func TestBlockingSetExcludesPeer(t *testing.T) {
+// Replicas 2 to 4 reply in a group of version 2.
+func TestBlockingSetIntersectsQuorumsOfRecentMemberships(t *testing.T) {
 	t.Parallel()
-	for name, modifyReply := range map[string]func(*pb.RecoveryReply){
-		"that has not caught up":           func(reply *pb.RecoveryReply) { reply.IsRecovered = false },
-		"with a pending membership change": func(reply *pb.RecoveryReply) { reply.LastMembershipVersion++ },
+	newMembership := func(version uint64, voterCount int) *pb.Membership {
+		membership := pb.NewMembership([]uint64{1, 2, 3, 4, 5, 6, 7}[:voterCount])
+		membership.Version = version
+		return membership
+	}
+	current := newMembership(2, 6)
+	for name, test := range map[string]struct {
+		recent                                 []*pb.Membership
+		lacksCommand, isRecovering, isBlocking bool
+	}{
+		"no change":                       {recent: []*pb.Membership{current}, isBlocking: true},
+		"peer has not caught up":          {recent: []*pb.Membership{current}, isRecovering: true},
+		"previous membership is unknown":  {recent: []*pb.Membership{current}, lacksCommand: true},
+		"changes keep the quorums":        {recent: []*pb.Membership{newMembership(1, 6), current, newMembership(3, 6)}, isBlocking: true},
+		"previous one has another quorum": {recent: []*pb.Membership{newMembership(1, 7), current}},
+		"proposed one has another quorum": {recent: []*pb.Membership{current, newMembership(3, 7)}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newFenceFixture(t, 1)
+			f := newFenceFixture(t, 2)
 			f.receiveReplies(3, 10, 2, 3)
 			reply := f.newReply(3, 10)
-			modifyReply(reply)
+			reply.RecentMemberships, reply.HasAppliedCommand, reply.IsRecovered = test.recent, !test.lacksCommand, !test.isRecovering
 			f.ReceiveReply(4, reply)
-			require.Zero(t, f.advanceTicks(1).QueryTerm)
+			require.Equal(t, test.isBlocking, f.advanceTicks(1).QueryTerm != 0)
 		})
 	}
-}
-
-func TestFenceWaitsForCommandAfterMembershipChange(t *testing.T) {
-	f := newFenceFixture(t, 2)
-	f.receiveReplies(3, 10, 2, 3, 4)
-	require.Zero(t, f.advanceTicks(1).QueryTerm)
-	reply := f.newReply(3, 11)
-	reply.HasCommandAfterMembership = true
-	f.ReceiveReply(4, reply)
-	require.EqualValues(t, 4, f.advanceTicks(1).QueryTerm)
 }

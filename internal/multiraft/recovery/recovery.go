@@ -105,9 +105,8 @@ type Tracker struct {
 	bounds     *Bounds
 	isCaughtUp bool
 	// round is nil once the replica has caught up, and until the tick after a round.
-	round *round
-	// hasCommandAfterMembership is set if this run has applied a command since its last membership change.
-	hasCommandAfterMembership bool
+	round   *round
+	applied appliedEntries
 }
 
 // NewTracker returns the tracker of a replica that is starting. If config has bounds,

@@ -14,17 +14,8 @@ import (
 //     exceeds by more than one that of each replica in some quorum.
 //   - Unless every peer would refuse the removed voter, the bound is one above the peers' terms.
 
-// RecordAppliedEntry notes a membership change, or a command after it. A voter that has the command
-// knows the change to be committed, so one that the change has removed lacks it, and gets no vote here.
-func (t *Tracker) RecordAppliedEntry(isMembershipChange bool) {
-	t.hasCommandAfterMembership = !isMembershipChange
-}
-
-// HasCommandAfterMembership returns the value for that field of a pb.RecoveryReply.
-func (t *Tracker) HasCommandAfterMembership() bool { return t.hasCommandAfterMembership }
-
 // mayElectRemovedVoter reports whether a forgotten vote of self and that of a peer may yet elect a
-// voter that the membership lacks.
+// voter that the membership lacks. A peer with a command after the removal refuses it, since it lacks that.
 func (r *round) mayElectRemovedVoter(self uint64) bool {
 	hasRemoval := r.membership.NextReplicaId > uint64(len(r.membership.Members))+1
 	return hasRemoval && !r.membership.FindReplica(self).IsLearner && slices.ContainsFunc(r.membership.Members, func(member *pb.Member) bool {

@@ -1,10 +1,12 @@
 package rollback
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -60,4 +62,31 @@ func TestRebootedCoordinatorsWaitWithoutBlockingSetOfCurrentPeers(t *testing.T) 
 		g.leader.Start()
 		require.Greater(g.T, g.AllocateShardID(), shardID)
 	})
+}
+
+// Failure: the change cannot commit without the rebooted member, which waits until it has.
+func TestCoordinatorRebootsAtEachStepOfReplacementWhilePeerIsDown(t *testing.T) {
+	t.Parallel()
+	for name, hasStep := range map[string]func(fixture.Message) bool{
+		"learner":     func(m fixture.Message) bool { return m.HasMembershipChange(raftpb.ConfChangeAddLearnerNode) },
+		"joint entry": fixture.Message.EntersJointMembership,
+		"joint exit":  fixture.Message.LeavesJointMembership,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForGroupSizes(t, []int{6}, func(g coordinatorGroup) {
+				rebooted, shardID, isProposed := g.holders[0], g.AllocateShardID(), new(atomic.Bool)
+				reconnect := g.AddFilter(func(m fixture.Message) bool {
+					isProposed.CompareAndSwap(false, m.IsInGroup(fixture.CoordinatorGroupID) && hasStep(m))
+					return isProposed.Load() && m.InvolvesNode(rebooted.Name)
+				})
+				killNodes(g.lagging...)
+				fixture.RestartWithDisk(g.lagging[0], vfs.NewCrashableMem())
+				g.WaitUntil("the leader proposes the step", isProposed.Load)
+				rebooted.Kill()
+				reconnect()
+				fixture.RestartWithDisk(rebooted, rebooted.Disk)
+				require.Greater(g.T, g.AllocateShardID(), shardID)
+			})
+		})
+	}
 }
