@@ -70,6 +70,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		err = cluster.startNodes(ctx, true)
 	}
 	if err == nil {
+		directory.recordRun()
 		err = directory.finishRebuild()
 	}
 	if err == nil {

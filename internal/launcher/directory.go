@@ -60,6 +60,10 @@ type layout struct {
 
 // dataDirectory is a locked data directory.
 type dataDirectory struct {
+	// run is this run's count. runRecordPath is its file in memory, or empty.
+	run           runCount
+	runRecordPath string
+
 	path string
 	// launcherLock is held by this process alone.
 	launcherLock *os.File

@@ -76,11 +76,16 @@ func (d *dataDirectory) countRun(acceptsDataLoss bool) (isRolledBack bool, err e
 		}
 	}
 	stored.Count++
-	if err := d.writeJSON(runCountFileName, stored); err != nil || recordErr != nil {
-		return isRolledBack, err
+	if recordErr == nil {
+		d.run, d.runRecordPath = stored, recordPath
 	}
-	if content, err := json.Marshal(stored); err == nil {
-		_ = fileio.ReplaceFile(recordPath, content)
+	return isRolledBack, d.writeJSON(runCountFileName, stored)
+}
+
+// recordRun writes the count of countRun to memory, once the cluster serves. A run that the nodes
+// refuse must not make the current directory look like an old copy.
+func (d *dataDirectory) recordRun() {
+	if content, err := json.Marshal(d.run); err == nil && d.runRecordPath != "" {
+		_ = fileio.ReplaceFile(d.runRecordPath, content)
 	}
-	return isRolledBack, nil
 }

@@ -1,8 +1,10 @@
 package launcher_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,12 +47,33 @@ func requireRebuildOnCopy(t *testing.T, prepareDirectory func(dataDirectory stri
 func startRolledBackCluster(t *testing.T, config launcher.Config) *launcher.Cluster {
 	t.Helper()
 	for range 2 {
-		cluster, err := launcher.Start(t.Context(), config)
-		if err == nil {
-			require.NoError(t, cluster.Stop())
-		}
-		require.ErrorContains(t, err, "pass --accept-data-loss")
+		requireRefusedStart(t, config)
 	}
 	config.AcceptsDataLoss = true
 	return startCluster(t, config)
+}
+
+// Failure: the refused run on the snapshot is counted, so the current directory has missed one.
+func TestClusterStartsOnCurrentDirectoryAfterRefusedSnapshot(t *testing.T) {
+	config, snapshotDirectory, currentDirectory := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1}), t.TempDir(), filepath.Join(t.TempDir(), "current")
+	cluster := startCluster(t, config)
+	copyRunningNodes(t, cluster, slices.DeleteFunc(cluster.ListProcesses(), func(process launcher.Process) bool { return process.DataDirectory == "" }), snapshotDirectory)
+	// The launcher replaces the file, so a link keeps this version.
+	require.NoError(t, os.Link(filepath.Join(config.DataDirectory, "runs.json"), filepath.Join(snapshotDirectory, "runs.json")))
+	addInlink(t, cluster.GetEndpoint(), 1)
+	require.NoError(t, cluster.Stop())
+
+	require.NoError(t, errors.Join(os.Rename(config.DataDirectory, currentDirectory), os.Rename(snapshotDirectory, config.DataDirectory)))
+	requireRefusedStart(t, config)
+	require.NoError(t, errors.Join(os.RemoveAll(config.DataDirectory), os.Rename(currentDirectory, config.DataDirectory)))
+	addInlink(t, startCluster(t, config).GetEndpoint(), 2)
+}
+
+func requireRefusedStart(t *testing.T, config launcher.Config) {
+	t.Helper()
+	cluster, err := launcher.Start(t.Context(), config)
+	if err == nil {
+		require.NoError(t, cluster.Stop())
+	}
+	require.ErrorContains(t, err, "pass --accept-data-loss")
 }
