@@ -25,7 +25,7 @@ The limits of a shard's backlog stay with its leader, as `Request.AdmitToShard`.
 
 ## What failed
 
-- **The ballast regrew only above 32 MiB of free space.** Beside a program that took all free space every 50 ms, two of three stores fell from 30 and 102 MiB of ballast to 8 and 7 in 40 s. We inferred that it took the space of each rewritten file. A deletion now refills the ballast immediately.
+- **The ballast regrew only above 32 MiB of free space.** Beside a program that took all free space every 50 ms, two of three stores fell from 30 and 102 MiB of ballast to 8 and 7 in 40 s. We inferred that it took the space of each rewritten file. A deletion now refills the ballast immediately. In one more run, two stores still fell from 70 and 103 MiB to 29 and 34, so such a program wins some of those races. Overwriting a preallocated file in place would end that, and was not built.
 - **A transaction was limited to its leader's share.** That allowed 4 MiB on a filled disk, less than the deletion of a large page. The reservations of its prewrites already protect the disks, so the limit is the whole quota.
 
 ## Results
