@@ -5,7 +5,7 @@ Each case of [the fault model's last class](../docs/guarantees.md#beyond-the-mod
 | Case | The run without a loss | What is left to do |
 |---|---|---|
 | All nodes reboot on copies of one instant | The power failed at that instant. | No coordinator has a restart record in either run, so both start a new timeline. |
-| All nodes resume with their memory | All were paused at that instant. | Nothing marks the resume. Checkpoints are committed with random values, so the lost ones are unknown. |
+| All nodes resume with their memory | All were paused at that instant. | Nothing marks the resume, so [lost tokens are accepted](tokens.md#what-no-token-can-detect). |
 | A sole coordinator reboots on a copy | It lost power at the time of the copy, and the later requests never reached it. | A new timeline. If a store has recorded a later commit, the runs differ, and the coordinator exits. |
 | More coordinators are rolled back than the size tolerates | See below. | The same check by the stores |
 | `--declare-lost` | The directory is current, and the missing members have no further commit. | The default is to wait. |

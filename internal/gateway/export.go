@@ -95,6 +95,10 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if err == nil && endsWithRowCount {
 		_, err = fmt.Fprintf(output, `{"row_count":%d}`+"\n", rowCount)
 	}
+	if err != nil && !output.hasWritten {
+		header.Del("Trailer")
+		return nil, err
+	}
 	if err != nil {
 		s.logger.Warn("export failed", "file", fileName, "snapshot", description.Token, "error", err)
 		output.abortStream(classifyError(ctx, fmt.Errorf("export %s: %w", fileName, err)))

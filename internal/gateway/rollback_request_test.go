@@ -177,6 +177,17 @@ func TestRunningExportFailsAfterUndetectedRollback(t *testing.T) {
 	require.Contains(t, response, api.CodeSnapshotTooOld)
 }
 
+// The snapshot is a new one, so its reads do not fail.
+func TestExportRejectsLostLowerBoundAfterRollback(t *testing.T) {
+	t.Parallel()
+	f := &rollbackFixture{t: t, cluster: clustertest.Start(t, clustertest.Options{})}
+	rollBack := copyCluster(f.cluster)
+	f.restartService()
+	lostToken := f.allocateToken()
+	rollBack()
+	f.requireRejected("GET /v1/export/pages.jsonl?min_snapshot=%s", lostToken)
+}
+
 func TestBackupChunkRefusesLostSnapshot(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t, 1)
