@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -19,18 +20,18 @@ import (
 const (
 	// peerClusterHeader has the cluster ID of a coordinator that calls an address of its list.
 	peerClusterHeader = "cutwater-peer-cluster"
-	// strayDuration outlasts the interval of such calls.
-	strayDuration = 4 * peerPollInterval
+	// mismatchDuration outlasts the interval of such calls.
+	mismatchDuration = 4 * membership.PollInterval
 )
 
-var errStray = status.Error(codes.Unavailable, "this coordinator has founded a cluster of its own at an address of another group; start it with an empty data directory and that group's --coordinators")
+var errClusterIDMismatch = status.Error(codes.Unavailable, "this coordinator has founded a cluster of its own at an address of another group; start it with an empty data directory and that group's --coordinators")
 
 // callerCheck keeps a coordinator from serving the processes of another cluster.
 type callerCheck struct {
 	// coordinator is set before the server starts.
 	coordinator *coordinator
-	// strayTime is when another group last called this coordinator as its peer.
-	strayTime atomic.Pointer[time.Time]
+	// mismatchTime is when another group last called this coordinator as its peer.
+	mismatchTime atomic.Pointer[time.Time]
 }
 
 // interceptCall is a grpc.UnaryServerInterceptor.
@@ -40,8 +41,8 @@ func (k *callerCheck) interceptCall(ctx context.Context, request any, _ *grpc.Un
 		return handle(ctx, request)
 	}
 	if peerClusterID := routing.GetHeaderID(ctx, peerClusterHeader); peerClusterID != 0 && peerClusterID != c.identity.Load().ClusterId && c.isUnusedSoleMember() {
-		if k.strayTime.Swap(new(time.Now())) == nil {
-			c.Logger.Error(status.Convert(errStray).Message())
+		if k.mismatchTime.Swap(new(time.Now())) == nil {
+			c.node.Logger.Error(status.Convert(errClusterIDMismatch).Message())
 		}
 	}
 	if callerClusterID := routing.GetHeaderID(ctx, routing.ClusterHeader); callerClusterID != 0 && callerClusterID != clusterID {
@@ -50,10 +51,10 @@ func (k *callerCheck) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	return handle(ctx, request)
 }
 
-// isStray reports whether the coordinator is to serve nobody, not even a process that has no cluster yet.
-func (k *callerCheck) isStray() bool {
-	strayTime := k.strayTime.Load()
-	return strayTime != nil && time.Since(*strayTime) < strayDuration
+// hasClusterIDMismatch reports whether the coordinator is to serve nobody, not even a process that has no cluster yet.
+func (k *callerCheck) hasClusterIDMismatch() bool {
+	mismatchTime := k.mismatchTime.Load()
+	return mismatchTime != nil && time.Since(*mismatchTime) < mismatchDuration
 }
 
 // identifyCaller is the grpc.UnaryClientInterceptor of the calls to peers.
@@ -64,14 +65,14 @@ func (c *coordinator) identifyCaller(ctx context.Context, method string, request
 // isUnusedSoleMember reports whether the coordinator is a group of one that has no data to serve.
 func (c *coordinator) isUnusedSoleMember() bool {
 	r := c.replica.Load()
-	return len(c.config.Peers) == 1 && r != nil && r.getFirstShard() == nil && r.getRebuild() == nil
+	return len(c.config.Peers) == 1 && r != nil && r.State.GetFirstShard() == nil && r.State.GetRebuild() == nil
 }
 
 // getKnownStoreClusterID returns the value of pb.IdentifyResponse.StoreClusterId.
 func (c *coordinator) getKnownStoreClusterID() uint64 {
 	var rebuild *pb.Rebuild
 	if r := c.replica.Load(); r != nil {
-		rebuild = r.getRebuild()
+		rebuild = r.State.GetRebuild()
 	}
 	identity := c.identity.Load()
 	if rebuild != nil || identity.IsRebuilt || len(identity.FounderNodeIds) == 0 {

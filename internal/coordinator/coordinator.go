@@ -1,6 +1,8 @@
-// Package coordinator is the node that allocates timestamps and keeps the
-// cluster's metadata: the stores, the shard map and the garbage collection safe
-// point. The coordinators form one Raft group. Rows never pass through it.
+// Package coordinator is the node that allocates timestamps and keeps the cluster's metadata: the
+// stores, the shard map, the commit registry and the garbage collection safe point. The
+// coordinators form one Raft group. Rows never pass through it.
+//
+// This package has the node's lifecycle and its gRPC handlers. Each subpackage owns one subsystem.
 package coordinator
 
 import (
@@ -13,19 +15,14 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
+	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// groupID is the coordinators' Raft group. Shard IDs start at 1.
-const groupID = 0
-
-var errNotLeader = status.Error(codes.Unavailable, "coordinator is not the leader")
 
 // Config configures a coordinator. Zero values select the defaults.
 type Config struct {
@@ -62,24 +59,22 @@ type Config struct {
 	Clock func() time.Time
 }
 
-// coordinator is a running coordinator node.
+// coordinator connects the subsystems of a running coordinator node, and is its multiraft.Owner.
 type coordinator struct {
-	*node.Node
-	pb.UnimplementedCoordinatorServer
+	node   *node.Node
 	config Config
 	ctx    context.Context
 	tasks  sync.WaitGroup
-	peers  *peerTracker
 	router *routing.Router
 	host   *multiraft.Host
 
-	witnesses       *witnessState
+	peers           *membership.PeerTracker
+	incarnations    *membership.Incarnations
+	recovery        *membership.Recovery
 	callers         *callerCheck
 	timestampServer *routing.TimestampServer
 
-	membershipReports membershipReports
-
-	// identity is what Identify answers.
+	// identity is the constant part of the response to Identify.
 	identity atomic.Pointer[pb.IdentifyResponse]
 	// replicaMutex is held to start, replace or stop the replica.
 	replicaMutex sync.Mutex
@@ -110,21 +105,23 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("peers %q do not include this coordinator's address %s", config.Peers, n.AdvertiseAddress)
 		}
 		config.Peers = slices.Compact(slices.Sorted(slices.Values(config.Peers)))
-		callers.coordinator = &coordinator{Node: n, config: config, ctx: ctx, witnesses: newWitnessState(), callers: callers}
+		callers.coordinator = &coordinator{node: n, config: config, ctx: ctx, callers: callers}
 		return callers.coordinator.run()
 	})
 }
 
 func (c *coordinator) run() (err error) {
-	if c.router, err = routing.New(c.config.Peers, c.DialOptions); err != nil {
+	if c.router, err = routing.New(c.config.Peers, c.node.DialOptions); err != nil {
 		return err
 	}
 	defer c.router.Close()
-	c.AttachLinks(c.router.GetLinks())
-	if c.peers, err = newPeerTracker(c.config.Peers, append(slices.Clip(c.DialOptions), grpc.WithChainUnaryInterceptor(c.identifyCaller))); err != nil {
+	c.node.AttachLinks(c.router.GetLinks())
+	group := membership.Config{Addresses: c.config.Peers, LostAddresses: c.config.LostPeers, AcceptsDataLoss: c.config.AcceptsDataLoss}
+	if c.peers, err = membership.StartPeerTracker(c.node, group, append(slices.Clip(c.node.DialOptions), grpc.WithChainUnaryInterceptor(c.identifyCaller))); err != nil {
 		return err
 	}
-	defer c.peers.close()
+	defer c.peers.Close()
+	c.incarnations, c.recovery = membership.NewIncarnations(c.ctx, c.peers), membership.NewRecovery(c.ctx, c.peers, c.getReplica)
 	state, err := c.loadState()
 	if err != nil {
 		return err
@@ -133,49 +130,69 @@ func (c *coordinator) run() (err error) {
 		return err
 	}
 	c.publishIdentity(state)
-	c.timestampServer = routing.StartOracleServer(c.ctx, c.allocateBatch)
-	pb.RegisterCoordinatorServer(c.Server, c)
-	c.Serve()
-	defer c.Server.Stop()
+	c.timestampServer = routing.StartOracleServer(c.ctx, c.allocateTimestamps)
+	pb.RegisterCoordinatorServer(c.node.Server, server{coordinator: c})
+	c.node.Serve()
+	defer c.node.Server.Stop()
 
 	if state, err = c.findCluster(state); err != nil {
 		return err
 	}
-	if err := c.registerIncarnation(); err != nil {
+	if err := c.incarnations.RegisterSelf(&c.tasks); err != nil {
 		return err
 	}
-	c.host = c.NewHost(recoveryOwner{c}, nil, c.fetchMembership)
+	c.host = c.node.NewHost(c, nil, c.recovery.FetchMembership)
 	defer c.host.Close()
 	if state != nil {
 		if err := c.startReplica(state); err != nil {
 			return err
 		}
 	}
-	c.AttachHost(c.host)
-	c.StartHealthMonitor(c.ctx, &c.tasks, c.host, c.sampleHealth)
-	c.tasks.Go(func() { c.AwaitReadiness(c.ctx, c.checkCaughtUp) })
-	c.tasks.Go(func() { c.ReportRecoveryWaits(c.ctx, c.host, c.describeMissingPeer) })
+	c.node.AttachHost(c.host)
+	c.node.StartHealthMonitor(c.ctx, &c.tasks, c.host, c.sampleHealth)
+	c.tasks.Go(func() { c.node.AwaitReadiness(c.ctx, c.checkCaughtUp) })
+	c.tasks.Go(func() { c.node.ReportRecoveryWaits(c.ctx, c.host, c.recovery.DescribeMissingPeer) })
 	c.publishMetrics()
-	c.Logger.Info("coordinator started", "address", c.AdvertiseAddress)
+	c.node.Logger.Info("coordinator started", "address", c.node.AdvertiseAddress)
 
 	<-c.ctx.Done()
 	c.replicaMutex.Lock()
 	c.stopReplica()
 	c.replicaMutex.Unlock()
-	c.Server.Stop()
+	c.node.Server.Stop()
 	c.tasks.Wait()
 	return nil
 }
 
 // getLeader returns the leader's state, if this coordinator leads.
 func (c *coordinator) getLeader() (*leader, error) {
-	if c.callers.isStray() {
-		return nil, errStray
+	if c.callers.hasClusterIDMismatch() {
+		return nil, errClusterIDMismatch
 	}
 	if r := c.replica.Load(); r != nil {
 		if l := r.leader.Load(); l != nil {
 			return l, nil
 		}
 	}
-	return nil, errNotLeader
+	return nil, leadership.ErrNotLeader
 }
+
+// allocateTimestamps answers the merged requests of all streams.
+func (c *coordinator) allocateTimestamps(request *pb.TimestampRequest) (*pb.TimestampResponse, error) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return l.oracle.AllocateBatch(request)
+}
+
+// ResolveAddress implements multiraft.Owner.
+func (c *coordinator) ResolveAddress(nodeID uint64) string {
+	return c.incarnations.ResolveAddress(nodeID)
+}
+
+// IsLost implements multiraft.Owner.
+func (c *coordinator) IsLost(nodeID uint64) bool { return c.recovery.IsLost(nodeID) }
+
+// Fail implements multiraft.Owner.
+func (c *coordinator) Fail(err error) { c.node.Fail(err) }

@@ -1,6 +1,8 @@
 package coordinator
 
-import "errors"
+import (
+	"errors"
+)
 
 var (
 	errRebuildNotAccepted = errors.New("--rebuild-from requires --accept-data-loss: the new group cannot detect stores that run on old copies, so it drops each commit " +

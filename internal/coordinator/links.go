@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"sync"
@@ -29,16 +28,6 @@ type linkKey struct{ sourceName, address string }
 type linkReport struct {
 	fault  *pb.LinkFault
 	expiry time.Time
-}
-
-// ReportLinks implements pb.CoordinatorServer.
-func (c *coordinator) ReportLinks(_ context.Context, report *pb.LinkReport) (*pb.Empty, error) {
-	l, err := c.getLeader()
-	if err != nil {
-		return nil, err
-	}
-	l.linkFaults.recordFaults(report.Faults, time.Now())
-	return &pb.Empty{}, nil
 }
 
 func (f *linkFaults) recordFaults(faults []*pb.LinkFault, now time.Time) {

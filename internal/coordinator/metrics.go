@@ -1,34 +1,31 @@
 package coordinator
 
 import (
-	"time"
-
 	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // publishMetrics is called once the coordinator has found its cluster.
 func (c *coordinator) publishMetrics() {
-	c.Monitor.AddSource(c.readMetrics)
-	c.Monitor.SetReadinessCheck(c.checkServing)
+	c.node.Monitor.AddSource(c.readMetrics)
+	c.node.Monitor.SetReadinessCheck(c.checkServing)
 }
 
 // readMetrics describes the cluster only on the leader, so that sums count it once.
 func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	l, err := c.getLeader()
 	// A stalled replica has not yet told its state machine that the term has ended.
-	isLeader := err == nil && l.replica.group.GetLeaderNodeID() == c.GetID()
+	isLeader := err == nil && l.term.Group.GetLeaderNodeID() == c.node.GetID()
 	scrape.AddFlag("coordinator_is_leader", "Whether the coordinator leads.", isLeader)
 	scrape.AddGauge("coordinator_gc_retention_seconds", "The value of --gc-retention.", c.config.Retention.Seconds())
 	// Until every live store has reported to a new leader, all shards look leaderless.
-	if !isLeader || time.Since(l.startTime) < timing.StoreSuspectTimeout {
+	if !isLeader || l.term.IsNew() {
 		return
 	}
-	cluster := l.buildStatus()
+	cluster := c.buildStatus(l)
 	readNodeMetrics(scrape, cluster)
 	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
-	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.diskQuota.Load().GetLimitingDisk() != nil)
+	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.balancer.GetDiskQuota().GetLimitingDisk() != nil)
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
 	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
 	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))

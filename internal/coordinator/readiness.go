@@ -10,11 +10,11 @@ import (
 func (c *coordinator) checkCaughtUp() error {
 	r := c.replica.Load()
 	switch {
-	case r == nil || r.getMembership().FindNode(c.GetID()).GetIsLearner():
+	case r == nil || r.State.GetMembership().FindNode(c.node.GetID()).GetIsLearner():
 		return errors.New("the coordinator is waiting to be made a voter")
-	case !r.group.HasKeptUp():
+	case !r.Group.HasKeptUp():
 		return errors.New("the coordinator is catching up or has no leader")
-	case r.getMembership().IsJoint() || r.getMembership().CountVoters() > c.getMaxPeerCount():
+	case r.State.GetMembership().IsJoint() || r.State.GetMembership().CountVoters() > c.peers.GetMaxPeerCount():
 		return errors.New("a replaced coordinator is still a voter")
 	default:
 		return nil
@@ -24,10 +24,10 @@ func (c *coordinator) checkCaughtUp() error {
 // checkServing succeeds if the coordinator has caught up since its start, and is in touch
 // and making progress now.
 func (c *coordinator) checkServing() error {
-	if err := cmp.Or(c.CheckReadiness(), c.host.CheckProgress()); err != nil {
+	if err := cmp.Or(c.node.CheckReadiness(), c.host.CheckProgress()); err != nil {
 		return err
 	}
-	if r := c.replica.Load(); r == nil || r.group.GetLeaderNodeID() == 0 {
+	if r := c.replica.Load(); r == nil || r.Group.GetLeaderNodeID() == 0 {
 		return errors.New("the coordinator has not heard from a leader lately")
 	}
 	return nil

@@ -12,7 +12,7 @@ import (
 // IsRemoved implements multiraft.Owner.
 func (c *coordinator) IsRemoved(id raftlog.ID) bool {
 	r := c.replica.Load()
-	return r != nil && id.Replica < r.group.GetID().Replica
+	return r != nil && id.Replica < r.Group.GetID().Replica
 }
 
 // GetRemoval implements multiraft.Owner. Only lost coordinators are removed.
@@ -41,12 +41,12 @@ func (*snapshotSink) WriteChunk([]byte) error {
 func (s *snapshotSink) Install() error {
 	s.replicaMutex.Lock()
 	defer s.replicaMutex.Unlock()
-	if s.ctx.Err() != nil || s.IsRemoved(s.id) || s.state.Membership.FindNode(s.GetID()).GetReplicaId() != s.id.Replica {
+	if s.ctx.Err() != nil || s.IsRemoved(s.id) || s.state.Membership.FindNode(s.node.GetID()).GetReplicaId() != s.id.Replica {
 		return fmt.Errorf("coordinator replica %d has been removed or stopped", s.id.Replica)
 	}
 	err := s.replaceReplica()
 	if err != nil {
-		s.Fail(err)
+		s.node.Fail(err)
 	}
 	return err
 }
@@ -54,13 +54,13 @@ func (s *snapshotSink) Install() error {
 func (s *snapshotSink) replaceReplica() error {
 	old := s.replica.Load()
 	s.stopReplica()
-	if old != nil && old.group.GetID() == s.id && s.host.HasPosition(s.id, multiraft.GetAppliedPosition(s.state)) {
-		return s.startReplica(old.copyState())
+	if old != nil && old.Group.GetID() == s.id && s.host.HasPosition(s.id, multiraft.GetAppliedPosition(s.state)) {
+		return s.startReplica(old.State.Export())
 	}
 	if err := s.saveState(s.state); err != nil {
 		return err
 	}
-	for _, id := range s.ListLogs() {
+	for _, id := range s.node.ListLogs() {
 		if id != s.id {
 			if err := s.host.RemoveLog(id); err != nil {
 				return err

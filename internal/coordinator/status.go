@@ -2,14 +2,15 @@ package coordinator
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/coordinator/directory"
+	"github.com/cutwater/cutwater/internal/coordinator/membership"
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
-	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -34,88 +35,88 @@ func describeStoreState(store *pb.StoreRecord, state placement.StoreState, hasRe
 }
 
 // GetStatus implements pb.CoordinatorServer.
-func (c *coordinator) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, error) {
-	l, err := c.getLeader()
+func (s server) GetStatus(context.Context, *pb.Empty) (*pb.ClusterStatus, error) {
+	l, err := s.getLeader()
 	if err != nil {
 		return nil, err
 	}
-	if err := l.confirm(); err != nil {
+	if err := l.term.ConfirmLeadership(); err != nil {
 		return nil, err
 	}
-	return l.buildStatus(), nil
+	return s.buildStatus(l), nil
 }
 
 // buildStatus waits for no disk or peer, and so does not confirm the leadership.
-func (l *leader) buildStatus() *pb.ClusterStatus {
-	c := l.coordinator
-	cluster := &pb.ClusterStatus{History: l.getHistory(), Shards: l.listShardStatuses(nil, math.MaxInt), SafePoint: l.collector.safePoint.Load(), Pins: l.collector.pins.listHolding(), Workers: l.workers.ListWorkers(time.Now())}
-	cluster.ImportedRestoreTimestamp = l.replica.getImportedRestoreTimestamp()
-	cluster.CoordinatorMembership = l.replica.getMembership()
-	cluster.IsLeaderNew = time.Since(l.startTime) < timing.StoreSuspectTimeout
+func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
+	cluster := &pb.ClusterStatus{History: l.term.State.GetHistory(), Shards: l.stores.ListShardStatuses(nil, math.MaxInt), Workers: l.workers.ListWorkers(time.Now())}
+	l.collector.AddStatus(cluster)
+	cluster.ImportedRestoreTimestamp = l.term.State.GetImportedRestoreTimestamp()
+	cluster.CoordinatorMembership = l.term.State.GetMembership()
+	cluster.IsLeaderNew = l.term.IsNew()
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
-	stores, hasReplicas := l.replica.getDirectory().GetStores(), collectMemberNodeIDs(cluster.Shards)
+	stores, hasReplicas := l.term.State.GetDirectory().GetStores(), directory.CollectMemberNodeIDs(cluster.Shards)
 	cluster.Stores = listUnknownStores(stores, hasReplicas)
 	for _, store := range stores {
 		if store.IsLost && !hasReplicas[store.NodeId] {
 			continue
 		}
-		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.getStoreState(store), hasReplicas[store.NodeId] || !store.HasNoPendingMove, cluster.IsLeaderNew)}
-		if hasReplicas[store.NodeId] && l.isAddressTaken(store) {
+		status := &pb.StoreStatus{Store: store, State: describeStoreState(store, l.stores.GetStoreState(store), hasReplicas[store.NodeId] || !store.HasNoPendingMove, cluster.IsLeaderNew)}
+		if hasReplicas[store.NodeId] && l.stores.IsAddressTaken(store) {
 			// A replacement is complete once no store has this state.
 			status.State = "lost"
 		}
-		l.mutex.Lock()
-		status.SlowCause = l.slowCauses[store.NodeId]
-		status.Events = l.heartbeats[store.NodeId].events
-		status.UptimeMs = l.heartbeats[store.NodeId].uptimeMilliseconds
-		status.Disk = l.heartbeats[store.NodeId].disk
-		status.Usage = l.heartbeats[store.NodeId].usage
-		l.mutex.Unlock()
+		last := l.stores.GetHeartbeat(store.NodeId)
+		status.Events, status.UptimeMs, status.Disk, status.Usage = last.Events, last.UptimeMilliseconds, last.Disk, last.Usage
+		status.SlowCause = l.balancer.GetSlowCause(store.NodeId)
 		cluster.Stores = append(cluster.Stores, status)
 	}
-	peers := c.peers.listPeers()
+	peers := c.peers.ListPeers()
 	for _, p := range peers {
-		status := &pb.CoordinatorStatus{NodeId: p.identity.GetNodeId(), Address: p.address, State: "follower", Usage: p.identity.GetUsage()}
-		if p.isUp {
-			status.StallCause = p.identity.StallCause
+		status := &pb.CoordinatorStatus{NodeId: p.Identity.GetNodeId(), Address: p.Address, State: "follower", Usage: p.Identity.GetUsage()}
+		if p.IsUp {
+			status.StallCause = p.Identity.StallCause
 		}
-		switch member := l.replica.getMembership().FindNode(status.NodeId); {
-		case status.NodeId == c.GetID():
+		switch member := l.term.State.GetMembership().FindNode(status.NodeId); {
+		case status.NodeId == c.node.GetID():
 			status.State = "leader"
-		case !p.isUp || p.identity.ClusterId != c.GetClusterID():
+		case !p.IsUp || p.Identity.ClusterId != c.node.GetClusterID():
 			status.State = "down"
 		case member == nil || member.IsLearner:
 			status.State = "learner"
 		}
 		cluster.Coordinators = append(cluster.Coordinators, status)
 	}
-	for _, nodeID := range listSurplusVoters(l.replica.getMembership(), peers) {
+	for _, nodeID := range membership.ListSurplusVoters(l.term.State.GetMembership(), peers) {
 		cluster.Coordinators = append(cluster.Coordinators, &pb.CoordinatorStatus{NodeId: nodeID, State: "down"})
 	}
 	return cluster
-}
-
-// collectMemberNodeIDs returns the set of the stores that have a voter or a learner.
-func collectMemberNodeIDs(shards []*pb.ShardStatus) map[uint64]bool {
-	isMember := map[uint64]bool{}
-	for _, shard := range shards {
-		for _, member := range shard.Report.Shard.Membership.Members {
-			isMember[member.NodeId] = true
-		}
-	}
-	return isMember
 }
 
 // listUnknownStores describes the members of shards that have not reported since a rebuild.
 // Placement counts them as dead.
 func listUnknownStores(stores []*pb.StoreRecord, hasReplicas map[uint64]bool) (statuses []*pb.StoreStatus) {
 	for _, nodeID := range slices.Sorted(maps.Keys(hasReplicas)) {
-		if findStore(stores, nodeID) == nil {
-			statuses = append(statuses, &pb.StoreStatus{Store: &pb.StoreRecord{NodeId: nodeID, Name: formatNodeID(nodeID)}, State: storeStateNames[placement.StoreDead]})
+		if metadata.FindStore(stores, nodeID) == nil {
+			statuses = append(statuses, &pb.StoreStatus{Store: &pb.StoreRecord{NodeId: nodeID, Name: metadata.FormatNodeID(nodeID)}, State: storeStateNames[placement.StoreDead]})
 		}
 	}
 	return statuses
 }
 
-// formatNodeID returns the form in which commands print and accept an ID.
-func formatNodeID(nodeID uint64) string { return fmt.Sprintf("%016x", nodeID) }
+// listStoreWaits returns those in the stores' recent heartbeats, which only the leader has.
+// During the survey of a rebuild, the stores wait for that.
+func (c *coordinator) listStoreWaits() (waits []*pb.RecoveryWait) {
+	l, err := c.getLeader()
+	if err != nil {
+		return nil
+	}
+	if surveyWaits, isRunning := l.rebuilder.ListSurveyWaits(); isRunning {
+		return surveyWaits
+	}
+	for nodeID, last := range l.stores.CopyHeartbeats() {
+		if len(last.RecoveryWaits) > 0 && l.stores.HasRecentHeartbeat(nodeID) {
+			waits = append(waits, last.RecoveryWaits...)
+		}
+	}
+	return waits
+}

@@ -1,0 +1,156 @@
+// Package balancer runs the splits, merges, moves and leadership transfers of shards.
+package balancer
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/coordinator/directory"
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/health"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// busyStoreLoad is the rows per second of replicas that take about two cores, by estimate.
+	busyStoreLoad = 200_000
+	// A survey holds up the planning of repairs, and so has a short timeout.
+	surveyTimeout          = 3 * time.Second
+	maxConcurrentSamplings = 512
+)
+
+// Balancer carries out what package placement plans. Operations are soft state:
+// a new leader plans again from the shards as they are.
+type Balancer struct {
+	term         *leadership.Term
+	stores       *directory.Tracker
+	replicaCount int
+	diskQuota    atomic.Pointer[pb.DiskQuota]
+	// slowCauses has an entry for each slow store's node ID. The map is replaced, never modified.
+	slowCauses atomic.Pointer[map[uint64]string]
+
+	// Run owns the remaining fields.
+	tasks         sync.WaitGroup
+	planner       *placement.Planner
+	running       []*runningOperation
+	healthMonitor *health.ClusterMonitor
+}
+
+// New returns the balancer of a term. It sets config.BusyLoad itself.
+func New(term *leadership.Term, stores *directory.Tracker, config placement.Config) *Balancer {
+	config.BusyLoad = busyStoreLoad
+	b := &Balancer{term: term, stores: stores, replicaCount: config.ReplicaCount, planner: placement.NewPlanner(config), healthMonitor: health.NewClusterMonitor()}
+	b.slowCauses.Store(&map[uint64]string{})
+	return b
+}
+
+// Run returns once the term and its operations have ended.
+func (b *Balancer) Run() {
+	defer b.tasks.Wait()
+	// Until every live store has reported, the picture is incomplete.
+	if rpc.Sleep(b.term.Context, timing.StoreSuspectTimeout) == nil {
+		rpc.Repeat(b.term.Context, timing.PlacementInterval, b.planOperations)
+	}
+}
+
+func (b *Balancer) planOperations() {
+	stores := b.stores.ListPlacementStores()
+	b.removeEndedOperations()
+	b.updateStoreHealth(stores)
+	states := map[uint64]placement.StoreState{}
+	for _, store := range stores {
+		states[store.ID] = store.State
+	}
+	var running []placement.Operation
+	isBusy := map[uint64]bool{}
+	for _, operation := range b.running {
+		if slices.ContainsFunc(operation.ListTargets(), func(nodeID uint64) bool { return states[nodeID] != placement.StoreLive }) {
+			operation.cancel()
+		}
+		running = append(running, operation.Operation)
+		for _, shard := range operation.shards {
+			isBusy[shard.Id] = true
+		}
+	}
+	statuses := b.stores.ListShardStatuses(nil, math.MaxInt)
+	shards := make([]placement.Shard, len(statuses))
+	indexes := make(map[uint64]int, len(statuses))
+	for index, status := range statuses {
+		shard := newPlacementShard(status)
+		shard.Busy = isBusy[shard.ID]
+		if state := states[shard.Leader]; state == placement.StoreSuspect || state == placement.StoreDead {
+			shard.Leader = 0
+		}
+		shards[index], indexes[shard.ID] = shard, index
+	}
+	b.markSplitPieces(shards, indexes)
+	b.stores.RemoveMergedReports(indexes)
+	b.addDiskSpace(stores, shards)
+	b.cancelMovesWithoutSpace(stores)
+	operations, survey := b.planner.Plan(time.Now(), stores, shards, running)
+	for _, operation := range operations {
+		b.startOperation(operation, statuses[indexes[operation.Shard]:])
+	}
+	if survey != nil {
+		b.runSurvey(survey, shards)
+	}
+}
+
+// markSplitPieces sets Busy on the shards that a running split has made, and may cut further.
+func (b *Balancer) markSplitPieces(shards []placement.Shard, indexes map[uint64]int) {
+	for _, operation := range b.running {
+		if index, isListed := indexes[operation.Shard]; isListed && operation.Kind == placement.Split {
+			for ; index < len(shards) && operation.shards[0].ContainsRow(shards[index].Start); index++ {
+				shards[index].Busy = true
+			}
+		}
+	}
+}
+
+// runSurvey samples all shards for the planner. After a failure the planner asks again.
+func (b *Balancer) runSurvey(survey *placement.Survey, shards []placement.Shard) {
+	ctx, cancel := context.WithTimeout(b.term.Context, surveyTimeout)
+	defer cancel()
+	samples := make([]placement.Sample, len(shards))
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentSamplings)
+	for index, shard := range shards {
+		// A single quantile would say no more than the shard's report.
+		if count := survey.GetQuantileCount(index); count > 1 {
+			group.Go(func() error {
+				response, err := b.term.Router.CallRow(ctx, shard.Start, &pb.Request{Body: &pb.Request_Sample{Sample: &pb.SampleRequest{Epoch: shard.Epoch, QuantileCount: uint32(count)}}})
+				sample := response.GetSample()
+				samples[index] = placement.Sample{LoadRows: sample.GetLoadRows(), ByteRows: sample.GetByteRows(), FileBytes: sample.GetFileBytes()}
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		b.term.Logger.Debug("shards were not sampled", "error", err)
+		return
+	}
+	b.term.Logger.Info("rebalancing shards", "cause", survey.Cause, "shard_count", len(shards), "target_shard_count", b.planner.SetLayout(survey, samples))
+}
+
+func newPlacementShard(status *pb.ShardStatus) placement.Shard {
+	report := status.Report
+	shard := placement.Shard{
+		ID: report.Shard.Id, Epoch: report.Shard.Epoch, Start: report.Shard.Start, End: report.Shard.End, Leader: status.LeaderNodeId,
+		SizeBytes: report.ByteCount, DiskBytes: report.DiskBytes, Load: report.Load, IsLoadUnknown: report.IsLoadUnknown,
+		// A restore splits its shards before it fills them, and none can merge until it ends.
+		IsStartPinned: report.Shard.IsStartPinned || report.IsRestoring,
+	}
+	for _, member := range report.Shard.Membership.Members {
+		shard.Replicas = append(shard.Replicas, placement.Replica{Store: member.NodeId, Learner: member.IsLearner})
+	}
+	return shard
+}

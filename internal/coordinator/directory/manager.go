@@ -1,0 +1,45 @@
+package directory
+
+import (
+	"sync"
+
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Manager changes the records of the stores in one term. It is safe for concurrent use.
+type Manager struct {
+	term         *leadership.Term
+	stores       *Tracker
+	replicaCount int
+	// mutex is held from reading the directory until its change is applied.
+	mutex queue.LongMutex
+	// rejectedFencedStores has, as keys, the node IDs of the fenced stores that have reported with their data.
+	rejectedFencedStores sync.Map
+}
+
+// NewManager returns the manager of a cluster whose shards have replicaCount replicas.
+func NewManager(term *leadership.Term, stores *Tracker, replicaCount int) *Manager {
+	return &Manager{term: term, stores: stores, replicaCount: replicaCount}
+}
+
+// HasRejectedFencedStore reports whether a fenced store has reported with its data in this term.
+func (m *Manager) HasRejectedFencedStore(nodeID uint64) bool {
+	_, isRejected := m.rejectedFencedStores.Load(nodeID)
+	return isRejected
+}
+
+// CreateFirstShard places the shard of all rows, once enough stores are live.
+func (m *Manager) CreateFirstShard() error {
+	if m.term.State.GetFirstShard() != nil || m.term.State.GetRebuild() != nil {
+		return nil
+	}
+	nodeIDs := placement.ChooseInitialStores(m.stores.ListPlacementStores(), m.replicaCount)
+	if nodeIDs == nil {
+		return nil
+	}
+	return m.term.Propose(&pb.CoordinatorCommand{FirstShard: &pb.ShardDescriptor{Id: 1, End: rowcodec.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}})
+}

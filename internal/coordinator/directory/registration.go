@@ -1,0 +1,97 @@
+package directory
+
+import (
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// ErrHeartbeatPrecedesLoss reports a heartbeat of a lost store that may have been delayed in
+// the network. A store returns with its first heartbeat, or one that has the current directory.
+var ErrHeartbeatPrecedesLoss = errors.New("the heartbeat may be older than the loss of its store")
+
+// RegisterStore records a new or changed store.
+func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
+	store, isEmpty := request.Store, request.ClusterId == 0
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	stores := m.term.State.GetDirectory().GetStores()
+	known := metadata.FindStore(stores, store.NodeId)
+	store.HasNoPendingMove = isEmpty
+	if known != nil {
+		if known.IsFenced {
+			m.rejectedFencedStores.Store(store.NodeId, true)
+			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
+		}
+		if known.IsLost && request.DirectoryVersion != 0 && m.term.State.GetNewerDirectory(request.DirectoryVersion) != nil {
+			return ErrHeartbeatPrecedesLoss
+		}
+		store.IsDraining, store.HasNoPendingMove = known.IsDraining, known.HasNoPendingMove
+		if known.EqualVT(store) {
+			return nil
+		}
+	}
+	if known == nil && isEmpty && m.term.State.IsRebuilding() {
+		// The directory may still lack a running store with this name.
+		if err := m.checkHeartbeatsReceived(); err != nil {
+			return err
+		}
+	}
+	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
+	// A store that is neither empty nor known reports to a rebuilt group. That cannot tell
+	// which of two stores with one name replaced the other, and so admits both.
+	if known.GetIsLost() || (known == nil && isEmpty) {
+		for _, other := range stores {
+			if other.IsLost {
+				continue
+			}
+			if err := m.checkDisplacement(store, other, known != nil); err != nil {
+				return err
+			}
+			// An equal address proves nothing: the other store may return at a new one.
+			if hasDuplicateName(store, other) {
+				lost := other.CloneVT()
+				lost.IsLost = true
+				command.Stores = append(command.Stores, lost)
+			}
+		}
+	}
+	return m.term.Propose(command)
+}
+
+// hasDuplicateName ignores a default name, which is only the store's address.
+func hasDuplicateName(store, other *pb.StoreRecord) bool {
+	return store.Name == other.Name && store.Name != store.Address
+}
+
+// checkDisplacement fails if store may not take the name or the address of other. store is
+// empty or, if isReturning, marked as lost.
+func (m *Manager) checkDisplacement(store, other *pb.StoreRecord, isReturning bool) error {
+	isRunning := m.stores.HasRecentHeartbeat(other.NodeId)
+	switch hasName, hasAddress := hasDuplicateName(store, other), other.Address == store.Address; {
+	case hasAddress && isReturning && isRunning:
+		// This may be a delayed heartbeat of the disk that other has replaced.
+		return status.Errorf(codes.Unavailable, "another store at %s is still sending heartbeats", store.Address)
+	case !hasName, hasAddress && !isReturning:
+		return nil
+	case !hasAddress && isReturning:
+		return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s, by the replacement of this store; start this one under another name, or declare the replacement lost",
+			store.Name, other.Address)
+	case isRunning:
+		return status.Errorf(codes.FailedPrecondition, "the store name %q is in use at %s", store.Name, other.Address)
+	default:
+		return m.checkHeartbeatsReceived()
+	}
+}
+
+// checkHeartbeatsReceived fails while a running store may not have reached this leader yet.
+func (m *Manager) checkHeartbeatsReceived() error {
+	if m.term.IsNew() {
+		return status.Error(codes.Unavailable, "the new leader is still waiting for the stores' first heartbeats")
+	}
+	return nil
+}

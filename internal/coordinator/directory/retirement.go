@@ -1,0 +1,80 @@
+package directory
+
+import (
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// RetireStore drains a store, or declares it lost.
+func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
+	if err := m.checkHeartbeatsReceived(); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var target *pb.StoreRecord
+	otherLiveCount := 0
+	for _, store := range m.term.State.GetDirectory().GetStores() {
+		isNamed := store.Name == request.Name || metadata.FormatNodeID(store.NodeId) == request.Name
+		switch {
+		case isNamed && (target == nil || target.IsLost):
+			target = store.CloneVT()
+		case isNamed && !store.IsLost:
+			return status.Errorf(codes.FailedPrecondition, "the stores %016x at %s and %016x at %s are both named %q; give the ID instead",
+				target.NodeId, target.Address, store.NodeId, store.Address, request.Name)
+		case m.stores.GetStoreState(store) == placement.StoreLive:
+			otherLiveCount++
+		}
+	}
+	if target == nil && request.IsLost {
+		target = m.describeUnknownStore(request.Name)
+	}
+	switch {
+	case target == nil:
+		return status.Errorf(codes.NotFound, "no store is named %q", request.Name)
+	case request.IsLost && !target.IsLost && m.stores.HasRecentHeartbeat(target.NodeId):
+		return status.Errorf(codes.FailedPrecondition, "store %q is running; drain it instead", request.Name)
+	case request.IsLost:
+		target.IsLost = true
+	case otherLiveCount < m.replicaCount:
+		return status.Errorf(codes.FailedPrecondition, "draining store %q would leave %d live stores for %d replicas of each shard; add a store first",
+			request.Name, otherLiveCount, m.replicaCount)
+	default:
+		target.IsDraining = true
+	}
+	return m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{target}})
+}
+
+// describeUnknownStore returns nil unless name is the ID of a store that has not returned
+// since a rebuild. Rebuilt coordinators know such a store only by the ID in its shards.
+func (m *Manager) describeUnknownStore(name string) *pb.StoreRecord {
+	nodeID, err := strconv.ParseUint(name, 16, 64)
+	if err != nil || m.term.State.GetRebuild() == nil || metadata.FindStore(m.term.State.GetDirectory().GetStores(), nodeID) != nil {
+		return nil
+	}
+	return &pb.StoreRecord{NodeId: nodeID, Name: name}
+}
+
+// FenceStores permanently rejects the data directories of lost stores.
+func (m *Manager) FenceStores(nodeIDs []uint64) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	command := &pb.CoordinatorCommand{}
+	for _, nodeID := range nodeIDs {
+		store := metadata.FindStore(m.term.State.GetDirectory().GetStores(), nodeID).CloneVT()
+		if !store.GetIsLost() {
+			return status.Errorf(codes.FailedPrecondition, "store %016x is not lost; it may have returned", nodeID)
+		}
+		store.IsFenced, command.Stores = true, append(command.Stores, store)
+	}
+	if len(command.Stores) == 0 {
+		return nil
+	}
+	return m.term.Propose(command)
+}

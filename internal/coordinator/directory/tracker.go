@@ -1,0 +1,144 @@
+// Package directory tracks the stores for a leading coordinator: their heartbeats, and the changes of
+// their replicated records.
+package directory
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/health"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Heartbeat is what a store has last reported. The zero value stands for no report.
+type Heartbeat struct {
+	Time               time.Time
+	Health             health.StoreSample
+	Events             map[string]uint64
+	UptimeMilliseconds int64
+	Usage              *pb.ProcessUsage
+	RecoveryWaits      []*pb.RecoveryWait
+	Disk               *pb.DiskStatus
+	Generation         uint64
+	TimestampLimit     uint64
+}
+
+// Tracker has the heartbeats and shard reports of one term. It is safe for concurrent use.
+type Tracker struct {
+	term             *leadership.Term
+	deadStoreTimeout time.Duration
+
+	mutex      sync.Mutex
+	heartbeats map[uint64]Heartbeat
+	// reports has the last of each shard ID.
+	reports            map[uint64]*pb.ShardStatus
+	lastStoreTimestamp uint64
+}
+
+// NewTracker returns a tracker for which a store is dead after deadStoreTimeout without a heartbeat.
+func NewTracker(term *leadership.Term, deadStoreTimeout time.Duration) *Tracker {
+	return &Tracker{term: term, deadStoreTimeout: deadStoreTimeout, heartbeats: map[uint64]Heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
+}
+
+// RecordHeartbeat also adds the new shards of request to the shard map.
+func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) error {
+	command := &pb.CoordinatorCommand{}
+	t.mutex.Lock()
+	t.heartbeats[nodeID] = Heartbeat{
+		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
+		Health: health.StoreSample{Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs, IsCatchingUp: request.IsCatchingUp}, Disk: request.Disk,
+		Generation: request.Generation, TimestampLimit: request.Barriers.GetTimestampLimit(),
+	}
+	t.lastStoreTimestamp = max(t.lastStoreTimestamp, request.LastTimestamp)
+	for _, report := range request.Reports {
+		if previous := t.reports[report.Shard.Id].GetReport(); report.Term >= previous.GetTerm() {
+			t.reports[report.Shard.Id] = &pb.ShardStatus{Report: report.CloneVT(), LeaderNodeId: nodeID}
+		}
+	}
+	t.mutex.Unlock()
+	for _, report := range request.Reports {
+		if t.term.State.IsNewShard(report.Shard) {
+			command.Shards = append(command.Shards, report.Shard)
+		}
+	}
+	if len(command.Shards) == 0 {
+		return nil
+	}
+	return t.term.Propose(command)
+}
+
+// GetHeartbeat returns the last one of a store.
+func (t *Tracker) GetHeartbeat(nodeID uint64) Heartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.heartbeats[nodeID]
+}
+
+// CopyHeartbeats returns the last one of each store, by node ID.
+func (t *Tracker) CopyHeartbeats() map[uint64]Heartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.heartbeats)
+}
+
+// GetLastTimestamp returns the greatest that a heartbeat has reported.
+func (t *Tracker) GetLastTimestamp() uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.lastStoreTimestamp
+}
+
+// getHeartbeatAge returns the time since the last heartbeat of a store.
+func (t *Tracker) getHeartbeatAge(nodeID uint64) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last, exists := t.heartbeats[nodeID]; exists {
+		return time.Since(last.Time)
+	}
+	// A store is given nothing until its first heartbeat.
+	return timing.StoreSuspectTimeout + time.Since(t.term.StartTime)
+}
+
+// HasRecentHeartbeat reports whether the store is known to be running.
+func (t *Tracker) HasRecentHeartbeat(nodeID uint64) bool {
+	return t.getHeartbeatAge(nodeID) < timing.StoreSuspectTimeout
+}
+
+// IsAddressTaken reports whether another store has sent a later heartbeat from the address of
+// store. That is enough to rebuild its replicas, but unlike IsLost it excuses no voter from a recovery.
+func (t *Tracker) IsAddressTaken(store *pb.StoreRecord) bool {
+	stores := t.term.State.GetDirectory().GetStores()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(stores, func(other *pb.StoreRecord) bool {
+		return other.Address == store.Address && !other.IsLost && t.heartbeats[other.NodeId].Time.After(t.heartbeats[store.NodeId].Time)
+	})
+}
+
+// GetStoreState classifies a store by its record and its heartbeats.
+func (t *Tracker) GetStoreState(store *pb.StoreRecord) placement.StoreState {
+	switch age := t.getHeartbeatAge(store.NodeId); {
+	case store.IsLost || age >= timing.StoreSuspectTimeout+t.deadStoreTimeout || t.IsAddressTaken(store):
+		return placement.StoreDead
+	case age >= timing.StoreSuspectTimeout:
+		return placement.StoreSuspect
+	case store.IsDraining:
+		return placement.StoreDraining
+	default:
+		return placement.StoreLive
+	}
+}
+
+// ListPlacementStores returns all stores with their states.
+func (t *Tracker) ListPlacementStores() []placement.Store {
+	var stores []placement.Store
+	for _, store := range t.term.State.GetDirectory().GetStores() {
+		stores = append(stores, placement.Store{ID: store.NodeId, FailureDomain: store.FailureDomain, State: t.GetStoreState(store)})
+	}
+	return stores
+}

@@ -1,0 +1,142 @@
+package gc
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// pinCostDivisor gives the share of its reserve that a store which is low on space may lose
+	// while one snapshot stays pinned. Twice that is half the distance to a refused write.
+	pinCostDivisor = 8
+	// maxListedPins bounds a status. Only the oldest pins hold the safe point.
+	maxListedPins = 10
+)
+
+// pinTable has the pinned snapshots, and the fence that they hold back. It is safe for
+// concurrent use, and has no clock.
+//
+// A pin yields to a disk that is low on space and still filling. It does not yield to one
+// that is merely full, so that a cluster which refuses writes can be backed up.
+type pinTable struct {
+	mutex sync.Mutex
+	pins  map[uint64]pin
+	fence uint64
+	// floor is the greatest timestamp below which reads are known to fail for another reason
+	// than this table's fence.
+	floor uint64
+	// retained is the timestamp that the fence would have without pins.
+	retained uint64
+	// Pins below yieldedBelow no longer hold the fence.
+	yieldedBelow uint64
+	// marks has, for each store that is low on space, the start of its present loss of space.
+	marks map[uint64]diskMark
+}
+
+type pin struct {
+	*pb.PinRequest
+	expiry time.Time
+}
+
+type diskMark struct {
+	timestamp                     uint64
+	availableBytes, overheadBytes int64
+}
+
+// measureLoss returns the space that the disk has lost since the mark, apart from what
+// compactions hold temporarily.
+func (m diskMark) measureLoss(disk *pb.DiskStatus) int64 {
+	return m.availableBytes - disk.AvailableBytes - max(disk.OverheadBytes-m.overheadBytes, 0)
+}
+
+func newPinTable() *pinTable {
+	return &pinTable{pins: map[uint64]pin{}, marks: map[uint64]diskMark{}}
+}
+
+// update takes, renews or releases a pin.
+func (t *pinTable) update(request *pb.PinRequest, now time.Time) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case request.Timestamp == 0:
+		delete(t.pins, request.PinId)
+	case request.Timestamp < max(t.fence, t.floor):
+		return fmt.Errorf("timestamp %d is below the garbage collection fence %d", request.Timestamp, max(t.fence, t.floor))
+	default:
+		t.pins[request.PinId] = pin{request.CloneVT(), now.Add(timing.PinTTL)}
+	}
+	return nil
+}
+
+// raiseFloor ends and refuses the pins below floor, which could keep no snapshot readable.
+func (t *pinTable) raiseFloor(floor uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if floor > t.floor {
+		t.floor = floor
+		maps.DeleteFunc(t.pins, func(_ uint64, p pin) bool { return p.Timestamp < floor })
+	}
+}
+
+// recordDisk follows the disk of a store. timestamp is about that of the measurement.
+func (t *pinTable) recordDisk(nodeID uint64, disk *pb.DiskStatus, timestamp uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch mark, isMarked := t.marks[nodeID]; {
+	case disk.GetLevel() == pb.DiskStatus_OK:
+		delete(t.marks, nodeID)
+		return
+	case disk.IsOverheadUnknown:
+		return
+	case !isMarked || disk.AvailableBytes > mark.availableBytes:
+	case mark.measureLoss(disk) >= disk.ReserveBytes/pinCostDivisor:
+		t.yieldedBelow = max(t.yieldedBelow, mark.timestamp)
+	default:
+		return
+	}
+	t.marks[nodeID] = diskMark{timestamp, disk.AvailableBytes, disk.OverheadBytes}
+}
+
+// raiseFence raises the fence to retained, or to the oldest pin that has not yielded. It
+// returns the fence, and the pins that the fence has passed.
+func (t *pinTable) raiseFence(retained uint64, now time.Time) (fence uint64, revoked []*pb.PinRequest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.pins, func(_ uint64, p pin) bool { return now.After(p.expiry) })
+	t.retained, fence = retained, retained
+	for _, p := range t.pins {
+		if p.Timestamp >= t.yieldedBelow {
+			fence = min(fence, p.Timestamp)
+		}
+	}
+	t.fence = max(t.fence, fence)
+	for pinID, p := range t.pins {
+		if p.Timestamp < t.fence {
+			revoked = append(revoked, p.PinRequest)
+			delete(t.pins, pinID)
+		}
+	}
+	return t.fence, revoked
+}
+
+// listHolding returns the oldest of the pins that are past the retention period.
+func (t *pinTable) listHolding() (holding []*pb.PinRequest) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, p := range t.pins {
+		if p.Timestamp < t.retained {
+			holding = append(holding, p.PinRequest)
+		}
+	}
+	slices.SortFunc(holding, func(first, second *pb.PinRequest) int {
+		return cmp.Or(cmp.Compare(first.Timestamp, second.Timestamp), cmp.Compare(first.Holder, second.Holder))
+	})
+	return holding[:min(len(holding), maxListedPins)]
+}

@@ -1,0 +1,93 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/coordinator/directory"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Heartbeat implements pb.CoordinatorServer.
+func (s server) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	s.recovery.RecordHeartbeat(request)
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, s.attachGroup(err)
+	}
+	if err := l.admitStore(request); errors.Is(err, directory.ErrHeartbeatPrecedesLoss) {
+		// Without a term, the response has a store that runs repeat its reports.
+		return &pb.HeartbeatResponse{ClusterId: l.generation.GetStoreClusterID(), Directory: l.term.State.GetDirectory()}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := l.stores.RecordHeartbeat(request.Store.GetNodeId(), request); err != nil {
+		return nil, err
+	}
+	l.collector.RecordHeartbeat(request)
+	if err := l.directory.CreateFirstShard(); err != nil {
+		return nil, err
+	}
+	l.oracle.RecordStoredLimit(request.Barriers.GetTimestampLimit())
+	return l.buildHeartbeatResponse(request), nil
+}
+
+// admitStore registers the sender of request, unless it or this group is of another cluster or outdated.
+func (l *leader) admitStore(request *pb.HeartbeatRequest) error {
+	if err := l.rebuilder.CheckIsCurrent(request); err != nil {
+		return err
+	}
+	if err := l.rebuilder.AdoptCluster(request); err != nil {
+		return err
+	}
+	if request.ClusterId != 0 {
+		if clusterID := l.generation.GetStoreClusterID(); request.ClusterId != clusterID {
+			return status.Errorf(codes.FailedPrecondition, "the data directory of store %q belongs to cluster %x, but the coordinators serve cluster %x",
+				request.Store.GetName(), request.ClusterId, clusterID)
+		}
+		if err := l.generation.CheckStore(request.Generation, request.CoordinatorGroup, request.CoordinatorPosition); err != nil {
+			return err
+		}
+	}
+	if err := l.directory.RestoreDirectory(request, l.oracle.GetLastTimestamp); err != nil {
+		return err
+	}
+	if err := l.rebuilder.CheckLostSplit(request); err != nil {
+		return err
+	}
+	return l.directory.RegisterStore(request)
+}
+
+func (l *leader) buildHeartbeatResponse(request *pb.HeartbeatRequest) *pb.HeartbeatResponse {
+	state, nodeID := l.term.State, request.Store.GetNodeId()
+	response := &pb.HeartbeatResponse{
+		ClusterId: l.generation.GetStoreClusterID(), Generation: state.GetRebuild().GetGeneration(), Term: l.term.Number,
+		Directory: state.GetNewerDirectory(request.DirectoryVersion), CoordinatorPosition: state.GetPosition(), CoordinatorGroup: state.DescribeGroup(),
+		RebuildAttempts: l.rebuilder.ExchangeAttempts(request.Barriers.GetRebuildAttempts()), DiskQuota: l.balancer.GetDiskQuota(),
+	}
+	l.balancer.AddSlowStores(response, nodeID)
+	if l.rebuilder.IsComplete() {
+		response.TimestampLimit = l.oracle.GetRequestedLimit()
+	}
+	for _, row := range request.LeaderlessRows {
+		response.CurrentShards = append(response.CurrentShards, state.ListShards(row, 1)...)
+	}
+	if first := state.GetFirstShard(); first.GetMembership().FindNode(nodeID) != nil {
+		response.FirstShard = first
+	}
+	return response
+}
+
+// attachGroup adds the result of DescribeGroup to the refusal of a heartbeat, whose sender may
+// not have the leader's address.
+func (s server) attachGroup(refusal error) error {
+	if r := s.replica.Load(); r != nil {
+		if detailed, err := status.Convert(refusal).WithDetails(r.State.DescribeGroup()); err == nil {
+			return detailed.Err()
+		}
+	}
+	return refusal
+}

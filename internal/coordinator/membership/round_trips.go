@@ -1,0 +1,57 @@
+package membership
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/health"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// roundTripSampleCount consecutive polls must be slow, so that a pause moves no leader.
+const roundTripSampleCount = 4
+
+// roundTripSamples has the durations of the last polls of a peer, the latest first.
+type roundTripSamples [roundTripSampleCount]time.Duration
+
+func (s *roundTripSamples) addSample(roundTrip time.Duration) {
+	copy(s[1:], s[:])
+	s[0] = roundTrip
+}
+
+// MeasureQuorumRoundTrip returns the time in which a quorum of membership answers, and at most
+// pollTimeout. selectSample picks one of each peer's roundTripSamples.
+func (t *PeerTracker) MeasureQuorumRoundTrip(membership *pb.Membership, selectSample func([]time.Duration) time.Duration) time.Duration {
+	// GetQuorumValue maximizes, so it gets the time that is left until pollTimeout.
+	margins := map[uint64]time.Duration{}
+	for _, p := range t.ListPeers() {
+		if p.Identity != nil {
+			nodeID := p.Identity.NodeId
+			margins[nodeID] = max(margins[nodeID], pollTimeout-selectSample(p.roundTrips[:]))
+		}
+	}
+	margins[t.node.GetID()] = pollTimeout
+	return pollTimeout - time.Duration(membership.GetQuorumValue(func(member *pb.Member) uint64 { return uint64(margins[member.NodeId]) }))
+}
+
+// CheckTransferTarget implements multiraft.GroupConfig.CheckTransferTarget.
+func (t *PeerTracker) CheckTransferTarget(ctx context.Context, nodeID, commitIndex uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, timing.TransferCheckTimeout)
+	defer cancel()
+	for _, p := range t.ListPeers() {
+		if p.Identity.GetNodeId() != nodeID {
+			continue
+		}
+		// Another address may have the node if this one fails.
+		switch identity, _ := p.client.Identify(ctx, &pb.Empty{}); {
+		case !identity.GetIsReady():
+		case identity.AppliedIndex < commitIndex:
+			return health.ErrCatchingUp
+		default:
+			return nil
+		}
+	}
+	return fmt.Errorf("coordinator %x is unreachable or not ready", nodeID)
+}

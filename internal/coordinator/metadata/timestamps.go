@@ -1,0 +1,23 @@
+package metadata
+
+import (
+	"math"
+)
+
+// GetTimestampLimit returns the greatest timestamp that may be allocated.
+func (s *State) GetTimestampLimit() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.stored.FirstShard == nil && s.stored.Rebuild == nil {
+		// A cluster without a shard cannot be rebuilt.
+		return math.MaxUint64
+	}
+	return s.stored.TimestampLimit
+}
+
+// GetTimestampCeiling returns a timestamp that no allocation has exceeded.
+func (s *State) GetTimestampCeiling() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.stored.TimestampCeiling
+}

@@ -1,0 +1,50 @@
+package oracle
+
+import (
+	"crypto/rand"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func (o *Oracle) needsTimeline() bool {
+	return o.mayFollowRollback.Load() || len(o.term.State.GetTimelines()) == 0
+}
+
+// ensureTimeline commits a new timeline, unless the term can continue the last one.
+func (o *Oracle) ensureTimeline() error {
+	if !o.needsTimeline() {
+		return nil
+	}
+	o.timelineMutex.Lock()
+	defer o.timelineMutex.Unlock()
+	if !o.needsTimeline() {
+		return nil
+	}
+	var timelineID routing.TimelineID
+	_, _ = rand.Read(timelineID[:]) // It never fails.
+	timeline := &pb.Timeline{Id: timelineID[:], StartTimestamp: o.GetLastTimestamp()}
+	if err := o.term.Propose(&pb.CoordinatorCommand{NewTimeline: timeline}); err != nil {
+		return err
+	}
+	o.mayFollowRollback.Store(false)
+	o.term.Logger.Info("timeline started", "timeline_id", timelineID.String())
+	return nil
+}
+
+// RaiseCheckpoints commits those of request, unless its timeline has ended.
+func (o *Oracle) RaiseCheckpoints(request *pb.Timeline) error {
+	// After a possible rollback, the allocation ends the timeline of the request.
+	now, err := o.Allocate(1)
+	if err != nil || !metadata.IsCurrentTimeline(o.term.State.GetTimelines(), request.Id) {
+		return err
+	}
+	if checkpoint := max(request.SnapshotCheckpoint, request.CommitCheckpoint); checkpoint > now {
+		return status.Errorf(codes.InvalidArgument, "checkpoint %d is above the current timestamp %d", checkpoint, now)
+	}
+	return o.term.Propose(&pb.CoordinatorCommand{Checkpoints: request})
+}
