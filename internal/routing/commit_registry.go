@@ -106,6 +106,8 @@ func (s *RegistryRelay) RelayRegistrations(ctx context.Context, request *pb.Rela
 		return &pb.RegisterCommitsResponse{Commits: waiter.commits}, waiter.err
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
+	case <-s.router.ctx.Done():
+		return nil, status.Errorf(codes.Unavailable, "relay %x has stopped", s.nodeID)
 	}
 }
 
