@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/cutwater/cutwater/internal/coordinator/registry"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/shardmap"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -75,7 +76,7 @@ func (s *State) Apply(entry multiraft.Entry, command *pb.CoordinatorCommand) {
 
 func (s *State) applyCommand(command *pb.CoordinatorCommand) {
 	state := s.stored
-	applyLegacyEpochs(state, command)
+	migration.ApplyLegacyEpochs(state, command)
 	applyTimelines(state, command)
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -60,4 +61,11 @@ func (s *State) GetImportedRestoreTimestamp() uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return s.stored.ImportedRestoreTimestamp
+}
+
+// IsValidLegacyCheckpoint requires that a timestamp has been allocated since the upgrade.
+func (s *State) IsValidLegacyCheckpoint(timestamp, indexID uint64) bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return migration.IsValidLegacyCheckpoint(s.stored.LegacyEpochs, timestamp, indexID)
 }

@@ -1,4 +1,4 @@
-package metadata
+package migration
 
 import (
 	"math"
@@ -21,8 +21,8 @@ func findLegacyEpoch(epochs []*pb.LegacyEpoch, timestamp uint64) int {
 	return sort.Search(len(epochs), func(index int) bool { return epochs[index].StartTimestamp > timestamp }) - 1
 }
 
-// applyLegacyEpochs must precede the other effects of command.
-func applyLegacyEpochs(state *pb.CoordinatorState, command *pb.CoordinatorCommand) {
+// ApplyLegacyEpochs must precede the other effects of command.
+func ApplyLegacyEpochs(state *pb.CoordinatorState, command *pb.CoordinatorCommand) {
 	epochs, epoch := state.LegacyEpochs, command.LegacyEpoch
 	if command.NewTimeline != nil {
 		epoch = &pb.LegacyEpoch{StartTimestamp: upgradeEpochStart, MayFollowRollback: true}
@@ -36,8 +36,8 @@ func applyLegacyEpochs(state *pb.CoordinatorState, command *pb.CoordinatorComman
 	}
 }
 
-// isValidLegacyCheckpoint requires epochs that end with the upgrade.
-func isValidLegacyCheckpoint(epochs []*pb.LegacyEpoch, timestamp, indexID uint64) bool {
+// IsValidLegacyCheckpoint requires epochs that end with the upgrade.
+func IsValidLegacyCheckpoint(epochs []*pb.LegacyEpoch, timestamp, indexID uint64) bool {
 	index := findLegacyEpoch(epochs, timestamp)
 	if index == len(epochs)-1 {
 		return false
@@ -49,11 +49,4 @@ func isValidLegacyCheckpoint(epochs []*pb.LegacyEpoch, timestamp, indexID uint64
 	}
 	next := epochs[index+1]
 	return timestamp <= next.PreviousCeiling || !next.MayFollowRollback
-}
-
-// IsValidLegacyCheckpoint requires that a timestamp has been allocated since the upgrade.
-func (s *State) IsValidLegacyCheckpoint(timestamp, indexID uint64) bool {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return isValidLegacyCheckpoint(s.stored.LegacyEpochs, timestamp, indexID)
 }
