@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 	"os"
@@ -41,5 +42,9 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	}
 	requireIgnored()
 	fields["Version"] = json.RawMessage("1")
+	requireIgnored()
+	// Release e3957db stored the snapshot as a bare timestamp.
+	token := run.checkpoint.Plan.Token
+	fields["Version"], fields["Plan"] = json.RawMessage("2"), bytes.ReplaceAll(fields["Plan"], []byte(token.String()), []byte(token.Timestamp().String()))
 	requireIgnored()
 }

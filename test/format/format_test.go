@@ -19,6 +19,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/cli"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -75,7 +76,27 @@ func TestEveryStoredClusterOpens(t *testing.T) {
 			node.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 39, TotalBytes: 1 << 40})
 		}
 		s.requireContent()
+		s.requireCheckpointConversion(filepath.Base(path) <= lastClusterWithoutTokens)
 	})
+}
+
+const lastClusterWithoutTokens = "cluster-6.zip"
+
+// requireCheckpointConversion converts the index ID, which the release of the fixture has allocated.
+func (s *system) requireCheckpointConversion(isExpected bool) {
+	gateway, err := api.NewClient("http://" + s.endpoint)
+	require.NoError(s.t, err)
+	defer gateway.Close()
+	indexID, err := gateway.GetIndexID(s.t.Context())
+	require.NoError(s.t, err)
+	converted, err := gateway.ConvertCheckpoint(s.t.Context(), indexID, indexID)
+	if !isExpected {
+		require.ErrorContains(s.t, err, "HTTP 410")
+		return
+	}
+	require.NoError(s.t, err)
+	require.Equal(s.t, indexID, converted.Checkpoint.Timestamp())
+	s.runCommand("", "count", "https://example.com/", "--min-snapshot", converted.Checkpoint.String())
 }
 
 func TestEveryStoredBackupRestores(t *testing.T) {
