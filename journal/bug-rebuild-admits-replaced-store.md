@@ -6,6 +6,6 @@
 
 **Cause:** the mark that it was replaced was in the lost directory, and `registerStore` checks no name of a store that is unknown and not empty.
 
-**Not fixed.** Refusing whichever namesake reports second could refuse the replacement, which has the current replicas. A complete fix would store on the replacement's disk which store it replaced, which changes the format. No code was tried.
+**Fix:** refusing whichever store reports second could refuse the replacement, which has the current replicas. So a store's record now has a version of its name, which each replacement raises, and which the stores keep with the rest of the directory. Once a rebuild has ended, a store is marked as lost if a running one has its name with a greater version. During the rebuild both are surveyed, since either may hold commits.
 
-**Test:** `TestRebuiltCoordinatorsRefuseReplacedStore`, marked as expected to fail.
+**Test:** `TestRebuiltCoordinatorsRefuseReplacedStore`.

@@ -385,8 +385,10 @@ type StoreRecord struct {
 	IsFenced bool `protobuf:"varint,40,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// Every move that AdmitMove has admitted to the store has added its learner, or never will.
 	HasNoPendingMove bool `protobuf:"varint,120,opt,name=has_no_pending_move,json=hasNoPendingMove,proto3" json:"has_no_pending_move,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Exceeds that of each store that had the name when this one joined, or last returned as a lost one.
+	NameVersion   uint64 `protobuf:"varint,300,opt,name=name_version,json=nameVersion,proto3" json:"name_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -473,6 +475,13 @@ func (x *StoreRecord) GetHasNoPendingMove() bool {
 		return x.HasNoPendingMove
 	}
 	return false
+}
+
+func (x *StoreRecord) GetNameVersion() uint64 {
+	if x != nil {
+		return x.NameVersion
+	}
+	return 0
 }
 
 // Barriers is what a store keeps on disk for a rebuild of the coordinators.
@@ -3502,7 +3511,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
 	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\x12&\n" +
 	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
-	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\"\x81\x02\n" +
+	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\"\xa5\x02\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3512,7 +3521,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"isDraining\x12\x17\n" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
-	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\"\xee\x02\n" +
+	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\x12\"\n" +
+	"\fname_version\x18\xac\x02 \x01(\x04R\vnameVersion\"\xee\x02\n" +
 	"\bBarriers\x12'\n" +
 	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
 	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\x12-\n" +

@@ -119,6 +119,7 @@ func (m *StoreRecord) CloneVT() *StoreRecord {
 	r.IsLost = m.IsLost
 	r.IsFenced = m.IsFenced
 	r.HasNoPendingMove = m.HasNoPendingMove
+	r.NameVersion = m.NameVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1299,6 +1300,9 @@ func (this *StoreRecord) EqualVT(that *StoreRecord) bool {
 		return false
 	}
 	if this.HasNoPendingMove != that.HasNoPendingMove {
+		return false
+	}
+	if this.NameVersion != that.NameVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3216,6 +3220,13 @@ func (m *StoreRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NameVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameVersion))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasNoPendingMove {
 		i--
@@ -6329,6 +6340,9 @@ func (m *StoreRecord) SizeVT() (n int) {
 	if m.HasNoPendingMove {
 		n += 3
 	}
+	if m.NameVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NameVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8291,6 +8305,25 @@ func (m *StoreRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasNoPendingMove = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
+			}
+			m.NameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16609,6 +16642,25 @@ func (m *StoreRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasNoPendingMove = bool(v != 0)
+		case 300:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameVersion", wireType)
+			}
+			m.NameVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

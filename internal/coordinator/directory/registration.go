@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -21,7 +23,13 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 	defer m.mutex.Unlock()
 	stores := m.term.State.GetDirectory().GetStores()
 	known := metadata.FindStore(stores, store.NodeId)
-	store.HasNoPendingMove = isEmpty
+	store.HasNoPendingMove, store.NameVersion = isEmpty, known.GetNameVersion()
+	if !isEmpty && !known.GetIsLost() && m.hasRunningReplacement(store, stores) {
+		// The next heartbeat is that of a lost store, as it would be without the rebuild.
+		lost := cmp.Or(known, store).CloneVT()
+		lost.IsLost = true
+		return cmp.Or(m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{lost}}), ErrHeartbeatPrecedesLoss)
+	}
 	if known != nil {
 		if known.IsFenced {
 			m.rejectedFencedStores.Store(store.NodeId, true)
@@ -42,10 +50,12 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 		}
 	}
 	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
-	// A store that is neither empty nor known reports to a rebuilt group. That cannot tell
-	// which of two stores with one name replaced the other, and so admits both.
+	// A store that is neither empty nor known reports to a rebuilt group, and displaces none.
 	if known.GetIsLost() || (known == nil && isEmpty) {
 		for _, other := range stores {
+			if hasDuplicateName(store, other) && other != known {
+				store.NameVersion = max(store.NameVersion, other.NameVersion+1)
+			}
 			if other.IsLost {
 				continue
 			}
@@ -61,6 +71,14 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 		}
 	}
 	return m.term.Propose(command)
+}
+
+// hasRunningReplacement reports whether a finished rebuild has lost the fact that one of stores
+// replaced store. An unfinished one admits both, since either may hold commits.
+func (m *Manager) hasRunningReplacement(store *pb.StoreRecord, stores []*pb.StoreRecord) bool {
+	return m.term.State.GetRebuild().GetIsComplete() && slices.ContainsFunc(stores, func(other *pb.StoreRecord) bool {
+		return other.NameVersion > store.NameVersion && hasDuplicateName(store, other) && !other.IsLost && m.stores.HasRecentHeartbeat(other.NodeId)
+	})
 }
 
 // hasDuplicateName ignores a default name, which is only the store's address.

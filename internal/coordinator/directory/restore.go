@@ -54,8 +54,9 @@ func mergeRememberedStores(directory, remembered []*pb.StoreRecord, senderNodeID
 				return other.HasNoPendingMove && !other.IsLost && hasDuplicateName(other, store)
 			})
 			changed = append(changed, store)
-		case store.IsDraining && !known.IsDraining:
-			known.IsDraining, changed = true, append(changed, known)
+		case store.IsDraining && !known.IsDraining, store.NameVersion > known.NameVersion:
+			known.IsDraining, known.NameVersion = known.IsDraining || store.IsDraining, max(known.NameVersion, store.NameVersion)
+			changed = append(changed, known)
 		}
 	}
 	return changed

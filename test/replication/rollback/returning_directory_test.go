@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -53,10 +52,8 @@ func TestRebuiltCoordinatorsRefuseReplacedStore(t *testing.T) {
 				f.AllocateTimestamp()
 				f.AdvanceTime(fixture.ElectionDuration)
 				require.False(t, replacement.HasExited())
-				knownbug.ExpectFailure(t, "rebuild-admits-replaced-store", func(t require.TestingT) {
-					require.True(t, former.HasExited())
-					require.ErrorContains(t, former.WaitForExit(), "is in use")
-				})
+				require.True(t, former.HasExited())
+				require.ErrorContains(t, former.WaitForExit(), "is in use")
 			})
 		})
 	}
