@@ -12,7 +12,7 @@ func (c *coordinator) checkCaughtUp() error {
 	switch {
 	case r == nil || r.State.GetMembership().FindNode(c.node.GetID()).GetIsLearner():
 		return errors.New("the coordinator is waiting to be made a voter")
-	case !r.Group.HasKeptUp():
+	case !r.Group.IsUpToDate():
 		return errors.New("the coordinator is catching up or has no leader")
 	case r.State.GetMembership().IsJoint() || r.State.GetMembership().CountVoters() > c.peers.GetMaxPeerCount():
 		return errors.New("a replaced coordinator is still a voter")

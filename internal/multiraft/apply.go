@@ -3,12 +3,13 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -58,42 +59,10 @@ type Entry struct {
 	Result error
 }
 
-// applyTask is one step of a group's apply goroutine.
-type applyTask struct {
-	message *raftpb.Message
-	// proposals belong to the last entries of the message.
-	proposals []*proposal
-	// firstNewIndex is the least index whose entry is a first application.
-	firstNewIndex uint64
-	// leaderTerm, if not zero, is the term that the replica leads after the task.
-	leaderTerm uint64
-	stepsDown  bool
-}
-
-func (t applyTask) failProposals() {
-	for _, p := range t.proposals {
-		p.done(ErrNotLeader)
+func failProposals(proposals []*replica.Proposal) {
+	for _, proposal := range proposals {
+		proposal.Done(ErrNotLeader)
 	}
-}
-
-func (g *Group) enqueueApply(message *raftpb.Message) {
-	task := applyTask{message: message, firstNewIndex: g.recovery.GetFirstNewIndex()}
-	if l := g.leadership; l != nil {
-		count := 0
-		for _, entry := range message.Entries {
-			switch {
-			case entry.GetTerm() != l.term:
-			case l.hasCommittedInTerm:
-				count++
-			default:
-				l.hasCommittedInTerm, task.leaderTerm = true, l.term
-			}
-		}
-		task.proposals = append(task.proposals, l.appended[:count]...)
-		clear(l.appended[:count])
-		l.appended = l.appended[count:]
-	}
-	g.applyQueue.Push(task)
 }
 
 func (g *Group) runApplier(membership *pb.Membership) {
@@ -107,36 +76,42 @@ func (g *Group) runApplier(membership *pb.Membership) {
 		}
 		for _, task := range g.applyQueue.Take() {
 			if err == nil && g.ctx.Err() == nil {
-				if membership, err = g.runApplyTask(task, membership); err == nil {
+				if membership, err = g.runApplyTask(&task, membership); err == nil {
 					continue
 				}
 				if !errors.Is(err, ErrStopped) {
 					g.host.config.Owner.Fail(fmt.Errorf("apply entries of group %d: %w", g.id.Group, err))
 				}
 			}
-			task.failProposals()
+			failProposals(task.Proposals)
 		}
 	}
 }
 
 // runApplyTask returns the membership after the task. It answers the task's
 // proposals only if it succeeds.
-func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Membership, error) {
-	if task.stepsDown {
+func (g *Group) runApplyTask(task *replica.ApplyTask, membership *pb.Membership) (*pb.Membership, error) {
+	if task.StepsDown {
 		g.stateMachine.StepDown()
 		return membership, nil
 	}
-	committed := task.message.Entries
-	firstProposed := len(committed) - len(task.proposals)
+	committed := task.Entries
+	if task.HasOnlyHeaders {
+		var err error
+		if committed, err = g.host.config.Log.GetEntries(g.id, committed[0].GetIndex(), committed[len(committed)-1].GetIndex()+1, math.MaxUint64); err != nil {
+			return nil, fmt.Errorf("read the Raft log: %w", err)
+		}
+	}
+	firstProposed := len(committed) - len(task.Proposals)
 	entries := make([]Entry, len(committed))
 	appliedCount := 0
 	for index, source := range committed {
 		entry := &entries[index]
-		entry.Position = raftlog.Position{Term: source.GetTerm(), Index: source.GetIndex()}
-		entry.Checksum = getChecksum(source.Data)
-		entry.IsFirstApplication = entry.Position.Index >= task.firstNewIndex
+		identity := replica.GetEntryChecksum(source)
+		entry.Position, entry.Checksum = identity.Position, identity.Checksum
+		entry.IsFirstApplication = entry.Position.Index >= task.FirstNewIndex
 		if index >= firstProposed {
-			entry.Attachment = task.proposals[index-firstProposed].attachment
+			entry.Attachment = task.Proposals[index-firstProposed].Attachment
 		}
 		if source.GetType() == raftpb.EntryNormal {
 			entry.Command = source.Data
@@ -146,7 +121,7 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			}
 			continue
 		}
-		change, next, err := decodeMembershipChange(source)
+		change, next, err := replica.DecodeMembershipChange(source)
 		if err != nil {
 			return nil, err
 		}
@@ -166,17 +141,7 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 		appliedCount = index + 1
 		if entry.Result == nil {
 			membership = next
-			g.post(func() {
-				if followsCommand {
-					g.recovery.RecordCommand()
-				}
-				g.recovery.RecordMembershipChange(g.membership)
-				g.membership = next
-				g.node.ApplyConfChange(change)
-				if g.leadership != nil {
-					g.leadership.restartReadRound()
-				}
-			})
+			g.enqueueEvent(func() { g.replica.ApplyMembership(change, next, followsCommand) })
 		}
 	}
 	if appliedCount < len(entries) {
@@ -184,21 +149,15 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 			return nil, err
 		}
 	}
-	if task.leaderTerm != 0 {
-		if err := g.stateMachine.BecomeLeader(task.leaderTerm); err != nil {
+	if task.LeaderTerm != 0 {
+		if err := g.stateMachine.BecomeLeader(task.LeaderTerm); err != nil {
 			return nil, err
 		}
 	}
 	hasCommand := containsCommand(committed[appliedCount:])
-	g.post(func() {
-		if hasCommand {
-			g.recovery.RecordCommand()
-		}
-		g.deliver(task.message.Responses)
-		g.advanceApplied(committed[len(committed)-1].GetIndex())
-	})
-	for index, p := range task.proposals {
-		p.done(entries[firstProposed+index].Result)
+	g.enqueueEvent(func() { g.replica.FinishApply(task, hasCommand) })
+	for index, p := range task.Proposals {
+		p.Done(entries[firstProposed+index].Result)
 	}
 	return membership, nil
 }
@@ -206,20 +165,4 @@ func (g *Group) runApplyTask(task applyTask, membership *pb.Membership) (*pb.Mem
 // containsCommand takes entries that change no membership.
 func containsCommand(entries []*raftpb.Entry) bool {
 	return slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return len(entry.Data) > 0 })
-}
-
-func decodeMembershipChange(entry *raftpb.Entry) (raftpb.ConfChangeI, *pb.Membership, error) {
-	var change interface {
-		raftpb.ConfChangeI
-		proto.Message
-		GetContext() []byte
-	} = &raftpb.ConfChange{}
-	if entry.GetType() == raftpb.EntryConfChangeV2 {
-		change = &raftpb.ConfChangeV2{}
-	}
-	membership := &pb.Membership{}
-	if err := errors.Join(proto.Unmarshal(entry.Data, change), membership.UnmarshalVT(change.GetContext())); err != nil {
-		return nil, nil, fmt.Errorf("decode membership change: %w", err)
-	}
-	return change, membership, nil
 }

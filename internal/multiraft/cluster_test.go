@@ -109,7 +109,7 @@ func (c *testCluster) startServer(listener net.Listener) (*grpc.Server, *Service
 func (c *testCluster) startReplica(nodeID uint64) {
 	recorder := &commandRecorder{leaderTerms: make(chan uint64, 16)}
 	group, err := c.hosts[nodeID].NewGroup(GroupConfig{
-		GroupID: 1, Membership: pb.NewMembership([]uint64{1, 2, 3}), Applied: InitialPosition, StateMachine: recorder, CampaignsAtOnce: nodeID == 1,
+		GroupID: 1, Membership: pb.NewMembership([]uint64{1, 2, 3}), Applied: InitialPosition, StateMachine: recorder, CampaignsImmediately: nodeID == 1,
 	})
 	require.NoError(c.t, err)
 	c.groups[nodeID], c.recorders[nodeID] = group, recorder
@@ -139,8 +139,15 @@ func (c *testCluster) takeDelivered() (delivered []envelope) {
 // deliverMessage bypasses the filter.
 func (c *testCluster) deliverMessage(e envelope) {
 	host := c.hosts[e.toNodeID]
-	host.call(func() { host.receiveMessage(e.fromNodeID, e.CloneVT()) })
+	host.runOnEventLoop(func() { host.receiveMessage(e.fromNodeID, e.CloneVT()) })
 	synctest.Wait()
+}
+
+// raiseTerm makes the replica enter its next term, as the query of a recovering peer does.
+func raiseTerm(group *Group) {
+	group.host.runOnEventLoop(func() {
+		group.replica.Step(group.host.config.NodeID, &pb.RaftMessage{From: removedReplicaID, To: group.id.Replica, RecoveryQuery: &pb.RecoveryQuery{MinTerm: group.GetStoredTerm() + 1}})
+	})
 }
 
 // startConfirmation returns once the round has gone as far as it can without a tick.

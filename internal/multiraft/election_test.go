@@ -12,10 +12,10 @@ import (
 func TestTermsWithoutCandidateDelayNoElection(t *testing.T) {
 	runWithThirdNodeDown(t, func(s *simulation, leader, follower, _ *simulatedNode) {
 		s.setFilter(func(envelope) bool { return true })
-		for range maxTermDoublings + 1 {
+		// That many failed elections would reach the longest timeout.
+		for range 4 {
 			for _, n := range []*simulatedNode{leader, follower} {
-				group := n.replica.Load().group
-				group.post(func() { group.raiseTerm(group.term + 1) })
+				raiseTerm(n.replica.Load().group)
 			}
 			advanceClock(2 * tickInterval)
 		}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -46,10 +47,10 @@ func TestFailedLogReadFailsNodeWithoutPanic(t *testing.T) {
 		log, err = raftlog.Open(disk, "log")
 		require.NoError(t, err)
 
-		isDamaged.Store(true)
 		owner := failingOwner{failures: make(chan error, 8)}
 		host := NewHost(Config{NodeID: testNodeID, Log: log, LogRetentionBytes: 1 << 30, Owner: owner, Logger: slog.New(slog.DiscardHandler)})
 		group, recorder := newTestGroup(t, host, testNodeID)
+		isDamaged.Store(true)
 		group.Start()
 		require.ErrorIs(t, <-owner.failures, readError)
 		group.Stop()
@@ -73,14 +74,14 @@ func TestRejectionOfAcknowledgedIndexEndsTerm(t *testing.T) {
 		require.NoError(t, c.groups[1].Propose(c.term, []byte("forgotten"), nil))
 		acknowledgement := &pb.RaftMessage{GroupId: 1, From: 3, To: 1, Type: int32(raftpb.MsgAppResp), Term: c.term, Index: c.groups[1].GetLastPosition().Index}
 		c.deliverMessage(envelope{acknowledgement, 3, 1})
-		c.hosts[1].transport.reportUnreachable([]*pb.RaftMessage{{GroupId: 1, To: 3}})
+		c.hosts[1].reportUnreachable([]*pb.RaftMessage{{GroupId: 1, To: 3}})
 
 		var rejectionCount atomic.Int64
 		c.setFilter(func(e envelope) bool {
 			return e.Type == int32(raftpb.MsgAppResp) && e.Reject && rejectionCount.Add(1) > 100
 		})
 		_ = c.groups[1].Propose(c.term, []byte("next"), nil) // The term may end first.
-		advanceClock(4 * electionTicks * tickInterval)
+		advanceClock(4 * timing.ElectionTicks * tickInterval)
 		require.Less(t, rejectionCount.Load(), int64(10))
 		require.Equal(t, c.groups[2].GetLastPosition(), c.groups[3].GetLastPosition())
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/internal/rpc"
 )
 
@@ -27,9 +28,8 @@ func TestOversizedEntryOfLogIsReplicated(t *testing.T) {
 		c.setFilter(func(e envelope) bool { return e.involvesNode(3) })
 		command, leader := bytes.Repeat([]byte("entry"), oversizedCommandBytes/5), c.groups[1]
 		result := make(chan error, 1)
-		c.hosts[1].call(func() {
-			leader.leadership.queued = append(leader.leadership.queued, &proposal{entry: &raftpb.Entry{Data: command}, done: func(err error) { result <- err }})
-			leader.markChanged()
+		c.hosts[1].runOnEventLoop(func() {
+			leader.replica.Propose(c.term, &replica.Proposal{Entry: &raftpb.Entry{Data: command}, Done: func(err error) { result <- err }})
 		})
 		advanceClock(100 * time.Millisecond)
 		require.Equal(t, 1, len(result), "results of the proposal")

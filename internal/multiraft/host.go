@@ -1,14 +1,10 @@
 // Package multiraft runs many Raft groups on one node.
 //
-// One goroutine, the event loop, owns the protocol state of every group and
-// does no I/O. One goroutine writes the log that all groups share, with one
-// fsync for all pending appends. Each group applies committed entries on its
-// own goroutine. Messages to one peer are coalesced across groups. An idle group
-// is quiescent: it costs one entry in the probes that its leader's node sends.
-//
-// The rules that Raft lacks are state machines in packages of their own: probe has
-// quiescence and the confirmation of leadership, and recovery has what a replica may do
-// whose disk may be an old copy. Package restart proves that a disk is not.
+// One goroutine, the event loop, owns the replica.Replica of every group, which has all the rules of the
+// protocol, and dispatches its work. The loop does no I/O. One goroutine writes the log that all groups
+// share, with one fsync for all pending appends. Each group applies committed entries on its own
+// goroutine. Package transport coalesces the messages to each peer. An idle group is quiescent: it
+// costs one entry in the probes that its leader's node sends.
 package multiraft
 
 import (
@@ -20,22 +16,21 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
+	"github.com/cutwater/cutwater/internal/multiraft/transport"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	tickInterval   = timing.RaftTick
-	heartbeatTicks = timing.RaftHeartbeatTicks
-	electionTicks  = timing.ElectionTicks
+	tickInterval = timing.RaftTick
 
 	// HeartbeatInterval is how often Host.ConfirmAll probes every follower, if it is
 	// called at least that often.
@@ -45,7 +40,9 @@ const (
 var (
 	// ErrNotLeader reports that the replica's leadership term has ended. A
 	// proposal that fails with it may still be applied.
-	ErrNotLeader = errors.New("replica is not the leader")
+	ErrNotLeader = replica.ErrNotLeader
+	// ErrTooFewVoters reports the rejection of a Move that removes a voter that the group needs.
+	ErrTooFewVoters = replica.ErrTooFewVoters
 	// ErrStopped is returned by a StateMachine to stop applying entries without
 	// failing the node.
 	ErrStopped = errors.New("replica is stopping")
@@ -116,7 +113,7 @@ type Config struct {
 // Host runs the Raft groups of one node.
 type Host struct {
 	config             Config
-	transport          *transport
+	transport          *transport.Transport
 	events             *queue.Queue[func()]
 	writes             *queue.Queue[logWrite]
 	membershipRequests registrar[uint64, *pb.Membership]
@@ -137,13 +134,17 @@ type Host struct {
 	lastSyncDuration atomic.Int64
 	// snapshotSlots is a semaphore of the snapshots being sent.
 	snapshotSlots chan struct{}
+	// entryReadSlots is a semaphore of the reads for lagging followers.
+	entryReadSlots chan struct{}
 
 	// The event loop owns the remaining fields.
 	groups             map[uint64]*Group
-	changedGroups      []*Group
+	readyGroups        []*Group
 	pendingWrites      []logWrite
 	prober             *probe.Prober
 	isProbeRoundQueued bool
+	// ignoreTimes has, by node ID, when ForceElections last began to ignore that node.
+	ignoreTimes map[uint64]time.Time
 	// isTruncationDue is set while a log may be longer than the retention.
 	isTruncationDue, isTruncating bool
 	// checkpointedRetentionBytes is the greatest retention by which the groups' checkpoints are spaced.
@@ -154,16 +155,21 @@ type Host struct {
 func NewHost(config Config) *Host {
 	config.RestartRecord = cmp.Or(config.RestartRecord, &restart.Record{})
 	h := &Host{
-		config:        config,
-		events:        queue.New[func()](),
-		writes:        queue.New[logWrite](),
-		closing:       make(chan struct{}),
-		syncDurations: newSyncDurationHistogram(),
-		groups:        map[uint64]*Group{},
-		snapshotSlots: make(chan struct{}, maxConcurrentSnapshots),
-		prober:        probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: config.CommitRegistry != nil}),
+		config:         config,
+		events:         queue.New[func()](),
+		writes:         queue.New[logWrite](),
+		closing:        make(chan struct{}),
+		syncDurations:  newSyncDurationHistogram(),
+		groups:         map[uint64]*Group{},
+		snapshotSlots:  make(chan struct{}, maxConcurrentSnapshots),
+		entryReadSlots: make(chan struct{}, maxConcurrentEntryReads),
+		ignoreTimes:    map[uint64]time.Time{},
+		prober:         probe.NewProber(probe.Config{HeartbeatTicks: timing.RaftHeartbeatTicks, ActiveTicks: timing.ElectionTicks, ProbesAllFollowers: config.CommitRegistry != nil}),
 	}
-	h.transport = newTransport(h)
+	h.transport = transport.New(transport.Config{
+		ClusterID: config.ClusterID, NodeID: config.NodeID, MemoryBudget: config.MemoryBudget, DialOptions: config.DialOptions,
+		ResolveAddress: config.Owner.ResolveAddress, ReportUnreachable: h.reportUnreachable,
+	})
 	h.updateRetention()
 	h.loops.Go(h.runEventLoop)
 	h.loops.Go(h.runLogWriter)
@@ -179,7 +185,7 @@ func (h *Host) Close() {
 	h.tasks.Wait()
 	close(h.closing)
 	h.loops.Wait()
-	h.transport.close()
+	h.transport.Close()
 }
 
 func (h *Host) runEventLoop() {
@@ -194,105 +200,36 @@ func (h *Host) runEventLoop() {
 			h.truncateLogs()
 			h.updateStalls()
 			isRoundDue := h.prober.Tick()
+			syncDuration := max(time.Duration(h.lastSyncDuration.Load()), h.getPendingWriteAge())
 			for _, group := range h.groups {
-				group.updateKeptUp()
-				if !group.probe.SkipTick() {
-					h.runGuarded(group.tick)
-				}
+				group.replica.Tick(syncDuration)
 			}
 			if isRoundDue {
 				h.runProbeRound()
 			}
 		case <-h.events.Ready():
 			for _, event := range h.events.Take() {
-				h.runGuarded(event)
+				event()
 			}
 		}
-		for _, group := range h.changedGroups {
-			group.isChanged = false
+		for _, group := range h.readyGroups {
 			if !group.isStopped {
-				h.runGuarded(group.process)
+				group.handleReady()
 			}
 		}
-		clear(h.changedGroups)
-		h.changedGroups = h.changedGroups[:0]
+		clear(h.readyGroups)
+		h.readyGroups = h.readyGroups[:0]
 		h.flushWrites()
-		h.transport.flush()
+		h.transport.Flush()
 	}
 }
 
-// recordDelay may lose a concurrent sample, which the next one makes up for.
-func (h *Host) recordDelay(delay time.Duration) {
-	h.longestDelay.Store(max(h.longestDelay.Load(), int64(delay)))
-}
-
-// TakeLongestDelay returns the longest log write or disk read, finished or not, overdue
-// apply, or wait of a tick for the event loop, since the last call.
-func (h *Host) TakeLongestDelay() time.Duration {
-	if h.config.TakeLongestRead != nil {
-		h.recordDelay(h.config.TakeLongestRead())
-	}
-	return max(h.getPendingWriteAge(), time.Duration(h.longestDelay.Swap(0)))
-}
-
-// call runs action on the event loop and waits for it.
-func (h *Host) call(action func()) {
+// runOnEventLoop runs action on the event loop and waits for it.
+func (h *Host) runOnEventLoop(action func()) {
 	done := make(chan struct{})
 	h.events.Push(func() {
 		defer close(done)
 		action()
 	})
 	<-done
-}
-
-func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
-	if space := h.config.LogSpace; space != nil && len(message.Entries) > 0 && !space.HasLogSpace(int64(estimateMessageBytes(message))) {
-		return
-	}
-	if message.Probe.GetIsReply() {
-		h.receiveProbeReply(fromNodeID, message.Probe)
-	} else if message.Probe != nil {
-		h.answerProbe(fromNodeID, message.Probe)
-	} else if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
-		group.receiveMessage(fromNodeID, message)
-	} else if reply := h.answerForAbsentReplica(message); reply != nil {
-		reply.GroupId, reply.From, reply.To = message.GroupId, message.To, message.From
-		h.transport.enqueue(fromNodeID, reply)
-	}
-}
-
-// answerForAbsentReplica makes the sender transfer a snapshot, which is the only
-// way that a message creates a replica. Until then there is no state, so nothing
-// here is a vote, an acknowledgement or a confirmation of leadership.
-func (h *Host) answerForAbsentReplica(message *pb.RaftMessage) *pb.RaftMessage {
-	id := raftlog.ID{Group: message.GroupId, Replica: message.To}
-	if h.config.Owner.IsRemoved(id) {
-		// The commit index is not synced, so after a power loss no other node may know
-		// that the removal was committed. Under an older membership, this node's answer
-		// must not count, since it has forgotten what it acknowledged.
-		if removal := h.config.Owner.GetRemoval(id.Group); removal != nil && (message.RecoveryQuery != nil || message.Type == int32(raftpb.MsgPreVote)) {
-			return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: message.RecoveryQuery.GetNonce(), Membership: removal}}
-		}
-		return nil
-	}
-	if _, isStarting := h.config.Log.GetState(id); isStarting {
-		return nil
-	}
-	if query := message.RecoveryQuery; query != nil {
-		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{Nonce: query.Nonce, IsAbsent: true, HasLostWrites: h.hasLostWrites()}}
-	}
-	switch messageType := raftpb.MessageType(message.Type); {
-	case messageType == raftpb.MsgPreVote:
-		return &pb.RaftMessage{RecoveryReply: &pb.RecoveryReply{IsAbsent: true}}
-	case messageType == raftpb.MsgApp:
-		return &pb.RaftMessage{Type: int32(raftpb.MsgAppResp), Term: message.Term, Index: message.Index, Reject: true}
-	case messageType == raftpb.MsgHeartbeat && message.Commit > 0:
-		// The leader holds acknowledgements that this disk has lost. Only a new
-		// term makes it forget them.
-		return &pb.RaftMessage{Type: int32(raftpb.MsgAppResp), Term: message.Term + 1, Reject: true}
-	case messageType == raftpb.MsgHeartbeat:
-		return &pb.RaftMessage{Type: int32(raftpb.MsgHeartbeatResp), Term: message.Term}
-	default:
-		return nil
-	}
 }

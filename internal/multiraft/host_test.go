@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -99,23 +98,6 @@ func TestRequestsOfEarlierTermAreRefusedByLaterLeadership(t *testing.T) {
 	require.NoError(t, group.Propose(laterTerm, []byte("second"), nil))
 	require.NoError(t, group.ConfirmLeadership(laterTerm))
 	require.Equal(t, []string{"first", "second"}, recorder.commands)
-}
-
-// Failure: the late result of an abandoned round confirms reads that began after it.
-func TestResultOfEarlierReadRoundConfirmsNothing(t *testing.T) {
-	t.Parallel()
-	confirmedCount := 0
-	l := &leadership{term: 2}
-	earlierContext := l.startReadRound()
-	l.startReadRound()
-	l.confirmingReads = []func(error){func(error) { confirmedCount++ }}
-
-	l.confirmReads([]raft.ReadState{{Index: 5, RequestCtx: earlierContext}}, 5)
-	require.Zero(t, confirmedCount)
-	l.confirmReads([]raft.ReadState{{Index: 6, RequestCtx: l.getReadContext()}}, 5)
-	require.Zero(t, confirmedCount, "the read index is not applied yet")
-	l.releaseReads(6)
-	require.Equal(t, 1, confirmedCount)
 }
 
 func TestAbsentReplicaNeitherVotesNorAcknowledges(t *testing.T) {

@@ -3,13 +3,13 @@ package multiraft
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/cutwater/cutwater/internal/health"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const transferPollInterval = 20 * time.Millisecond
@@ -26,8 +26,8 @@ func (g *Group) TransferLeadership(ctx context.Context, targetNodeID uint64) (is
 	}
 	for isPending := true; isPending && rpc.Sleep(ctx, transferPollInterval) == nil; {
 		// Until the target has won, it may need this replica's vote.
-		g.host.call(func() {
-			isPending = !g.isStopped && (g.GetLeaderNodeID() == 0 || g.node.BasicStatus().LeadTransferee != raft.None)
+		g.host.runOnEventLoop(func() {
+			isPending = !g.isStopped && g.replica.IsTransferPending()
 		})
 	}
 	return true
@@ -35,14 +35,14 @@ func (g *Group) TransferLeadership(ctx context.Context, targetNodeID uint64) (is
 
 func (g *Group) startCheckedTransfer(ctx context.Context, targetNodeID uint64) (isStarted bool) {
 	var commitIndex uint64
-	g.host.call(func() { commitIndex = g.node.BasicStatus().GetCommit() })
+	g.host.runOnEventLoop(func() { commitIndex = g.replica.GetProgress().CommitIndex })
 	hasRejected := map[uint64]bool{}
 	isEligible := func(nodeID uint64) bool { return !hasRejected[nodeID] && (targetNodeID == 0 || nodeID == targetNodeID) }
 	// The first target differs between groups, so that a node's leaders spread.
 	for rotation := g.id.Group; ; rotation++ {
 		var nodeIDs []uint64
 		var activeCount int
-		g.host.call(func() { nodeIDs, activeCount = g.listTransferTargets(isEligible) })
+		g.host.runOnEventLoop(func() { nodeIDs, activeCount = g.replica.ListTransferTargets(isEligible) })
 		if len(nodeIDs) > 0 {
 			nodeID := nodeIDs[rotation%uint64(len(nodeIDs))]
 			var err error
@@ -50,7 +50,7 @@ func (g *Group) startCheckedTransfer(ctx context.Context, targetNodeID uint64) (
 				err = g.checkTransferTarget(ctx, nodeID, commitIndex)
 			}
 			if err == nil {
-				g.host.call(func() { isStarted = g.startRaftTransfer(func(id uint64) bool { return id == nodeID }) != raft.None })
+				g.host.runOnEventLoop(func() { isStarted = g.replica.StartTransfer(func(id uint64) bool { return id == nodeID }) != raft.None })
 			}
 			hasRejected[nodeID] = err != nil && !errors.Is(err, health.ErrCatchingUp)
 		}
@@ -60,32 +60,9 @@ func (g *Group) startCheckedTransfer(ctx context.Context, targetNodeID uint64) (
 	}
 }
 
-// listTransferTargets counts a leader's active, eligible voters, and returns the nodes of those
-// whose logs have caught up.
-func (g *Group) listTransferTargets(isEligible func(nodeID uint64) bool) (nodeIDs []uint64, activeCount int) {
-	if g.leadership == nil {
-		return nil, 0
-	}
-	caughtUp := g.listCaughtUpReplicas()
-	for _, member := range g.membership.Members {
-		if member.IsLearner || member.IsOutgoing || member.ReplicaId == g.id.Replica || !isEligible(member.NodeId) || !g.probe.IsActive(member.ReplicaId) {
-			continue
-		}
-		activeCount++
-		if slices.Contains(caughtUp, member.ReplicaId) {
-			nodeIDs = append(nodeIDs, member.NodeId)
-		}
-	}
-	return nodeIDs, activeCount
-}
-
-// startRaftTransfer starts a transfer to the first of listTransferTargets, or returns raft.None. It does
-// not replace a pending transfer, since two targets would split the vote.
-func (g *Group) startRaftTransfer(isEligible func(nodeID uint64) bool) (replicaID uint64) {
-	if nodeIDs, _ := g.listTransferTargets(isEligible); len(nodeIDs) > 0 && g.node.BasicStatus().LeadTransferee == raft.None {
-		replicaID = g.membership.FindNode(nodeIDs[0]).ReplicaId
-		g.node.TransferLeader(replicaID)
-		g.markChanged()
-	}
-	return replicaID
+// transferBeforeRemoval is TransferLeadership with a timeout that ends before the replica requests it again.
+func (g *Group) transferBeforeRemoval(targetNodeID uint64) {
+	ctx, cancel := context.WithTimeout(g.ctx, timing.ElectionTimeout)
+	defer cancel()
+	g.TransferLeadership(ctx, targetNodeID)
 }

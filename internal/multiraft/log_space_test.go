@@ -14,7 +14,7 @@ func (s fixedLogSpace) HasLogSpace(byteCount int64) bool { return byteCount <= s
 func (s fixedLogSpace) GetMaxRetentionBytes() int64      { return s.maxRetentionBytes }
 
 func (c *testCluster) setLogSpace(nodeID uint64, space LogSpace) {
-	c.hosts[nodeID].call(func() { c.hosts[nodeID].config.LogSpace = space })
+	c.hosts[nodeID].runOnEventLoop(func() { c.hosts[nodeID].config.LogSpace = space })
 	advanceClock(time.Second)
 }
 

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,7 +44,7 @@ func TestConfirmationProbesOneFollowerAndLeavesGroupQuiescent(t *testing.T) {
 		}
 		delivered := c.takeDelivered()
 		require.Zero(t, countMessages(delivered, isRaftMessage))
-		require.InDelta(t, 30+30/heartbeatTicks, countMessages(delivered, isProbeRequest), 1)
+		require.InDelta(t, 30+30/timing.RaftHeartbeatTicks, countMessages(delivered, isProbeRequest), 1)
 	})
 }
 
@@ -60,7 +62,7 @@ func TestConfirmationsAvoidSilentFollower(t *testing.T) {
 func TestQuiescentGroupFailsOverInOneTerm(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
-		advanceClock((leaderTimeoutTicks + 2) * tickInterval)
+		advanceClock((timing.LeaderTimeoutTicks + 2) * tickInterval)
 		require.Len(t, c.recorders[3].leaderTerms, 1)
 		require.Equal(t, c.term+1, <-c.recorders[3].leaderTerms)
 	})
@@ -72,7 +74,7 @@ func TestSecondFollowerCampaignsIfFirstLacksEntries(t *testing.T) {
 		require.NoError(t, c.groups[1].Propose(c.term, []byte("command"), nil))
 		c.takeDelivered()
 		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
-		advanceClock((leaderTimeoutTicks + campaignSpacingTicks + 2) * tickInterval)
+		advanceClock((replica.ForcedElectionTicks + 2) * tickInterval)
 		require.Len(t, c.recorders[2].leaderTerms, 1)
 	})
 }
@@ -83,7 +85,7 @@ func TestHeartbeatOfEarlierTermDoesNotPostponeFailover(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		c.setFilter(func(e envelope) bool { return e.involvesNode(1) })
 		stale := &pb.RaftMessage{GroupId: 1, From: 1, To: 3, Type: int32(raftpb.MsgHeartbeat), Term: c.term - 1}
-		for range leaderTimeoutTicks + 2 {
+		for range timing.LeaderTimeoutTicks + 2 {
 			c.deliverMessage(envelope{stale, 1, 3})
 			advanceClock(tickInterval)
 		}
@@ -176,10 +178,7 @@ func TestReplyToEarlierProbeConfirmsNothing(t *testing.T) {
 func TestFollowerThatMayHaveVotedConfirmsNoProbe(t *testing.T) {
 	for name, changeFollower := range map[string]func(*testCluster){
 		"later term": func(c *testCluster) {
-			c.hosts[2].call(func() {
-				c.groups[2].markChanged()
-				c.groups[2].raiseTerm(c.term + 1)
-			})
+			raiseTerm(c.groups[2])
 		},
 		"not recovered": func(c *testCluster) {
 			c.groups[2].Stop()
@@ -235,7 +234,7 @@ func TestBlockedAppendsDelayNoHeartbeatOrConfirmation(t *testing.T) {
 		endCongestion := sync.OnceFunc(func() { close(congestionEnd) })
 		defer endCongestion()
 		c.congestionEnd.Store(&congestionEnd)
-		go func() { proposalResult <- c.groups[1].Propose(c.term, make([]byte, maxAppendBytes), nil) }()
+		go func() { proposalResult <- c.groups[1].Propose(c.term, make([]byte, 1<<20), nil) }()
 		advanceClock(5 * time.Second)
 		require.Empty(t, proposalResult)
 		require.NoError(t, <-c.startConfirmation())

@@ -47,7 +47,7 @@ func (r registrar[Request, Response]) serveRequests(closing <-chan struct{}, cal
 			return
 		}
 		for index, pending := range batch {
-			pending.group.post(func() { pending.onDone(responses[index]) })
+			pending.group.enqueueEvent(func() { pending.onDone(responses[index]) })
 		}
 	}
 }

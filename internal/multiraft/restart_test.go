@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -124,10 +125,10 @@ func TestReplicaWithProofHasNotKeptUpWhileItLacksEntries(t *testing.T) {
 		advanceClock(5 * time.Second)
 		group := follower.replica.Load().group
 		require.NotZero(s.t, group.GetLeaderNodeID())
-		require.False(s.t, group.HasKeptUp())
+		require.False(s.t, group.IsUpToDate())
 		s.setFilter(s.interceptMessage)
 		s.requireProgress()
-		require.True(s.t, follower.replica.Load().group.HasKeptUp())
+		require.True(s.t, follower.replica.Load().group.IsUpToDate())
 	})
 }
 
@@ -138,16 +139,31 @@ func TestInheritedBoundsRaiseTerm(t *testing.T) {
 	host := startHost(t)
 	require.NoError(t, host.config.RestartRecord.PutBounds(raftlog.ID{Group: 1, Replica: 1}, recovery.Bounds{Term: 5}))
 	group, _ := newTestGroup(t, host, testNodeID, 2, 3)
-	require.EqualValues(t, 5, group.node.BasicStatus().GetTerm())
+	require.EqualValues(t, 5, group.replica.Ready().Writes[0].Update.HardState.Term)
 }
 
 func TestRecoveryRaisesTermAndRecordsBounds(t *testing.T) {
-	t.Parallel()
-	host, bounds := startHost(t), &recovery.Bounds{Term: 5, LastIndex: 30}
-	group, _ := newTestGroup(t, host, testNodeID, 2, 3)
-	group.handleRecoveryOutput(recovery.Output{Bounds: bounds, HasRecovered: true, MinTerm: 5})
-	require.EqualValues(t, 5, group.node.BasicStatus().GetTerm())
-	require.Equal(t, bounds, host.config.RestartRecord.GetBounds(group.id))
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.groups[2].Stop()
+		c.setFilter(isRaftMessage)
+		raiseTerm(c.groups[3])
+		require.NoError(t, c.hosts[2].config.RestartRecord.DeleteBounds(c.groups[2].id))
+		c.startReplica(2)
+		advanceClock(0)
+		last := c.groups[1].GetLastPosition()
+		require.Equal(t, c.term+1, c.groups[2].GetStoredTerm())
+		require.Equal(t, &recovery.Bounds{Term: c.term + 1, Position: last, LastIndex: last.Index}, c.hosts[2].config.RestartRecord.GetBounds(c.groups[2].id))
+	})
+}
+
+// isRecovering reports whether group, which has not been started, queries its peers at its first tick.
+func isRecovering(group *Group) (hasQuery bool) {
+	group.host.runOnEventLoop(func() {
+		group.replica.Tick(0)
+		hasQuery = slices.ContainsFunc(group.replica.Ready().Messages, func(message replica.Message) bool { return message.Body.RecoveryQuery != nil })
+		group.replica.Advance()
+	})
+	return hasQuery
 }
 
 // Failure: a replica keeps its bounds although its log has dropped acknowledged entries.
@@ -163,9 +179,9 @@ func TestReplicaThatLosesItsLogRecoversAgain(t *testing.T) {
 		host := startHost(t)
 		require.NoError(t, host.DeclareNewGroup(id.Group, pb.NewMembership([]uint64{testNodeID, 2, 3})))
 		group, _ := newTestGroup(t, host, testNodeID, 2, 3)
-		require.True(t, group.recovery.IsRecovered(), name)
+		require.False(t, isRecovering(group), name)
 		require.NoError(t, changeLog(host))
 		group, _ = newTestGroup(t, host, testNodeID, 2, 3)
-		require.False(t, group.recovery.IsRecovered(), name)
+		require.True(t, isRecovering(group), name)
 	}
 }

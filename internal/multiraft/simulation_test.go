@@ -23,6 +23,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -156,6 +157,8 @@ type simulatedNode struct {
 	savedIncarnation uint64
 	// stallEnd, unless nil, blocks each fsync until the process has ended.
 	stallEnd atomic.Pointer[chan struct{}]
+	// beforeRead, unless nil, runs before each read of log entries from the disk.
+	beforeRead atomic.Pointer[func()]
 }
 
 func startSimulation(t *testing.T, seed uint64, nodeCount int, options ...func(*simulation)) *simulation {
@@ -280,7 +283,10 @@ func (d simulatedDisk) copyDisk(unsyncedPercent int) simulatedDisk {
 	return simulatedDisk{d.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: unsyncedPercent, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))}), d.applied}
 }
 
-func (n *simulatedNode) delaySync(operation errorfs.Op) error {
+func (n *simulatedNode) delayOperation(operation errorfs.Op) error {
+	if beforeRead := n.beforeRead.Load(); beforeRead != nil && operation.Kind == errorfs.OpFileReadAt {
+		(*beforeRead)()
+	}
 	if operation.Kind == errorfs.OpFileSyncData {
 		if end := n.stallEnd.Load(); end != nil {
 			<-*end
@@ -298,10 +304,10 @@ func (n *simulatedNode) start() {
 	s := n.simulation
 	record, err := restart.Open(n.memory, "record", slog.New(slog.DiscardHandler))
 	require.NoError(s.t, err)
-	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(n.delaySync)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
+	log, err := raftlog.Open(errorfs.Wrap(n.disk.fs, errorfs.InjectorFunc(n.delayOperation)), "log", raftlog.WithTailRecorder(record.TrackLog(restart.RaftLog)))
 	require.NoError(s.t, err)
 	if s.registry != nil {
-		if records, _ := s.registry.registerCommits([]*pb.CommitRegistration{{ShardId: 1}}); HasForgottenCommit(log, n.id, records[0]) {
+		if records, _ := s.registry.registerCommits([]*pb.CommitRegistration{{ShardId: 1}}); replica.IsCommittedEntryMissing(log, n.id, records[0]) {
 			require.NoError(s.t, record.DiscardProof(errors.New("the log lacks a registered commit")))
 		}
 	}

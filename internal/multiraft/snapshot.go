@@ -9,13 +9,14 @@ import (
 	"log/slog"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -67,26 +68,25 @@ func GetSnapshotTarget(header *pb.SnapshotHeader) (raftlog.ID, raftlog.Position)
 	return raftlog.ID{Group: header.GroupId, Replica: header.ToReplicaId}, GetAppliedPosition(header)
 }
 
-// seedAbsentVoter sends a snapshot although the group has no leader. If a majority
-// skipped the split that created the group, by installing later snapshots of its
-// parent, no leader can be elected until one of them has a replica.
-func (g *Group) seedAbsentVoter(replicaID uint64) {
-	if g.leaderlessTicks > 2*electionTicks && g.snapshotSendCount == 0 && isVoter(g.membership.FindReplica(replicaID)) {
-		// The next offer follows after another election timeout.
-		g.leaderlessTicks = electionTicks
-		g.startSnapshot(replicaID)
+func (g *Group) startSnapshots(ready *replica.Ready) {
+	if slices.ContainsFunc(ready.ApplyTasks, func(task replica.ApplyTask) bool { return task.StepsDown }) {
+		clear(g.snapshotIndexes)
+	}
+	for _, replicaID := range ready.SnapshotReplicaIDs {
+		g.startTransfer(replicaID, nil)
+	}
+	if ready.AbsentVoterID != 0 && g.snapshotSendCount == 0 {
+		g.startTransfer(ready.AbsentVoterID, nil)
 	}
 }
-
-func (g *Group) startSnapshot(replicaID uint64) { g.startTransfer(replicaID, nil) }
 
 // startTransfer sends a snapshot. leaderOffer is nil unless the leader has delegated that.
 func (g *Group) startTransfer(replicaID uint64, leaderOffer *pb.SnapshotHeader) {
 	h := g.host
 	g.snapshotSendCount++
 	// The entries after the last snapshot stay until the replica accepts another.
-	g.snapshotIndexes[replicaID] = cmp.Or(g.snapshotIndexes[replicaID], g.appliedIndex)
-	nodeID := g.probe.FindNodeID(replicaID)
+	g.snapshotIndexes[replicaID] = cmp.Or(g.snapshotIndexes[replicaID], g.getAppliedIndex())
+	nodeID := g.replica.FindNodeID(replicaID)
 	g.tasks.Add(1)
 	h.tasks.Go(func() {
 		defer g.tasks.Done()
@@ -95,15 +95,15 @@ func (g *Group) startTransfer(replicaID uint64, leaderOffer *pb.SnapshotHeader) 
 		if err != nil {
 			status = raft.SnapshotFailure
 		}
-		g.post(func() {
+		g.enqueueEvent(func() {
 			g.snapshotSendCount--
 			if delegated, isDelegated := errors.AsType[*delegatedTransfer](err); isDelegated {
 				// Raft repeats the offer, which the replica declines once it has the source's snapshot.
-				g.snapshotIndexes[replicaID] = min(delegated.snapshotIndex, g.appliedIndex)
+				g.snapshotIndexes[replicaID] = min(delegated.snapshotIndex, g.getAppliedIndex())
 			} else if g.recordSnapshotResult(replicaID, err); err != nil {
-				g.snapshotIndexes[replicaID] = g.appliedIndex
+				g.snapshotIndexes[replicaID] = g.getAppliedIndex()
 			}
-			g.node.ReportSnapshot(replicaID, status)
+			g.replica.ReportSnapshot(replicaID, status)
 		})
 	})
 }
@@ -136,7 +136,7 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotH
 	}
 	defer snapshot.Close()
 	// A connection of its own keeps the transfer from delaying appends.
-	connection, err := g.host.transport.dial(nodeID)
+	connection, err := g.host.transport.Dial(nodeID)
 	if err != nil {
 		return err
 	}
@@ -183,12 +183,12 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotH
 func (g *Group) writeSnapshot(snapshot *Snapshot, replicaID uint64, resumeToken []byte, send func([]byte) error) (err error) {
 	appliedIndex := snapshot.Applied.Index
 	if snapshot.WriteBulk != nil {
-		g.post(func() { g.snapshotIndexes[replicaID] = math.MaxUint64 })
+		g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = math.MaxUint64 })
 		if appliedIndex, err = snapshot.WriteBulk(resumeToken, send); err != nil {
 			return err
 		}
 	}
-	g.post(func() { g.snapshotIndexes[replicaID] = appliedIndex })
+	g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = appliedIndex })
 	return snapshot.WriteChunks(send)
 }
 
@@ -246,15 +246,3 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 
 // SnapshotChunkBytes is the size at which a snapshot should start another chunk.
 const SnapshotChunkBytes = rpc.MaxBatchBytes
-
-// CommitPosition has the log applied through a position that a snapshot shows to be
-// committed. It has no effect unless the log has that entry.
-func (g *Group) CommitPosition(position raftlog.Position) {
-	g.post(func() {
-		// Unlike a heartbeat, an append makes Raft compare the term of the entry. Its sender is no member.
-		_ = g.node.Step(&raftpb.Message{
-			Type: raftpb.MsgApp.Enum(), From: new(nonMemberReplicaID), Term: new(g.node.BasicStatus().GetTerm()),
-			LogTerm: &position.Term, Index: &position.Index, Commit: &position.Index,
-		})
-	})
-}

@@ -36,7 +36,7 @@ func (*delegatedTransfer) Error() string { return "another node is sending the s
 
 // delegateSnapshot returns a *delegatedTransfer if sourceNodeID is sending a snapshot to the target of offer.
 func (g *Group) delegateSnapshot(sourceNodeID uint64, offer *pb.SnapshotHeader) error {
-	connection, err := g.host.transport.dial(sourceNodeID)
+	connection, err := g.host.transport.Dial(sourceNodeID)
 	if err != nil {
 		return err
 	}
@@ -64,7 +64,7 @@ func (s *Service) DelegateSnapshot(ctx context.Context, request *pb.DelegateSnap
 	defer cancel()
 	for {
 		var response *pb.DelegateSnapshotResponse
-		host.call(func() {
+		host.runOnEventLoop(func() {
 			if g := host.groups[offer.GroupId]; g != nil && g.acceptDelegation(offer) {
 				response = &pb.DelegateSnapshotResponse{SnapshotIndex: g.snapshotIndexes[offer.ToReplicaId]}
 			}
@@ -80,9 +80,7 @@ func (s *Service) DelegateSnapshot(ctx context.Context, request *pb.DelegateSnap
 
 // acceptDelegation starts a transfer unless one is running, and reports whether one is running then.
 func (g *Group) acceptDelegation(offer *pb.SnapshotHeader) bool {
-	_, applied := GetSnapshotTarget(offer)
-	isCurrent := g.GetLeaderNodeID() == offer.FromNodeId && g.recovery.IsCaughtUp() && g.appliedIndex >= applied.Index && g.host.HasPosition(g.id, applied)
-	if g.snapshotSendCount == 0 && isCurrent && g.membership.FindReplica(offer.ToReplicaId) != nil {
+	if g.snapshotSendCount == 0 && g.replica.CanServeSnapshot(offer) {
 		g.startTransfer(offer.ToReplicaId, offer)
 	}
 	return g.snapshotSendCount > 0

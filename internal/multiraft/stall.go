@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/health"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/internal/timing"
 )
 
@@ -19,35 +20,28 @@ const minLaggingWriteAge = 50 * time.Millisecond
 
 // applyProgress counts ticks, so that a pause of the process is not taken for a stall.
 type applyProgress struct {
-	// commitIndex is Raft's, as of the last process. lastAppliedIndex is as of the last tick.
-	commitIndex, lastAppliedIndex uint64
-	stallDuration                 atomic.Int64
-	// appliedIndex is that of the Group, as of the last process.
+	// previous is as of the last tick.
+	previous      replica.Progress
+	stallDuration atomic.Int64
+	// appliedIndex is that of the replica, as of the last Ready.
 	appliedIndex atomic.Uint64
-	// lastLeaderTerm is the result of GetLastLeaderTerm. An applied entry of that term is no replay.
-	lastLeaderTerm atomic.Uint64
 	// suspensionCount is the number of calls of SuspendStallTimer that have not been resumed.
 	suspensionCount atomic.Int32
-	// appendedIndex is that of the last entry that was passed to the log writer.
-	appendedIndex uint64
-	// lastAppendedIndex is appendedIndex as of the last tick.
-	lastAppendedIndex uint64
 	// lagDuration grows while only a leader's own log write delays its applies, and shrinks while
 	// no entry waits. A quorum that takes a whole tick to commit resets it.
 	lagDuration atomic.Int64
 }
 
 // updateLag runs at every tick. writeAge is that of the host's pending log write.
-func (p *applyProgress) updateLag(isLeader bool, appliedIndex uint64, writeAge time.Duration) {
+func (p *applyProgress) updateLag(current replica.Progress, writeAge time.Duration) {
 	switch {
-	case !isLeader || p.commitIndex < p.lastAppendedIndex:
+	case !current.IsLeader || current.CommitIndex < p.previous.LastIndex:
 		p.lagDuration.Store(0)
-	case appliedIndex >= p.commitIndex:
+	case current.AppliedIndex >= current.CommitIndex:
 		p.lagDuration.Store(max(p.lagDuration.Load()-int64(tickInterval), 0))
 	case writeAge >= minLaggingWriteAge:
 		p.lagDuration.Add(int64(tickInterval))
 	}
-	p.lastAppendedIndex = p.appendedIndex
 }
 
 // updateStalls runs at every tick, also for quiescent replicas.
@@ -55,15 +49,15 @@ func (h *Host) updateStalls() {
 	var longest int64
 	writeAge := h.getPendingWriteAge()
 	for _, g := range h.groups {
-		p := &g.progress
-		if g.appliedIndex != p.lastAppliedIndex || g.appliedIndex >= p.commitIndex {
+		p, current := &g.progress, g.replica.GetProgress()
+		if current.AppliedIndex != p.previous.AppliedIndex || current.AppliedIndex >= current.CommitIndex {
 			p.stallDuration.Store(0)
 		} else if p.suspensionCount.Load() == 0 {
 			p.stallDuration.Add(int64(tickInterval))
 		}
 		longest = max(longest, p.stallDuration.Load())
-		p.lastAppliedIndex = g.appliedIndex
-		p.updateLag(g.leadership != nil, g.appliedIndex, writeAge)
+		p.updateLag(current, writeAge)
+		p.previous = current
 	}
 	h.longestStall.Store(longest)
 	if time.Duration(longest) >= timing.StallTimeout {
@@ -82,7 +76,7 @@ func (g *Group) SuspendStallTimer() (resume func()) {
 // GetHealthSample returns what the replica measures of itself. It does not block.
 func (g *Group) GetHealthSample() health.ReplicaSample {
 	return health.ReplicaSample{
-		GroupID: g.id.Group, IsLeader: g.GetLeaderNodeID() == g.host.config.NodeID, HasCaughtUp: g.HasKeptUp(),
+		GroupID: g.id.Group, IsLeader: g.GetLeaderNodeID() == g.host.config.NodeID, HasCaughtUp: g.IsUpToDate(),
 		AppliedIndex: g.progress.appliedIndex.Load(), StallDuration: time.Duration(g.progress.stallDuration.Load()),
 	}
 }
@@ -102,3 +96,20 @@ func (h *Host) CheckProgress() error {
 	}
 	return nil
 }
+
+// recordDelay may lose a concurrent sample, which the next one makes up for.
+func (h *Host) recordDelay(delay time.Duration) {
+	h.longestDelay.Store(max(h.longestDelay.Load(), int64(delay)))
+}
+
+// TakeLongestDelay returns the longest log write or disk read, finished or not, overdue
+// apply, or wait of a tick for the event loop, since the last call.
+func (h *Host) TakeLongestDelay() time.Duration {
+	if h.config.TakeLongestRead != nil {
+		h.recordDelay(h.config.TakeLongestRead())
+	}
+	return max(h.getPendingWriteAge(), time.Duration(h.longestDelay.Swap(0)))
+}
+
+// TakeAppendDelays is transport.Transport.TakeAppendDelays.
+func (h *Host) TakeAppendDelays() map[uint64]int64 { return h.transport.TakeAppendDelays() }

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 // stallWrites blocks every fsync of a running node until its process ends.
@@ -67,7 +69,7 @@ func TestElectionSucceedsWhileEachSyncTakesAnElectionTimeout(t *testing.T) {
 	runWithThirdNodeDown(t, func(s *simulation, leader, _, _ *simulatedNode) {
 		leader.kill()
 		leader.start()
-		s.minSyncDelay.Store(int64(electionTicks * tickInterval))
+		s.minSyncDelay.Store(int64(timing.ElectionTicks * tickInterval))
 		advanceClock(time.Minute)
 		s.requireProgress()
 	})
@@ -78,7 +80,7 @@ func TestElectionSucceedsWhileEachSyncOutlastsEveryElectionTimeout(t *testing.T)
 	runWithThirdNodeDown(t, func(s *simulation, leader, _, _ *simulatedNode) {
 		leader.kill()
 		leader.start()
-		s.minSyncDelay.Store(int64(5 * electionTicks * tickInterval / 2))
+		s.minSyncDelay.Store(int64(5 * timing.ElectionTicks * tickInterval / 2))
 		advanceClock(time.Minute)
 		s.requireProgress()
 	})

@@ -3,10 +3,8 @@ package multiraft
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/tracker"
-
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 )
 
 // Every group notes its applied index at each checkpoint, which comes after a
@@ -20,7 +18,7 @@ const (
 
 func (h *Host) takeCheckpoint() {
 	for _, group := range h.groups {
-		group.checkpoints = append(group.checkpoints[1:], group.appliedIndex)
+		group.checkpoints = append(group.checkpoints[1:], group.getAppliedIndex())
 	}
 	h.isTruncationDue = true
 	h.truncateLogs()
@@ -66,7 +64,7 @@ func (h *Host) truncateLogs() {
 		}
 		h.isTruncationDue = true
 		// An estimated checkpoint may name entries that are not applied yet.
-		if index := min(group.getTruncationIndex(), group.appliedIndex); index > baseIndex {
+		if index := min(group.getTruncationIndex(), group.getAppliedIndex()); index > baseIndex {
 			targets[group] = index
 			group.tasks.Add(1)
 		}
@@ -95,10 +93,10 @@ func (g *Group) truncateLog(maxIndex uint64) error {
 	}
 	base, err := g.readChecksum(index)
 	if err != nil {
-		return fmt.Errorf("read the Raft log of group %d: %w", g.id.Group, err)
+		return err
 	}
-	g.post(func() {
-		g.writeLog(logWrite{update: &raftlog.Update{ID: g.id, TruncateThrough: index, BaseChecksum: base.checksum}})
+	g.enqueueEvent(func() {
+		g.writeLog(replica.LogWrite{Update: &raftlog.Update{ID: g.id, TruncateThrough: index, BaseChecksum: base.Checksum}})
 	})
 	return nil
 }
@@ -109,14 +107,5 @@ func (g *Group) getRetainedIndex() uint64 {
 }
 
 func (g *Group) getTruncationIndex() uint64 {
-	index := g.getRetainedIndex()
-	if g.leadership == nil {
-		return index
-	}
-	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if snapshotIndex := g.snapshotIndexes[replicaID]; g.probe.IsActive(replicaID) || progress.State == tracker.StateSnapshot {
-			index = min(index, max(progress.Match, snapshotIndex))
-		}
-	})
-	return max(index, g.checkpoints[0])
+	return max(g.replica.LimitTruncation(g.getRetainedIndex(), g.snapshotIndexes), g.checkpoints[0])
 }

@@ -22,7 +22,7 @@ func TestLogShrinksWithoutFurtherWritesOnceAFollowerCatchesUp(t *testing.T) {
 		for range 2 * retainedCheckpointCount {
 			require.NoError(t, leader.Propose(c.term, []byte("command"), nil))
 			advanceClock(0)
-			c.hosts[1].call(c.hosts[1].takeCheckpoint)
+			c.hosts[1].runOnEventLoop(c.hosts[1].takeCheckpoint)
 		}
 		countEntries := func() int {
 			advanceClock(5 * time.Second)

@@ -11,7 +11,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -92,7 +92,7 @@ func (n *Node) resolveLostWrites(witnessed []uint64) error {
 
 // HasLostCommit reports whether the Raft log ends before commit, which the node has acknowledged.
 func (n *Node) HasLostCommit(commit *pb.ShardCommit) bool {
-	return multiraft.HasForgottenCommit(n.log, n.GetID(), commit)
+	return replica.IsCommittedEntryMissing(n.log, n.GetID(), commit)
 }
 
 // RecordForgottenCommit stores certain evidence of lost writes, and discards the restart proof with cause.

@@ -13,7 +13,7 @@ import (
 func (s *store) checkCaughtUp() error {
 	laggingCount, replicas := 0, s.replicas.ListReplicas()
 	for _, r := range replicas {
-		if !r.Group.HasKeptUp() {
+		if !r.Group.IsUpToDate() {
 			laggingCount++
 		}
 	}
@@ -24,7 +24,7 @@ func (s *store) checkCaughtUp() error {
 	shards, err := s.router.ListShards(s.ctx, nil, rowcodec.MaxRow)
 	for _, shard := range shards {
 		if member := shard.Membership.FindNode(s.node.GetID()); member != nil && !member.IsLearner {
-			if r := s.replicas.FindShardReplica(shard); r == nil || !r.Group.HasKeptUp() {
+			if r := s.replicas.FindShardReplica(shard); r == nil || !r.Group.IsUpToDate() {
 				return fmt.Errorf("the replica of shard %d is waiting for a snapshot", shard.Id)
 			}
 		}

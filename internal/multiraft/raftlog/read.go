@@ -107,6 +107,15 @@ func (l *Log) GetEntries(id ID, low, high, maxBytes uint64) ([]*raftpb.Entry, er
 	return collector.entries, nil
 }
 
+// GetCachedEntries is GetEntries without a read of the disk. It returns no entry if the first is not cached.
+func (l *Log) GetCachedEntries(id ID, low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	location, err := l.locateEntries(id, low, high, maxBytes)
+	if len(location.extents) > 0 {
+		return nil, nil
+	}
+	return location.cached, err
+}
+
 // entryLocation is a consistent view of a range of entries: extents supply
 // those below diskEndIndex, and cached holds those that follow.
 type entryLocation struct {

@@ -125,7 +125,7 @@ func (s *Set) startReplica(shardID uint64, campaignsImmediately bool) error {
 	r.state.Store(state)
 	r.Group, err = s.host.NewGroup(multiraft.GroupConfig{
 		GroupID: shardID, Membership: state.Shard.Membership, Applied: multiraft.GetAppliedPosition(state),
-		AppliedChecksum: state.AppliedChecksum, StateMachine: r, CampaignsAtOnce: campaignsImmediately,
+		AppliedChecksum: state.AppliedChecksum, StateMachine: r, CampaignsImmediately: campaignsImmediately,
 		CheckTransferTarget: func(ctx context.Context, nodeID, commitIndex uint64) error {
 			return s.CheckTransferTarget(ctx, r, nodeID, commitIndex)
 		},

@@ -60,7 +60,7 @@ func TestRestoredFormerMembersElectNoLeader(t *testing.T) {
 				for _, store := range former {
 					// One that acknowledged its own removal is registered to hold that.
 					if store.HasExited() {
-						require.ErrorContains(t, store.WaitForExit(), "has forgotten the commit")
+						require.ErrorContains(t, store.WaitForExit(), "log rollback detected")
 					}
 					store.Stop()
 				}

@@ -219,7 +219,7 @@ func TestStoreOnSnapshotWithMemoryElectsNoLeaderThatLacksCommits(t *testing.T) {
 				restored.Start()
 				f.RequireOutage()
 				if isResumed {
-					require.ErrorContains(t, f.WaitForExit(restored), "has forgotten the commit")
+					require.ErrorContains(t, f.WaitForExit(restored), "log rollback detected")
 				}
 				leader.Start()
 				require.Equal(t, "committed", f.GetCell(fixture.LeftRow))

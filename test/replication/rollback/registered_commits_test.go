@@ -108,7 +108,7 @@ func TestRestoredFormerSoleVoterLeadsNoSecondHistory(t *testing.T) {
 		restored.Disk, restored.Memory = disk, memory
 		restored.Start()
 		f.RequireOutage()
-		require.ErrorContains(t, f.WaitForExit(restored), "has forgotten the commit")
+		require.ErrorContains(t, f.WaitForExit(restored), "log rollback detected")
 		for _, store := range f.StoreNodes[1:] {
 			store.Start()
 		}
@@ -145,7 +145,7 @@ func TestRestoredSoleVoterOfMergedShardCommitsNothing(t *testing.T) {
 		}
 		// A store that deletes its stale replica before that is elected does not exit.
 		if restored.HasExited() {
-			require.ErrorContains(t, restored.WaitForExit(), "has forgotten the commit")
+			require.ErrorContains(t, restored.WaitForExit(), "log rollback detected")
 		}
 	})
 }

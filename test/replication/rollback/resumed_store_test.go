@@ -51,7 +51,7 @@ func TestResumedStoreConfirmsNoStaleRead(t *testing.T) {
 				registerForgottenCommit(f, test.termIncrement)
 				require.Error(t, f.ReadWithTimeout(fixture.LeftRow, time.Second))
 				if test.storeCount == 1 || test.termIncrement == 0 {
-					require.ErrorContains(t, f.WaitForExit(leader), "has forgotten the commit")
+					require.ErrorContains(t, f.WaitForExit(leader), "log rollback detected")
 				}
 			})
 		})
@@ -85,7 +85,7 @@ func TestResumedFormerVotersStopServing(t *testing.T) {
 				f.AdvanceTime(3 * time.Second)
 				require.Error(t, f.ReadWithTimeout(fixture.LeftRow, fixture.ElectionDuration))
 				if termIncrement == 0 {
-					require.ErrorContains(t, f.WaitForExit(f.StoreNodes[0]), "has forgotten the commit")
+					require.ErrorContains(t, f.WaitForExit(f.StoreNodes[0]), "log rollback detected")
 				}
 			})
 		})
@@ -174,7 +174,7 @@ func TestReplicaWithOtherEntryAtRegisteredPositionDoesNotLead(t *testing.T) {
 		})
 		store.Start()
 		f.RequireOutage()
-		require.ErrorContains(t, f.WaitForExit(store), "has forgotten the commit")
+		require.ErrorContains(t, f.WaitForExit(store), "log rollback detected")
 	})
 }
 
@@ -202,6 +202,6 @@ func TestResumedSoleVoterThatIsKilledInItsElectionDoesNotLead(t *testing.T) {
 		isRegistryCut.Store(false)
 		store.Start()
 		f.RequireOutage()
-		require.ErrorContains(t, f.WaitForExit(store), "has forgotten the commit")
+		require.ErrorContains(t, f.WaitForExit(store), "log rollback detected")
 	})
 }

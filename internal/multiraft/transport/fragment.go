@@ -1,4 +1,4 @@
-package multiraft
+package transport
 
 import (
 	"google.golang.org/grpc"
@@ -7,15 +7,15 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxCommandBytes holds the largest request with the fields of its command, and leaves
+// MaxCommandBytes holds the largest request with the fields of its command, and leaves
 // room in one message for those of its append.
-const maxCommandBytes = rpc.MaxItemBytes + rpc.MaxBatchBytes/2
+const MaxCommandBytes = rpc.MaxItemBytes + rpc.MaxBatchBytes/2
 
 // sendBatch sends a batch that may exceed the message limit in fragments. A log of data
-// directory version 4 can have an entry above maxCommandBytes, and its group commits nothing
+// directory version 4 can have an entry above MaxCommandBytes, and its group commits nothing
 // else until that is replicated or overwritten.
 func sendBatch(stream grpc.ClientStreamingClient[pb.RaftBatch, pb.RaftReceipt], batch *pb.RaftBatch) error {
-	if estimateMessageBytes(batch.Messages[0]) <= rpc.MaxItemBytes {
+	if EstimateMessageBytes(batch.Messages[0]) <= rpc.MaxItemBytes {
 		return stream.Send(batch)
 	}
 	for encoded := pb.MustMarshal(batch); len(encoded) > 0; {
@@ -28,8 +28,8 @@ func sendBatch(stream grpc.ClientStreamingClient[pb.RaftBatch, pb.RaftReceipt], 
 	return nil
 }
 
-// receiveBatch returns the batch of the next call of sendBatch.
-func receiveBatch(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.RaftReceipt]) (*pb.RaftBatch, error) {
+// ReceiveBatch returns the batch of the next call of sendBatch.
+func ReceiveBatch(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.RaftReceipt]) (*pb.RaftBatch, error) {
 	var encoded []byte
 	for {
 		batch, err := stream.Recv()

@@ -1,4 +1,4 @@
-package multiraft
+package replica
 
 import (
 	"math/rand/v2"
@@ -29,6 +29,20 @@ const (
 	maxSyncExtension = 5 * timing.ElectionTimeout
 )
 
+// election times a replica's campaigns, and registers its candidacies.
+type election struct {
+	*raftState
+	termBackoff termBackoff
+	candidacy   candidacy
+	// heldVoteRequests wait for the registration of the membership and the candidacy.
+	heldVoteRequests []*pb.RaftMessage
+	// registrationTicks is how long a candidate has waited for the current registration.
+	registrationTicks int
+	// lateRegistrationCount counts the registrations that have ended after their timeout since
+	// the replica last knew a leader.
+	lateRegistrationCount int
+}
+
 // termBackoff doubles the election timeout with each term in which the replica has voted, and that
 // has no leader. A vote leaves only after the voter's fsync, which may outlast any fixed timeout.
 // Without a quorum no pre-vote succeeds and no term begins, so an outage lengthens nothing. Nor do
@@ -50,7 +64,7 @@ func (b *termBackoff) skipTick(term uint64, syncDuration time.Duration) bool {
 		b.term, b.remainingTicks, b.voteWaitTicks, b.syncWaitTicks = term, extensionTicks+rand.N(extensionTicks+1), 0, 0
 		b.termCount++
 	}
-	if b.syncWaitTicks < int(min(syncsPerVote*syncDuration, maxSyncExtension)/tickInterval) {
+	if b.syncWaitTicks < int(min(syncsPerVote*syncDuration, maxSyncExtension)/timing.RaftTick) {
 		b.syncWaitTicks++
 		return true
 	}
@@ -59,84 +73,90 @@ func (b *termBackoff) skipTick(term uint64, syncDuration time.Duration) bool {
 	return isSkipped
 }
 
-// tickElection is the tick of a replica that has caught up.
-func (g *Group) tickElection() {
-	status := g.node.BasicStatus()
-	if l := g.leadership; l != nil {
-		l.overlapReadRound()
-		if !l.hasCommittedInTerm && g.termBackoff.voteWaitTicks > 0 {
-			// The first acknowledgements take as long as the votes did, so Raft's check for a
-			// quorum starts that much later. Probes carry the heartbeats meanwhile.
-			g.termBackoff.voteWaitTicks--
-			return
-		}
-	}
+// skipFirstLeaderTick reports whether a leader without a commit skips a tick. Its first acknowledgements take
+// as long as the votes did, so Raft's check for a quorum starts that much later. Probes carry the heartbeats.
+func (e *election) skipFirstLeaderTick() bool {
+	isSkipped := e.termBackoff.voteWaitTicks > 0
+	e.termBackoff.voteWaitTicks = max(e.termBackoff.voteWaitTicks-1, 0)
+	return isSkipped
+}
+
+// advanceTimers is the tick of a replica that has caught up. hasHeldMessages is set while messages wait for a log write.
+func (e *election) advanceTimers(syncDuration time.Duration, hasHeldMessages bool) {
+	status := e.node.BasicStatus()
 	if status.Lead != raft.None {
-		g.lateRegistrationCount, g.termBackoff = 0, termBackoff{term: status.GetTerm()}
+		e.lateRegistrationCount, e.termBackoff = 0, termBackoff{term: status.GetTerm()}
 	}
 	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
-		g.campaignTicks = 0
-		if g.probe.CountLeaderSilence() < leaderTimeoutTicks {
+		e.campaignTicks = 0
+		if e.probe.CountLeaderSilence() < leaderTimeoutTicks {
 			return
 		}
-		g.forgetLeader(status.Lead)
+		e.forgetLeader(status.Lead)
 	}
-	if status.RaftState == raft.StateCandidate && g.heldBatchCount > 0 {
+	if status.RaftState == raft.StateCandidate && hasHeldMessages {
 		// The election timeout starts once the term is durable and the vote requests can leave.
 		return
 	}
-	if g.isAwaitingRegistration() {
-		g.registrationTicks++
+	if e.isAwaitingRegistration() {
+		e.registrationTicks++
 		return
 	}
 	// While registrations are late, a term without this replica's vote may have a candidate that awaits its own.
-	if status.Lead == raft.None && len(g.heldVoteRequests) == 0 && (status.GetVote() != raft.None || g.lateRegistrationCount > 0) {
-		isSkipped := g.termBackoff.skipTick(status.GetTerm(), max(time.Duration(g.host.lastSyncDuration.Load()), g.host.getPendingWriteAge()))
+	if status.Lead == raft.None && len(e.heldVoteRequests) == 0 && (status.GetVote() != raft.None || e.lateRegistrationCount > 0) {
+		isSkipped := e.termBackoff.skipTick(status.GetTerm(), syncDuration)
 		if status.RaftState == raft.StateCandidate {
-			g.termBackoff.voteWaitTicks++
+			e.termBackoff.voteWaitTicks++
 		}
 		if isSkipped {
 			return
 		}
 	}
-	g.node.Tick()
-	if g.campaignTicks == 0 {
+	e.node.Tick()
+	if e.campaignTicks == 0 {
 		return
 	}
 	// The campaign is repeated, since the voters may not be ready yet.
-	g.campaignTicks--
-	if status := g.node.BasicStatus(); status.Lead != raft.None {
-		g.campaignTicks = 0
-	} else if g.campaignTicks < electionTicks && status.RaftState != raft.StateCandidate {
-		_ = g.node.Campaign()
+	e.campaignTicks--
+	if status := e.node.BasicStatus(); status.Lead != raft.None {
+		e.campaignTicks = 0
+	} else if e.campaignTicks < electionTicks && status.RaftState != raft.StateCandidate {
+		_ = e.node.Campaign()
 	}
 }
 
 // forgetLeader ends a follower's refusal to vote, and schedules its campaign.
-func (g *Group) forgetLeader(leaderID uint64) {
+func (e *election) forgetLeader(leaderID uint64) {
 	// The error is for a replica that is not a follower.
-	_ = g.node.ForgetLeader()
-	g.campaignTicks = electionTicks + campaignSpacingTicks*g.getSuccessorRank(leaderID)
+	_ = e.node.ForgetLeader()
+	e.campaignTicks = electionTicks + campaignSpacingTicks*e.getSuccessorRank(leaderID)
 }
 
 // postponeCampaign notes a message that shows a leader, or an election under way.
-func (g *Group) postponeCampaign(message *pb.RaftMessage) {
+func (e *election) postponeCampaign(message *pb.RaftMessage) {
 	switch messageType := raftpb.MessageType(message.Type); {
-	case message.Term < g.term:
+	case message.Term < e.currentTerm:
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
-		g.probe.ResetLeaderSilence()
+		e.probe.ResetLeaderSilence()
 	case messageType == raftpb.MsgVote:
-		g.campaignTicks = 0
+		e.campaignTicks = 0
 	}
 }
 
 // getSuccessorRank returns how many voters campaign before this one. The order
 // differs between groups, so that a failed node's leaders spread.
-func (g *Group) getSuccessorRank(leaderID uint64) int {
-	voters := slices.DeleteFunc(slices.Clone(g.membership.Members), func(member *pb.Member) bool { return member.IsLearner || member.ReplicaId == leaderID })
-	index := slices.IndexFunc(voters, func(member *pb.Member) bool { return member.ReplicaId == g.id.Replica })
+func (e *election) getSuccessorRank(leaderID uint64) int {
+	voters := slices.DeleteFunc(slices.Clone(e.membership.Members), func(member *pb.Member) bool { return member.IsLearner || member.ReplicaId == leaderID })
+	index := slices.IndexFunc(voters, func(member *pb.Member) bool { return member.ReplicaId == e.id.Replica })
 	if index < 0 {
 		return 0
 	}
-	return int((uint64(index) + g.id.Group) % uint64(len(voters)))
+	return int((uint64(index) + e.id.Group) % uint64(len(voters)))
+}
+
+// isFirstCandidate reports whether the replica campaigns at once after a restart, in case
+// the whole group has restarted. The choice differs between groups, so that leaders spread.
+func (e *election) isFirstCandidate() bool {
+	members := e.membership.Members
+	return members[e.id.Group%uint64(len(members))].ReplicaId == e.id.Replica
 }

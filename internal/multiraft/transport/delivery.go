@@ -1,4 +1,4 @@
-package multiraft
+package transport
 
 import (
 	"slices"
@@ -84,7 +84,7 @@ func (d *delivery) takeMeanDelay() (delay time.Duration, isMeasured bool) {
 	return delay, isMeasured
 }
 
-func (t *transport) getDelivery(nodeID uint64) *delivery {
+func (t *Transport) getDelivery(nodeID uint64) *delivery {
 	value, isKnown := t.deliveries.Load(nodeID)
 	if !isKnown {
 		value, _ = t.deliveries.LoadOrStore(nodeID, &delivery{})
@@ -92,12 +92,17 @@ func (t *transport) getDelivery(nodeID uint64) *delivery {
 	return value.(*delivery)
 }
 
+// RecordReceipt notes the arrival of batch, for the measurement of the links.
+func (t *Transport) RecordReceipt(batch *pb.RaftBatch) {
+	t.getDelivery(batch.FromNodeId).recordReceipt(batch, time.Now())
+}
+
 // TakeAppendDelays returns, by node ID and in microseconds, how long appends have been
 // on their way to each peer, on average since the last call. It omits the peers that
 // were sent none.
-func (h *Host) TakeAppendDelays() map[uint64]int64 {
+func (t *Transport) TakeAppendDelays() map[uint64]int64 {
 	delays := map[uint64]int64{}
-	for nodeID, value := range h.transport.deliveries.Range {
+	for nodeID, value := range t.deliveries.Range {
 		if delay, isMeasured := value.(*delivery).takeMeanDelay(); isMeasured {
 			delays[nodeID.(uint64)] = delay.Microseconds()
 		}

@@ -1,0 +1,73 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
+	"github.com/cutwater/cutwater/internal/multiraft/transport"
+)
+
+// Propose appends a command in the given leadership term, waits until it is
+// applied, and returns its Entry.Result. It fails with ErrNotLeader only if that
+// term has ended, so a later proposal of the term never succeeds after an
+// earlier one was lost. A command that exceeds one message is refused, and not
+// appended. The state machine finds attachment in the entry.
+func (g *Group) Propose(term uint64, command []byte, attachment any) error {
+	return g.submitProposal(term, &replica.Proposal{Entry: &raftpb.Entry{Data: command}, Attachment: attachment})
+}
+
+// ProposeLazily is Propose with half the messages, for a command that followers may
+// apply a heartbeat interval later. It is just as durable.
+func (g *Group) ProposeLazily(term uint64, command []byte, attachment any) error {
+	return g.submitProposal(term, &replica.Proposal{Entry: &raftpb.Entry{Data: command}, Attachment: attachment, IsLazy: true})
+}
+
+func (g *Group) submitProposal(term uint64, p *replica.Proposal) error {
+	result := make(chan error, 1)
+	p.Done = func(err error) { result <- err }
+	g.host.events.Push(func() { g.enqueueProposal(term, p) })
+	return g.host.awaitResult(result)
+}
+
+// awaitResult also returns if the event loop has ended, and so will send no result.
+func (h *Host) awaitResult(result <-chan error) error {
+	select {
+	case err := <-result:
+		return err
+	case <-h.closing:
+		return ErrNotLeader
+	}
+}
+
+// Proposal has the arguments of Group.ProposeLazily.
+type Proposal struct {
+	Group      *Group
+	Term       uint64
+	Command    []byte
+	Attachment any
+	// IsUrgent selects the behavior of Group.Propose instead.
+	IsUrgent bool
+	// Done gets the result. With nil it runs on the group's apply goroutine. With an
+	// error it may run on the event loop, and must not block.
+	Done func(error)
+}
+
+// ProposeAll starts the proposals together, so that they share one write of the log and
+// one message to each peer.
+func (h *Host) ProposeAll(proposals []Proposal) {
+	h.events.Push(func() {
+		for _, p := range proposals {
+			p.Group.enqueueProposal(p.Term, &replica.Proposal{Entry: &raftpb.Entry{Data: p.Command}, Attachment: p.Attachment, Done: p.Done, IsLazy: !p.IsUrgent})
+		}
+	})
+}
+
+func (g *Group) enqueueProposal(term uint64, p *replica.Proposal) {
+	if byteCount := len(p.Entry.Data); byteCount > transport.MaxCommandBytes {
+		p.Done(fmt.Errorf("command has %d bytes; the limit is %d", byteCount, transport.MaxCommandBytes))
+		return
+	}
+	g.replica.Propose(term, p)
+}

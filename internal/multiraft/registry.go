@@ -1,0 +1,55 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/multiraft/replica"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A CommitRegistry durably applies each request as pb.ShardCommit.Admits decides, and returns, in
+// the same order, the records that it then holds. A request without a term only reads. It fails
+// only when the node stops.
+type CommitRegistry func(requests []*pb.CommitRegistration) ([]*pb.ShardCommit, error)
+
+// A MembershipSource returns, by group ID, a committed membership that is at least as new as
+// any under which a quorum had formed before the call. It may omit a group for which it knows
+// none. It fails only when the node stops.
+type MembershipSource func(groupIDs []uint64) (map[uint64]*pb.Membership, error)
+
+// NewFinalMembership returns what a MembershipSource reports for a group that no longer
+// exists. No replica recovers under it.
+func NewFinalMembership() *pb.Membership { return &pb.Membership{Version: math.MaxUint64} }
+
+func (h *Host) fetchMemberships(groupIDs []uint64) ([]*pb.Membership, error) {
+	membershipsByGroupID, err := h.config.MembershipSource(slices.Clone(groupIDs))
+	memberships := make([]*pb.Membership, len(groupIDs))
+	for index, groupID := range groupIDs {
+		memberships[index] = membershipsByGroupID[groupID]
+	}
+	return memberships, err
+}
+
+func (g *Group) submitRegistryRequests(ready *replica.Ready) {
+	for _, request := range ready.RegistryRequests {
+		requests := g.host.commitReads
+		if request.Registration.IsWrite() {
+			requests = g.host.commitRequests
+		}
+		requests.submitRequest(g, request.Registration, request.OnDone)
+	}
+	for _, onDone := range ready.MembershipRequests {
+		g.host.membershipRequests.submitRequest(g, g.id.Group, onDone)
+	}
+}
+
+// RenewCommitRegistrations has each leader register its last commit, for a CommitRegistry that has
+// lost its records. It skips a leader whose registration is in flight, and does not wait.
+func (h *Host) RenewCommitRegistrations() {
+	h.events.Push(func() {
+		for _, g := range h.groups {
+			g.replica.RenewRegistration()
+		}
+	})
+}

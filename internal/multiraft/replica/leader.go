@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Proposal is an entry that a leader is to append.
+type Proposal struct {
+	Entry      *raftpb.Entry
+	Attachment any
+	// Done gets ErrNotLeader from the replica, unless the proposal has reached an ApplyTask. It must not block.
+	Done func(error)
+	// IsLazy lets the followers learn of the commit with the next append or probe.
+	IsLazy bool
+}
+
+func (p *Proposal) isMembershipChange() bool { return isChangeEntry(p.Entry) }
+
+// leader is the state of one term in which the replica leads.
+type leader struct {
+	*raftState
+	term     uint64
+	hasEnded bool
+	// hasCommittedInTerm is set once the term's first, empty entry has committed.
+	hasCommittedInTerm bool
+	gate               registryGate
+
+	// queued proposals wait to be appended. Every later entry of the term is one of appended, in order.
+	queued, appended []*Proposal
+	// lastChecksum is that of the last proposal that was appended.
+	lastChecksum uint64
+	// pendingChange is the membership change that is appended and not applied, or nil.
+	pendingChange *Proposal
+	// jointExit is the proposal that leaves a joint membership, until it is applied.
+	jointExit *Proposal
+	// outgoingTicks is how long the replica has led as an outgoing voter since its last transfer.
+	outgoingTicks int
+
+	// A confirmation is queued, then in readRounds or probedReads, and then waits for an apply in confirmedReads.
+	queuedReads    []func(error)
+	readRounds     readRounds
+	probedReads    []probedReads
+	confirmedReads []confirmedReads
+}
+
+func newLeader(state *raftState) *leader {
+	state.probe.BecomeLeader(state.currentTerm)
+	last := state.log.GetLastPosition()
+	return &leader{
+		raftState: state, term: state.currentTerm, readRounds: readRounds{term: state.currentTerm},
+		gate: registryGate{acknowledged: map[uint64]uint64{}, releasedIndex: last.Index, registered: last},
+	}
+}
+
+// Propose queues proposal, if the replica leads term.
+func (r *Replica) Propose(term uint64, proposal *Proposal) {
+	l := r.findLeader(term)
+	if l == nil {
+		proposal.Done(ErrNotLeader)
+		return
+	}
+	l.queued = append(l.queued, proposal)
+	r.markChanged()
+}
+
+// submitRequests passes Raft the queued proposals and confirmations.
+func (l *leader) submitRequests(isTransferring bool) {
+	l.queueJointExit()
+	// Raft would drop proposals during a transfer, which may yet fail.
+	if l.registerMembership() && l.pendingChange == nil && len(l.queued) > 0 && !isTransferring {
+		l.appendProposals()
+	}
+	l.startQueuedReads()
+}
+
+// appendProposals appends the queue up to its first membership change.
+func (l *leader) appendProposals() {
+	proposals := l.queued
+	changeIndex := slices.IndexFunc(proposals, (*Proposal).isMembershipChange)
+	if changeIndex >= 0 {
+		proposals = proposals[:changeIndex+1]
+	}
+	entries := make([]*raftpb.Entry, len(proposals))
+	for index, proposal := range proposals {
+		l.appendChecksum(proposal.Entry)
+		entries[index] = proposal.Entry
+	}
+	if l.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &l.id.Replica, Entries: entries}) != nil {
+		return
+	}
+	if changeIndex >= 0 {
+		l.pendingChange = proposals[changeIndex]
+	}
+	l.appended = append(l.appended, proposals...)
+	l.queued = slices.Delete(l.queued, 0, len(proposals))
+}
+
+// needsCommitBroadcast reports whether followers must learn immediately that an entry commits.
+func (l *leader) needsCommitBroadcast() bool {
+	return !l.hasCommittedInTerm || slices.ContainsFunc(l.appended, func(proposal *Proposal) bool { return !proposal.IsLazy })
+}
+
+// attachProposals moves the proposals of the committed entries to task.
+func (l *leader) attachProposals(task *ApplyTask) {
+	proposalCount := 0
+	for _, entry := range task.Entries {
+		switch {
+		case entry.GetTerm() != l.term:
+		case l.hasCommittedInTerm:
+			proposalCount++
+		default:
+			l.hasCommittedInTerm, task.LeaderTerm = true, l.term
+		}
+	}
+	task.Proposals = append(task.Proposals, l.appended[:proposalCount]...)
+	clear(l.appended[:proposalCount])
+	l.appended = l.appended[proposalCount:]
+}
+
+func (l *leader) finishProposals(applied []*Proposal) {
+	if l.pendingChange != nil && slices.Contains(applied, l.pendingChange) {
+		if l.pendingChange == l.jointExit {
+			l.jointExit = nil
+		}
+		l.pendingChange = nil
+	}
+}
+
+// rejectsAcknowledgedIndex reports whether message shows that a follower lacks an entry that it has
+// acknowledged, as when the acknowledgement arrived after a rollback. Raft would respond to each
+// such rejection with the same append, until a new term resets its progress.
+func (l *leader) rejectsAcknowledgedIndex(message *pb.RaftMessage) bool {
+	if !message.Reject || message.Type != int32(raftpb.MsgAppResp) {
+		return false
+	}
+	progress := l.getFollowerProgress(message.From)
+	return progress.State == tracker.StateProbe && progress.Match != 0 && progress.Match == message.Index
+}
+
+// getFollowerProgress returns the zero value for a replica that is no member.
+func (l *leader) getFollowerProgress(followerID uint64) (result tracker.Progress) {
+	l.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if replicaID == followerID {
+			result = progress
+		}
+	})
+	return result
+}
+
+// stepDown fails all requests of the term.
+func (l *leader) stepDown() {
+	l.hasEnded = true
+	l.status.endedTerm.Store(l.term)
+	l.probe.StepDown()
+	for _, proposal := range append(l.appended, l.queued...) {
+		proposal.Done(ErrNotLeader)
+	}
+	l.failReads()
+	clear(l.log.lastSentEntries)
+	output := l.getOutput()
+	output.ApplyTasks = append(output.ApplyTasks, ApplyTask{StepsDown: true})
+}

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+)
+
+// Failure: the late result of an abandoned round confirms reads that began after it.
+func TestResultOfEarlierReadRoundConfirmsNothing(t *testing.T) {
+	t.Parallel()
+	confirmedCount := 0
+	l := &leader{raftState: &raftState{appliedIndex: 5}}
+	earlierContext := l.readRounds.startRound(1, nil)
+	context := l.readRounds.startRound(2, []func(error){func(error) { confirmedCount++ }})
+
+	l.receiveReadStates([]raft.ReadState{{Index: 5, RequestCtx: earlierContext}})
+	require.Zero(t, confirmedCount)
+	l.receiveReadStates([]raft.ReadState{{Index: 6, RequestCtx: context}})
+	require.Zero(t, confirmedCount, "the read index is not applied yet")
+	l.appliedIndex = 6
+	l.releaseReads()
+	require.Equal(t, 1, confirmedCount)
+}

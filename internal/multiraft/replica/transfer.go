@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// ForcedElectionTicks is how long the followers may need to replace a leader whose messages they ignore.
+const ForcedElectionTicks = leaderTimeoutTicks + campaignSpacingTicks
+
+// ListTransferTargets counts a leader's active, eligible voters, and returns the nodes of those
+// whose logs have caught up.
+func (r *Replica) ListTransferTargets(isEligible func(nodeID uint64) bool) (nodeIDs []uint64, activeCount int) {
+	if r.leader == nil {
+		return nil, 0
+	}
+	caughtUp := r.leader.listCaughtUpReplicas()
+	for _, member := range r.membership.Members {
+		if member.IsLearner || member.IsOutgoing || member.ReplicaId == r.id.Replica || !isEligible(member.NodeId) || !r.probe.IsActive(member.ReplicaId) {
+			continue
+		}
+		activeCount++
+		if slices.Contains(caughtUp, member.ReplicaId) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs, activeCount
+}
+
+// StartTransfer starts a transfer to the first of ListTransferTargets, or returns raft.None. It does
+// not replace a pending transfer, since two targets would split the vote.
+func (r *Replica) StartTransfer(isEligible func(nodeID uint64) bool) (replicaID uint64) {
+	if nodeIDs, _ := r.ListTransferTargets(isEligible); len(nodeIDs) > 0 && r.node.BasicStatus().LeadTransferee == raft.None {
+		replicaID = r.membership.FindNode(nodeIDs[0]).ReplicaId
+		r.node.TransferLeader(replicaID)
+		r.markChanged()
+	}
+	return replicaID
+}
+
+// IsTransferPending reports whether the replica is transferring its leadership, or knows no leader.
+func (r *Replica) IsTransferPending() bool {
+	return r.status.GetLeaderNodeID() == 0 || r.node.BasicStatus().LeadTransferee != raft.None
+}
+
+// ForceElection starts an election if leaderNodeID leads, without a round trip to that node. A follower
+// must then get no message of it for ForcedElectionTicks. isCandidate selects the nodes that may campaign.
+func (r *Replica) ForceElection(leaderNodeID uint64, isCandidate func(nodeID uint64) bool) (isStarted bool) {
+	isOtherCandidate := func(nodeID uint64) bool { return nodeID != leaderNodeID && isCandidate(nodeID) }
+	switch status := r.node.BasicStatus(); {
+	case status.Lead == raft.None || r.status.GetLeaderNodeID() != leaderNodeID:
+	case status.RaftState == raft.StateLeader:
+		// The transfer stops further appends, which the candidate would lack.
+		if replicaID := r.StartTransfer(isCandidate); replicaID != raft.None {
+			r.sendMessage(&pb.RaftMessage{To: replicaID, Term: status.GetTerm(), Type: int32(raftpb.MsgTimeoutNow)})
+			return true
+		}
+	case isOtherCandidate(r.config.NodeID) && r.membership.HasQuorum(isOtherCandidate):
+		r.election.forgetLeader(status.Lead)
+		r.markChanged()
+		return true
+	}
+	return false
+}
