@@ -32,6 +32,8 @@ Incarnations had hidden a gap. A copy with an *earlier* replica of a shard passe
 
 The first version let each replica recover by itself. An independent test, before it was merged, showed that two stores with `LOST_WRITES` then committed in a shard that had been idle since their copies. Neither the copies nor the current directories had all commits afterwards. Now no replica of such a store recovers until each commit that the store has lost is found on a peer (`TestCurrentDirectoriesHaveAllCommitsAfterStartOnOldCopies`).
 
+With that wait, only the first such store exits, and the others wait for it. If the loss was accepted on that one alone, it cleared the records before the others had seen its response, and a lost merge was never recovered. An acceptance now waits for every store that is still looking for a commit (`TestLostMergeIsRecoveredIfLossIsAcceptedOnOneStoreAtATime`).
+
 ## Cost
 
 - A store learns of lost writes only if it is a registered holder. Of three stores on old copies, one may have no `LOST_WRITES`. It waits, and follows once the others accept the loss.

@@ -145,7 +145,7 @@ func TestInheritedBoundsRaiseTerm(t *testing.T) {
 func TestRecoveryRaisesTermAndRecordsBounds(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		c.groups[2].Stop()
-		c.setFilter(isRaftMessage)
+		c.setFilter(func(e envelope) bool { return e.RecoveryQuery == nil && e.RecoveryReply == nil })
 		raiseTerm(c.groups[3])
 		require.NoError(t, c.hosts[2].config.RestartRecord.DeleteBounds(c.groups[2].id))
 		c.startReplica(2)

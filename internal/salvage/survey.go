@@ -82,6 +82,9 @@ func (s *survey) listReplicas(ctx context.Context) error {
 				return fmt.Errorf("store %q knows of a store that the coordinators have not heard from; start it, or run declare-lost %016x", s.stores[nodeIDs[index]].Name, nodeID)
 			}
 		}
+		if descriptions[index].IsLocatingLostCommits {
+			return fmt.Errorf("store %q has lost writes, and is asking its peers for them; if it exits, accept its loss too", s.stores[nodeIDs[index]].Name)
+		}
 		if descriptions[index].IsAcceptingLoss {
 			s.rolledBackNodeIDs = append(s.rolledBackNodeIDs, nodeIDs[index])
 		}

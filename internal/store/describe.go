@@ -6,6 +6,7 @@ import (
 
 func (s *store) describeStore(request *pb.DescribeRequest) (*pb.StoreDescription, error) {
 	description := &pb.StoreDescription{ClusterId: s.node.GetClusterID(), Generation: s.node.GetGeneration(), NodeId: s.node.GetID(), IsAcceptingLoss: s.isAcceptingLoss()}
+	description.IsLocatingLostCommits = s.isLocatingLostCommits.Load()
 	description.CoordinatorPosition, description.AnsweredHeartbeatCount = s.coordinatorPosition.Load(), s.answeredHeartbeatCount.Load()
 	s.learnCoordinatorGroup(request.CoordinatorGroup)
 	if description.CoordinatorGroup = s.barriers.coordinatorGroup.Load(); !request.ListsReplicas {

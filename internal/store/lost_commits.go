@@ -95,10 +95,12 @@ func (s *store) locateLostCommits() {
 		lostCommits, err := s.listLostCommitsOfVoters()
 		hasFoundAll, descriptions := err == nil, map[uint64]*pb.StoreDescription{}
 		for _, commit := range lostCommits {
-			isFound, hasAllResponses := s.findCommitOnPeers(commit, descriptions)
-			if hasFoundAll = hasFoundAll && isFound; !isFound && hasAllResponses {
+			isFound, missingNodeID := s.findCommitOnPeers(commit, descriptions)
+			if hasFoundAll = hasFoundAll && isFound; !isFound && missingNodeID == 0 {
 				s.node.Fail(fmt.Errorf("shard %d has committed entries that no other replica holds: %w", commit.shard.Id, s.node.CheckLostWrites()))
 				return
+			} else if !isFound {
+				s.awaitedHolderID.Store(missingNodeID)
 			}
 		}
 		s.isLocatingLostCommits.Store(!hasFoundAll)
@@ -106,8 +108,7 @@ func (s *store) locateLostCommits() {
 }
 
 // findCommitOnPeers asks the voters that are not lost. descriptions caches their responses, and nil for none.
-func (s *store) findCommitOnPeers(commit lostCommit, descriptions map[uint64]*pb.StoreDescription) (isFound, hasAllResponses bool) {
-	hasAllResponses = true
+func (s *store) findCommitOnPeers(commit lostCommit, descriptions map[uint64]*pb.StoreDescription) (isFound bool, missingNodeID uint64) {
 	for _, member := range commit.shard.Membership.Members {
 		if member.IsLearner || !s.isSurvivingPeer(member.NodeId) {
 			continue
@@ -117,12 +118,14 @@ func (s *store) findCommitOnPeers(commit lostCommit, descriptions map[uint64]*pb
 			descriptions[member.NodeId] = s.describePeer(ctx, member.NodeId)
 			cancel()
 		}
-		hasAllResponses = hasAllResponses && descriptions[member.NodeId] != nil
+		if descriptions[member.NodeId] == nil {
+			missingNodeID = member.NodeId
+		}
 		isFound = isFound || slices.ContainsFunc(descriptions[member.NodeId].GetReplicas(), func(described *pb.ReplicaDescription) bool {
 			return described.State.Shard.Id == commit.shard.Id && raftlog.Position{Term: described.LastTerm, Index: described.LastIndex}.IsAtLeast(commit.position)
 		})
 	}
-	return isFound, hasAllResponses
+	return isFound, missingNodeID
 }
 
 // waitForLostCommits returns nil once the replicas may recover.

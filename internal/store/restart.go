@@ -25,6 +25,9 @@ var shellWordPattern = regexp.MustCompile(`^[\w.:/@+=-]+$`)
 
 // describeMissingStore is the argument of node.Node.ReportRecoveryWaits.
 func (s *store) describeMissingStore(nodeID uint64) (name, remedy string) {
+	if nodeID == 0 && s.isLocatingLostCommits.Load() {
+		nodeID = s.awaitedHolderID.Load()
+	}
 	if nodeID == 0 && s.isSalvageNeeded.Load() {
 		return pb.MissingShardRecovery, "run: cutwater recover-shards --accept-data-loss"
 	} else if nodeID == 0 && (s.isAcceptingLoss() || s.isLocatingLostCommits.Load()) {

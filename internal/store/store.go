@@ -81,6 +81,8 @@ type store struct {
 	isSalvageNeeded atomic.Bool
 	// isLocatingLostCommits is set until locateLostCommits has found each on a peer.
 	isLocatingLostCommits atomic.Bool
+	// awaitedHolderID is the last store whose response locateLostCommits lacked.
+	awaitedHolderID atomic.Uint64
 	// coordinatorPosition is that of the last pb.HeartbeatResponse that had one.
 	coordinatorPosition atomic.Pointer[pb.CoordinatorPosition]
 	// answeredHeartbeatCount is as in pb.StoreDescription.

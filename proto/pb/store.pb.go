@@ -2739,6 +2739,8 @@ type StoreDescription struct {
 	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
 	// The store has lost writes, and will not catch up with a descriptor that is newer than its replica.
 	IsAcceptingLoss bool `protobuf:"varint,123,opt,name=is_accepting_loss,json=isAcceptingLoss,proto3" json:"is_accepting_loss,omitempty"`
+	// The store lacks a commit that it has acknowledged, and has not found it on a peer yet.
+	IsLocatingLostCommits bool `protobuf:"varint,211,opt,name=is_locating_lost_commits,json=isLocatingLostCommits,proto3" json:"is_locating_lost_commits,omitempty"`
 	// The heartbeats of this process that coordinators without an unfinished rebuild have answered.
 	AnsweredHeartbeatCount uint64 `protobuf:"varint,124,opt,name=answered_heartbeat_count,json=answeredHeartbeatCount,proto3" json:"answered_heartbeat_count,omitempty"`
 	// The newest that the store knows or, with the replicas, that it has stored.
@@ -2829,6 +2831,13 @@ func (x *StoreDescription) GetStoreNodeIds() []uint64 {
 func (x *StoreDescription) GetIsAcceptingLoss() bool {
 	if x != nil {
 		return x.IsAcceptingLoss
+	}
+	return false
+}
+
+func (x *StoreDescription) GetIsLocatingLostCommits() bool {
+	if x != nil {
+		return x.IsLocatingLostCommits
 	}
 	return false
 }
@@ -4500,7 +4509,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
 	"\vis_changing\x18\x04 \x01(\bR\n" +
-	"isChanging\"\xf5\x03\n" +
+	"isChanging\"\xaf\x04\n" +
 	"\x10StoreDescription\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4513,6 +4522,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
 	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +
 	"\x11is_accepting_loss\x18{ \x01(\bR\x0fisAcceptingLoss\x128\n" +
+	"\x18is_locating_lost_commits\x18\xd3\x01 \x01(\bR\x15isLocatingLostCommits\x128\n" +
 	"\x18answered_heartbeat_count\x18| \x01(\x04R\x16answeredHeartbeatCount\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\x90\x01\n" +
 	"\x12ReplicaDescription\x12*\n" +

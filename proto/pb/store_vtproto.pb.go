@@ -983,6 +983,7 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 	r.Generation = m.Generation
 	r.NodeId = m.NodeId
 	r.IsAcceptingLoss = m.IsAcceptingLoss
+	r.IsLocatingLostCommits = m.IsLocatingLostCommits
 	r.AnsweredHeartbeatCount = m.AnsweredHeartbeatCount
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	if rhs := m.Replicas; rhs != nil {
@@ -3367,6 +3368,9 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 		return false
 	}
 	if !this.CoordinatorPosition.EqualVT(that.CoordinatorPosition) {
+		return false
+	}
+	if this.IsLocatingLostCommits != that.IsLocatingLostCommits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6517,6 +6521,18 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLocatingLostCommits {
+		i--
+		if m.IsLocatingLostCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.CoordinatorPosition != nil {
 		size, err := m.CoordinatorPosition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8993,6 +9009,9 @@ func (m *StoreDescription) SizeVT() (n int) {
 	if m.CoordinatorPosition != nil {
 		l = m.CoordinatorPosition.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsLocatingLostCommits {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15405,6 +15424,26 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLocatingLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLocatingLostCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24310,6 +24349,26 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLocatingLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLocatingLostCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
