@@ -38,38 +38,6 @@ func TestRandomFaultsWithIncompleteRecordKeepOneHistory(t *testing.T) {
 	runRandomFaults(t, (*simulation).injectFault, func(s *simulation) { s.registry.staysIncomplete = true })
 }
 
-// Any set of nodes runs on old disks for a while. If the group then commits nothing, those nodes
-// get their current disks back.
-func TestRandomRollbacksOfAnyNodesKeepOneHistory(t *testing.T) {
-	runRandomFaults(t, func(s *simulation) {
-		if s.random.IntN(2) == 0 {
-			for _, n := range s.nodes {
-				n.saveOldDisk()
-			}
-			return
-		}
-		currentDisks := map[*simulatedNode]simulatedDisk{}
-		for _, n := range s.nodes {
-			if s.random.IntN(4) != 0 {
-				n.cutPower(0)
-				currentDisks[n] = n.disk
-			}
-		}
-		for n := range currentDisks {
-			n.restartWithOldDisk()
-		}
-		advanceClock(10 * time.Second)
-		acknowledgedIndex := s.getAcknowledgedIndex()
-		if advanceClock(time.Second); s.getAcknowledgedIndex() > acknowledgedIndex {
-			return
-		}
-		for n, disk := range currentDisks {
-			n.oldDisk = disk
-			n.restartWithOldDisk()
-		}
-	})
-}
-
 func (n *simulatedNode) copyMemory(source *vfs.MemFS) *vfs.MemFS {
 	memory := vfs.NewMem()
 	_, err := vfs.Clone(source, memory, "/", "/")

@@ -112,7 +112,7 @@ func TestReplicaWithoutProofWaitsForThird(t *testing.T) {
 
 // Failure: a replica that has skipped recovery, and waits for entries or a snapshot, takes
 // the commit index of a heartbeat for its leader's. Its node reports that it is ready.
-func TestReplicaWithProofHasNotKeptUpWhileItLacksEntries(t *testing.T) {
+func TestReplicaWithProofIsNotUpToDateWhileItLacksEntries(t *testing.T) {
 	runWithThirdNodeDown(t, func(s *simulation, _, follower, third *simulatedNode) {
 		third.start()
 		s.requireProgress()

@@ -95,8 +95,8 @@ func (n *Node) HasLostCommit(commit *pb.ShardCommit) bool {
 	return replica.IsCommittedEntryMissing(n.log, n.GetID(), commit)
 }
 
-// RecordForgottenCommit stores certain evidence of lost writes, and discards the restart proof with cause.
-func (n *Node) RecordForgottenCommit(cause error) error {
+// RecordLostCommit stores certain evidence of lost writes, and discards the restart proof with cause.
+func (n *Node) RecordLostCommit(cause error) error {
 	return cmp.Or(n.recordLostWrites(n.GetPath(logDirectoryName), lostWrites{}), n.RestartRecord.DiscardProof(cause))
 }
 
@@ -104,7 +104,7 @@ func (n *Node) RecordForgottenCommit(cause error) error {
 // the background.
 func (n *Node) FailWithLostWrites(cause error) {
 	go n.lostWritesFailure.Do(func() {
-		n.Fail(errors.Join(fmt.Errorf("the log %s: %w", LostWritesMessage, cause), n.RecordForgottenCommit(cause)))
+		n.Fail(errors.Join(fmt.Errorf("the log %s: %w", LostWritesMessage, cause), n.RecordLostCommit(cause)))
 	})
 }
 

@@ -86,7 +86,7 @@ func (s *store) detectLostCommits() error {
 		return err
 	}
 	s.isLocatingLostCommits.Store(!s.isAcceptingLoss())
-	return s.node.RecordForgottenCommit(fmt.Errorf("the store lacks entry %d of shard %d, which it has acknowledged", lostCommits[0].position.Index, lostCommits[0].shard.Id))
+	return s.node.RecordLostCommit(fmt.Errorf("the store lacks entry %d of shard %d, which it has acknowledged", lostCommits[0].position.Index, lostCommits[0].shard.Id))
 }
 
 // locateLostCommits returns once each lost commit is on a peer. It fails the node if one is on none.

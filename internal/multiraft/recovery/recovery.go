@@ -88,9 +88,9 @@ type Output struct {
 	HasRecovered bool
 	// MinTerm is the term to which Raft's must be raised.
 	MinTerm uint64
-	// ForgottenIndex, if not zero, is that of an entry whose acknowledgement a leader
+	// LostIndex, if not zero, is that of an entry whose acknowledgement a leader
 	// holds, and which the log lacks. It proves a rollback.
-	ForgottenIndex uint64
+	LostIndex uint64
 	// Failure is the error of Config.CheckLostWrites, if this disk and the lost ones were a
 	// quorum, or if every voter has lost writes. The replica has not recovered.
 	Failure error
@@ -249,16 +249,16 @@ func (t *Tracker) ReceiveQuery(replicaID, nodeID uint64) Output {
 func (t *Tracker) ReceiveReply(replicaID uint64, reply *pb.RecoveryReply) Output {
 	output := t.updateRound(reply.Nonce, func(r *round) { r.addReply(replicaID, reply) })
 	if t.IsRecovered() {
-		t.detectForgottenAcknowledgement(reply, &output)
+		t.detectLostAcknowledgement(reply, &output)
 	}
 	return output
 }
 
-// detectForgottenAcknowledgement adds to output the end of the term of reply, if its leader holds an
+// detectLostAcknowledgement adds to output the end of the term of reply, if its leader holds an
 // acknowledgement that the log lacks. Only a new term makes the leader forget that.
-func (t *Tracker) detectForgottenAcknowledgement(reply *pb.RecoveryReply, output *Output) {
+func (t *Tracker) detectLostAcknowledgement(reply *pb.RecoveryReply, output *Output) {
 	if reply.MatchIndex != 0 && !t.config.Log.HasPosition(raftlog.Position{Term: reply.MatchTerm, Index: reply.MatchIndex}) {
-		output.MinTerm, output.ForgottenIndex = max(output.MinTerm, reply.Term+1), max(output.ForgottenIndex, reply.MatchIndex)
+		output.MinTerm, output.LostIndex = max(output.MinTerm, reply.Term+1), max(output.LostIndex, reply.MatchIndex)
 	}
 }
 
@@ -316,7 +316,7 @@ func (t *Tracker) finishRecovery(bounds Bounds) Output {
 	bounds.LastIndex = max(bounds.LastIndex, t.config.Log.GetLastPosition().Index)
 	output := Output{Bounds: &bounds, HasRecovered: true, MinTerm: bounds.Term}
 	for _, reply := range t.round.replies {
-		t.detectForgottenAcknowledgement(reply, &output)
+		t.detectLostAcknowledgement(reply, &output)
 	}
 	t.round, t.bounds = nil, &bounds
 	return output

@@ -61,8 +61,8 @@ func (s *transcript) requireOutput(output Output, expected string) {
 	if b := output.Bounds; b != nil {
 		parts = append(parts, fmt.Sprintf("bounds term=%d position=%d/%d last=%d", b.Term, b.Position.Term, b.Position.Index, b.LastIndex))
 	}
-	if output.ForgottenIndex != 0 {
-		parts = append(parts, fmt.Sprint("forgot index ", output.ForgottenIndex))
+	if output.LostIndex != 0 {
+		parts = append(parts, fmt.Sprint("forgot index ", output.LostIndex))
 	}
 	if output.LostCommit != nil {
 		parts = append(parts, fmt.Sprint("lost index ", output.LostCommit.Index))

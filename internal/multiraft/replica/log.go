@@ -142,8 +142,8 @@ func (v *logView) requestEntryRead(low, high, maxBytes uint64) {
 	output, term := v.state.getOutput(), v.state.node.BasicStatus().GetTerm()
 	output.EntryReads = append(output.EntryReads, EntryRead{Low: low, High: high, MaxBytes: maxBytes, OnDone: func(predecessor EntryChecksum, entries []*raftpb.Entry) {
 		delete(v.readingIndexes, low)
-		// Entries are replaced only in a later term.
-		if status := v.state.node.BasicStatus(); len(entries) > 0 && status.GetTerm() == term && status.RaftState == raft.StateLeader {
+		// Entries are replaced only in a later term, in which Raft ignores resumeAppends.
+		if len(entries) > 0 {
 			v.predecessors[low-1], v.loadedEntries = predecessor, entries
 			v.resumeAppends(term, low)
 			v.loadedEntries = nil

@@ -83,6 +83,17 @@ func TestAppendIsNotSentWithoutChecksumOfTruncatedPredecessor(t *testing.T) {
 	require.Equal(t, []uint64{baseChecksum}, prepareAppend(baseIndex).Checksums)
 }
 
+// Failure: the empty append that probes a throttled follower is dropped, so lost appends are never repeated.
+func TestEmptyAppendHasChecksumOfLastEntryThatWasSent(t *testing.T) {
+	leader := startClusterWithLaggingFollower(t).nodes[1]
+	entries, err := leader.log.GetEntries(leader.id, 4, 5, maxAppendBytes)
+	require.NoError(t, err)
+	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), LogTerm: new(uint64(leaderTerm)), Index: new(uint64(3)), Entries: entries}
+	leader.prepareMessage(message)
+	message.Index, message.Entries = entries[0].Index, nil
+	require.Equal(t, []uint64{getChecksum(entries[0].Data)}, leader.prepareMessage(message).GetChecksums())
+}
+
 func TestTailDropsOverwrittenMembershipChange(t *testing.T) {
 	t.Parallel()
 	applied, next := pb.NewMembership([]uint64{1}), pb.NewMembership([]uint64{1, 2})

@@ -58,8 +58,8 @@ func (r *Replica) handleRecoveryOutput(output recovery.Output) {
 		})
 	}
 	ready.Bounds = cmp.Or(output.Bounds, ready.Bounds)
-	if output.ForgottenIndex != 0 {
-		r.config.Logger.Warn("replica lacks entries that it once acknowledged; its disk was rolled back", "acknowledged_index", output.ForgottenIndex)
+	if output.LostIndex != 0 {
+		r.config.Logger.Warn("replica lacks entries that it once acknowledged; its disk was rolled back", "acknowledged_index", output.LostIndex)
 	}
 	r.raiseTerm(output.MinTerm)
 	if output.HasRecovered && r.election.isFirstCandidate() {
