@@ -29,6 +29,7 @@ type Iterator struct {
 
 	memoryCursors []memtable.Cursor
 	partitions    Partitions
+	localIndexes  *table.LocalIndexes
 	// fileCursors has the runs of the partition at partitionIndex, which is -1 until a seek.
 	fileCursors    []table.Cursor
 	partitionIndex int
@@ -49,6 +50,7 @@ var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
 func (v *View) NewIterator(options IteratorOptions) *Iterator {
 	it := iteratorPool.Get().(*Iterator)
 	it.options, it.schema, it.partitions, it.partitionIndex = options, v.Schema, v.Partitions, -1
+	it.localIndexes = v.LocalIndexes
 	interval := options.getInterval()
 	for _, unflushed := range v.memtables {
 		it.memoryCursors = unflushed.AppendCursors(it.memoryCursors, v.Schema, interval, options.hasInterval())

@@ -79,7 +79,7 @@ func checkPartitions(t require.TestingT, partitions lsm.Partitions) {
 			require.Len(t, p.Lower, lsmtest.Schema.GetRowLength(p.Lower))
 		}
 		for _, run := range p.Runs {
-			keys, err := lsmtest.ReadAllKeys(t, lsm.NewRunView(&lsmtest.Schema, table.Runs{run}, span), lsm.IteratorOptions{})
+			keys, err := lsmtest.ReadAllKeys(t, lsm.NewRunView(&lsmtest.Schema, table.Runs{run}, span, nil), lsm.IteratorOptions{})
 			require.NoError(t, err)
 			require.Len(t, keys, int(run.Summary.Total.KeyCount))
 		}

@@ -36,7 +36,7 @@ func (it *Iterator) selectPartition() {
 	it.partitionIndex = index
 	for _, run := range it.partitions[index].Runs {
 		if it.mayHaveKeys(run) {
-			it.fileCursors = append(it.fileCursors, table.NewCursor(run, it.options.AfterTimestamp, &it.err))
+			it.fileCursors = append(it.fileCursors, table.NewCursor(run, it.options.AfterTimestamp, it.localIndexes, &it.err))
 		}
 	}
 }

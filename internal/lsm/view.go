@@ -15,6 +15,8 @@ type View struct {
 	Partitions Partitions
 	// Visited, if not nil, counts the entries that Visit passes.
 	Visited *kv.Usage
+	// LocalIndexes, if not nil, keeps the reads of the view out of the index cache.
+	LocalIndexes *table.LocalIndexes
 
 	memtables []*memtable.Table
 	version   *version
@@ -44,14 +46,14 @@ func (v *View) Visit(options IteratorOptions, visit Visitor) (err error) {
 }
 
 // NewRunView returns the keys of runs in span. It uses their references, and is not closed.
-func NewRunView(schema *kv.Schema, runs table.Runs, span kv.Span) *View {
+func NewRunView(schema *kv.Schema, runs table.Runs, span kv.Span, localIndexes *table.LocalIndexes) *View {
 	var inside table.Runs
 	for _, run := range runs {
 		if lower, upper := kv.GetMaxKey(run.Lower, span.Lower), kv.GetMinKey(run.Upper, span.Upper); bytes.Compare(lower, upper) < 0 {
 			inside = append(inside, &table.Run{RunDescriptor: table.RunDescriptor{Lower: lower, Upper: upper}, File: run.File})
 		}
 	}
-	return &View{Schema: schema, Partitions: Partitions{{Runs: inside}}}
+	return &View{Schema: schema, Partitions: Partitions{{Runs: inside}}, LocalIndexes: localIndexes}
 }
 
 // VisitUnflushed passes the entries that are not in v.Partitions to visit.

@@ -8,9 +8,11 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -64,6 +66,17 @@ func OpenFixtureWithCache(t require.TestingT, fs vfs.FS, cacheBytes int64) *Fixt
 	directory, err := lsm.OpenDirectory(table.Options{FS: fs, Path: Path, Schema: Schema, CacheBytes: cacheBytes, BlockBytes: 64, SectionBytes: 300})
 	require.NoError(t, err)
 	return &Fixture{T: t, FS: fs, Directory: directory}
+}
+
+// NewReadCountingFS returns a file system in memory, and the counter of its reads at an offset.
+func NewReadCountingFS() (vfs.FS, *atomic.Int64) {
+	readCount := new(atomic.Int64)
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount.Add(1)
+		}
+		return nil
+	})), readCount
 }
 
 // CommitNothing is an lsm.Commit that succeeds.

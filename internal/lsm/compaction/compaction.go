@@ -33,9 +33,10 @@ const maxSplitPartCount = 1024
 type Compaction struct {
 	tree *lsm.Tree
 	// view has the partitions as they were planned.
-	view        *lsm.View
-	maxRunCount int
-	priority    diskspace.Priority
+	view         *lsm.View
+	localIndexes *table.LocalIndexes
+	maxRunCount  int
+	priority     diskspace.Priority
 	// collector has no filter in a merge or a pruning.
 	collector Collector
 	// pruner is nil except in a pruning.
@@ -94,7 +95,7 @@ func (c *Compaction) inspectPartition(ctx context.Context, t *task) (err error) 
 	// A sample covers a block, so no part is smaller than that.
 	partCount := min(int(p.Runs.Summarize().Total.ByteCount/max(options.PartitionBytes, int64(options.BlockBytes))), maxSplitPartCount)
 	partCount = max(partCount, 2)
-	spans, err := p.Runs.SampleRows(&options.Schema, partCount*table.SamplesPerPart)
+	spans, err := p.Runs.SampleRows(&options.Schema, partCount*table.SamplesPerPart, c.localIndexes)
 	for index := table.SamplesPerPart; index < len(spans); index += table.SamplesPerPart {
 		t.boundaries = append(t.boundaries, bytes.Clone(spans[index].Lower))
 	}
@@ -103,7 +104,7 @@ func (c *Compaction) inspectPartition(ctx context.Context, t *task) (err error) 
 
 func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
 	span := t.inputs.GetSpan()
-	view := lsm.NewRunView(&c.tree.Directory.Options.Schema, t.inputs, span)
+	view := lsm.NewRunView(&c.tree.Directory.Options.Schema, t.inputs, span, c.localIndexes)
 	if err := c.startRun(ctx); err != nil {
 		return err
 	}

@@ -120,10 +120,10 @@ func needsEstimate(p *lsm.Partition, collector Collector) bool {
 // estimateGarbage runs the collector's own filter on a sample of the rows, so it needs no
 // model of what makes garbage. It is exact for a partition of a few blocks.
 func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, collector Collector) (_ *lsm.GarbageEstimate, err error) {
-	spans := []kv.Span{r.GetSpan()}
+	spans, localIndexes := []kv.Span{r.GetSpan()}, table.NewLocalIndexes()
 	if byteCount := r.Summarize().Total.ByteCount; byteCount > int64(options.SectionBytes) {
 		seekCount := max(int(byteCount/bytesPerSeek), minSeekCount)
-		if spans, err = r.SampleRows(&options.Schema, min(max(seekCount/len(r), minSampleCount), maxSampleCount)); err != nil {
+		if spans, err = r.SampleRows(&options.Schema, min(max(seekCount/len(r), minSampleCount), maxSampleCount), localIndexes); err != nil {
 			return nil, err
 		}
 	}
@@ -132,7 +132,7 @@ func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, 
 	var spanCount, droppedBytes, keyCount, droppedKeyCount float64
 	for index, span := range spans {
 		if index == 0 || !bytes.Equal(span.Lower, spans[index-1].Lower) || !bytes.Equal(span.Upper, spans[index-1].Upper) {
-			if total, kept, err = measureFilter(ctx, lsm.NewRunView(&options.Schema, r, span), collector.Filter); err != nil {
+			if total, kept, err = measureFilter(ctx, lsm.NewRunView(&options.Schema, r, span, localIndexes), collector.Filter); err != nil {
 				return nil, err
 			}
 		}

@@ -58,7 +58,7 @@ func needsSplit(p *lsm.Partition, partitionBytes int64) bool {
 }
 
 func newCompaction(tree *lsm.Tree, collector Collector) *Compaction {
-	return &Compaction{tree: tree, view: tree.OpenFlushedView(), maxRunCount: getMaxRunCount(tree), priority: diskspace.Background, collector: collector}
+	return &Compaction{tree: tree, view: tree.OpenFlushedView(), localIndexes: table.NewLocalIndexes(), maxRunCount: getMaxRunCount(tree), priority: diskspace.Background, collector: collector}
 }
 
 // addRewrites adds a task for each partition that has inputs, until the batch is

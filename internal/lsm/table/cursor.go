@@ -32,6 +32,7 @@ type Cursor struct {
 	err *error
 	// Sections with no key above afterTimestamp are skipped.
 	afterTimestamp uint64
+	localIndexes   *LocalIndexes
 	// IsDeferred is for an iterator to set while its last seek has not reached the cursor.
 	IsDeferred bool
 	// isInGroup is set after a seek in a group. Only the blocks in which that may find
@@ -56,8 +57,8 @@ type Cursor struct {
 
 // NewCursor returns a cursor that has no entry until its first seek. It skips the sections with no
 // key above afterTimestamp. The error of a failed read is stored in *err, unless that has one.
-func NewCursor(run *Run, afterTimestamp uint64, err *error) Cursor {
-	return Cursor{Run: run, afterTimestamp: afterTimestamp, err: err}
+func NewCursor(run *Run, afterTimestamp uint64, localIndexes *LocalIndexes, err *error) Cursor {
+	return Cursor{Run: run, afterTimestamp: afterTimestamp, localIndexes: localIndexes, err: err}
 }
 
 // Close releases the cursor's buffers.
@@ -123,7 +124,7 @@ func (c *Cursor) enterSection(number int) bool {
 	f := c.Run.File
 	for ; number < len(f.sections) && bytes.Compare(f.sections[number].separator, c.upper) < 0; number++ {
 		if s := &f.sections[number]; c.afterTimestamp == 0 || s.maxTimestamp > c.afterTimestamp {
-			index, err := f.getSectionIndex(s)
+			index, err := f.getSectionIndex(s, c.localIndexes)
 			c.sectionNumber, c.index = number, index
 			return c.recordError(err)
 		}

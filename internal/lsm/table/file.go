@@ -133,17 +133,26 @@ func (f *File) findSection(key []byte) int {
 	return sort.Search(len(f.sections)-1, func(index int) bool { return bytes.Compare(f.sections[index+1].separator, key) > 0 })
 }
 
-func (f *File) getSectionIndex(s *Section) (*sectionIndex, error) {
+func (f *File) getSectionIndex(s *Section, local *LocalIndexes) (*sectionIndex, error) {
+	if local != nil {
+		return local.getIndex(f, s)
+	}
 	if index := f.directory.cache.findIndex(s); index != nil {
 		return index, nil
 	}
+	index, err := f.readSectionIndex(s)
+	if err == nil {
+		f.directory.cache.addIndex(s, index)
+	}
+	return index, err
+}
+
+func (f *File) readSectionIndex(s *Section) (*sectionIndex, error) {
 	payload, err := f.readPlainBlock(s.offset+int64(s.dataLength), s.indexLength)
 	if err != nil {
 		return nil, err
 	}
-	index := newSectionIndex(payload)
-	f.directory.cache.addIndex(s, index)
-	return index, nil
+	return newSectionIndex(payload), nil
 }
 
 // measureBelow returns the usage of the keys below key. It reads one section.
@@ -152,7 +161,7 @@ func (f *File) measureBelow(key []byte) (usage kv.Usage, err error) {
 	for index := range last {
 		usage = usage.Add(f.sections[index].usage)
 	}
-	c := Cursor{Run: &Run{File: f, RunDescriptor: RunDescriptor{Upper: key}}, err: &err}
+	c := Cursor{Run: &Run{File: f, RunDescriptor: RunDescriptor{Upper: key}}, localIndexes: NewLocalIndexes(), err: &err}
 	for hasEntry := c.Seek(&kv.SeekTarget{Key: f.sections[last].separator}); hasEntry; hasEntry = c.Advance() {
 		usage = usage.Add(kv.Usage{KeyCount: 1, ByteCount: int64(c.SharedLength + len(c.Suffix) + len(c.Value))})
 	}

@@ -57,3 +57,32 @@ func (c *indexCache) removeFile(f *File) {
 		c.removeIndex(&f.sections[index])
 	}
 }
+
+// LocalIndexes keeps the last section index of each file for one background job, whose reads then
+// neither add to the directory's cache nor delay an eviction. A nil *LocalIndexes selects that
+// cache. It is not safe for concurrent use.
+type LocalIndexes struct {
+	entriesByFile map[*File]localIndex
+}
+
+type localIndex struct {
+	section *Section
+	index   *sectionIndex
+}
+
+// NewLocalIndexes returns an empty set of indexes.
+func NewLocalIndexes() *LocalIndexes { return &LocalIndexes{map[*File]localIndex{}} }
+
+func (l *LocalIndexes) getIndex(f *File, s *Section) (*sectionIndex, error) {
+	if index := s.index.Load(); index != nil {
+		return index, nil
+	}
+	if last := l.entriesByFile[f]; last.section == s {
+		return last.index, nil
+	}
+	index, err := f.readSectionIndex(s)
+	if err == nil {
+		l.entriesByFile[f] = localIndex{s, index}
+	}
+	return index, err
+}

@@ -14,18 +14,22 @@ import (
 // one block, from each of sampleCount equal parts of the bytes of all runs. So a row is sampled in
 // proportion to its size, and a span may repeat. The offset in each part is pseudorandom, since a
 // fixed one can miss all rows of a periodic pattern. It reads only section indexes.
-func (r Runs) SampleRows(schema *kv.Schema, sampleCount int) (spans []kv.Span, err error) {
+func (r Runs) SampleRows(schema *kv.Schema, sampleCount int, local *LocalIndexes) (spans []kv.Span, err error) {
 	totalBytes := r.Summarize().Total.ByteCount
 	stride, random := float64(totalBytes)/float64(sampleCount), rand.New(rand.NewPCG(uint64(totalBytes), 0))
 	position, runStart := stride*random.Float64(), 0.0
 	for _, run := range r {
 		runBytes := float64(run.Summary.Total.ByteCount)
-		for ; position < runStart+runBytes; position = stride * (float64(len(spans)) + random.Float64()) {
-			span, err := run.findBlockSpan((position - runStart) / runBytes)
-			if err != nil {
-				return nil, err
-			}
-			spans = append(spans, schema.ExtendToRows(span))
+		var fractions []float64
+		for ; position < runStart+runBytes; position = stride * (float64(len(spans)+len(fractions)) + random.Float64()) {
+			fractions = append(fractions, (position-runStart)/runBytes)
+		}
+		blocks, err := run.findBlockSpans(fractions, local)
+		if err != nil {
+			return nil, err
+		}
+		for _, block := range blocks {
+			spans = append(spans, schema.ExtendToRows(block))
 		}
 		runStart += runBytes
 	}
@@ -33,19 +37,33 @@ func (r Runs) SampleRows(schema *kv.Schema, sampleCount int) (spans []kv.Span, e
 	return spans, nil
 }
 
-// findBlockSpan returns the keys of the block at a fraction of the run's extent in its file.
-func (r *Run) findBlockSpan(fraction float64) (kv.Span, error) {
-	start, _, err := r.File.findBlockExtent(r.Lower)
-	if err != nil {
-		return kv.Span{}, err
+// findBlockSpans returns the keys of the block at each of fractions of the run's extent in its file.
+func (r *Run) findBlockSpans(fractions []float64, local *LocalIndexes) ([]kv.Span, error) {
+	if len(fractions) == 0 {
+		return nil, nil
 	}
-	_, end, err := r.File.findBlockExtent(r.Upper)
+	start, _, err := r.File.findBlockExtent(r.Lower, local)
 	if err != nil {
-		return kv.Span{}, err
+		return nil, err
 	}
-	offset, sections := start+int64(fraction*float64(end-start)), r.File.sections
+	_, end, err := r.File.findBlockExtent(r.Upper, local)
+	if err != nil {
+		return nil, err
+	}
+	spans := make([]kv.Span, len(fractions))
+	for index, fraction := range fractions {
+		if spans[index], err = r.findBlockSpan(start+int64(fraction*float64(end-start)), local); err != nil {
+			return nil, err
+		}
+	}
+	return spans, nil
+}
+
+// findBlockSpan returns the run's keys in the block at an offset of its file.
+func (r *Run) findBlockSpan(offset int64, local *LocalIndexes) (kv.Span, error) {
+	sections := r.File.sections
 	sectionNumber := sort.Search(len(sections)-1, func(index int) bool { return sections[index+1].offset > offset })
-	index, err := r.File.getSectionIndex(&sections[sectionNumber])
+	index, err := r.File.getSectionIndex(&sections[sectionNumber], local)
 	if err != nil {
 		return kv.Span{}, err
 	}
@@ -63,9 +81,9 @@ func (r *Run) findBlockSpan(fraction float64) (kv.Span, error) {
 }
 
 // findBlockExtent returns the file offsets of the block in which a seek for key begins.
-func (f *File) findBlockExtent(key []byte) (start, end int64, err error) {
+func (f *File) findBlockExtent(key []byte, local *LocalIndexes) (start, end int64, err error) {
 	s := &f.sections[f.findSection(key)]
-	index, err := f.getSectionIndex(s)
+	index, err := f.getSectionIndex(s, local)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -82,7 +100,7 @@ const bytesPerQuantile = 16 << 10
 func (r Runs) ListQuantileKeys(schema *kv.Schema, maxCount int) (keys [][]byte, byteCount int64, err error) {
 	byteCount = r.Summarize().Total.ByteCount
 	// Runs overlap and are sampled one by one, so a quantile needs several samples.
-	spans, err := r.SampleRows(schema, SamplesPerPart*min(maxCount, 1+int(byteCount/bytesPerQuantile)))
+	spans, err := r.SampleRows(schema, SamplesPerPart*min(maxCount, 1+int(byteCount/bytesPerQuantile)), nil)
 	for index := 0; index < len(spans); index += SamplesPerPart {
 		keys = append(keys, spans[index].Lower)
 	}

@@ -22,7 +22,7 @@ func TestSamplesCoverThePhasesOfAPeriodicPattern(t *testing.T) {
 	}
 	tree.Publish()
 	f.FlushTree(tree)
-	spans, err := tree.GetPartitions().ListRuns().SampleRows(&lsmtest.Schema, sampleCount)
+	spans, err := tree.GetPartitions().ListRuns().SampleRows(&lsmtest.Schema, sampleCount, nil)
 	require.NoError(t, err)
 	require.Len(t, spans, sampleCount)
 	phases := map[int]bool{}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -56,7 +57,9 @@ func (v *View) ComputeChecksum(ctx context.Context) ([]byte, error) {
 	if err := v.visitPendingEntries(visit); err != nil {
 		return nil, err
 	}
-	err := mvcc.NewGarbageFilter(v.State.SafePoint)(v.View, func(key, value []byte) error {
+	uncachedView := *v.View
+	uncachedView.LocalIndexes = table.NewLocalIndexes()
+	err := mvcc.NewGarbageFilter(v.State.SafePoint)(&uncachedView, func(key, value []byte) error {
 		// An earlier release dropped such a record even if it committed above the safe point.
 		if mvcc.IsOutcomeBelow(key, v.State.SafePoint) {
 			return nil
