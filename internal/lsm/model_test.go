@@ -51,12 +51,12 @@ func (m *treeModel) addBatch(t *rapid.T) {
 	}
 }
 
-// compactDuringFlush flushes between the writing and the installation of a compaction that keeps all keys.
+// compactDuringFlush flushes and estimates between the writing and the installation of a compaction that keeps all keys.
 func (m *treeModel) compactDuringFlush(t *rapid.T) {
 	collector := compaction.Collector{Timestamp: 6, Filter: compaction.KeepAll}
 	planned := rapid.SampledFrom([]func() *compaction.Compaction{
 		func() *compaction.Compaction { return compaction.PlanMerge(m.tree) },
-		func() *compaction.Compaction { return compaction.PlanInspection(m.tree, collector) },
+		func() *compaction.Compaction { return compaction.PlanSplit(m.tree) },
 		func() *compaction.Compaction {
 			return compaction.PlanCollection(m.tree, collector, []byte(keyGenerator.Draw(t, "key")))
 		},
@@ -66,6 +66,12 @@ func (m *treeModel) compactDuringFlush(t *rapid.T) {
 	require.NoError(t, err)
 	m.addBatch(t)
 	m.FlushTree(m.tree)
+	installEstimates := m.SampleAll(m.tree, collector)
+	if rapid.Bool().Draw(t, "installsEstimatesFirst") {
+		installEstimates()
+	} else {
+		defer installEstimates()
+	}
 	require.NoError(t, planned.Install(lsmtest.CommitNothing))
 }
 

@@ -143,6 +143,7 @@ func (p Partitions) JoinSmallNeighbors(maxBytes int64) (joined Partitions) {
 
 // GarbageEstimate has the shares of a partition that a collection at Timestamp would drop.
 type GarbageEstimate struct {
+	// Timestamp is zero if the shares are unknown.
 	Timestamp uint64
 	// Progress lets package compaction tell how much has changed since the estimate.
 	Progress            kv.Usage

@@ -105,11 +105,25 @@ func (f *Fixture) RunCompaction(planned *compaction.Compaction) {
 
 // CollectAll collects each partition, which for a small tree is one compaction.
 func (f *Fixture) CollectAll(tree *lsm.Tree, collector compaction.Collector) {
-	var keys [][]byte
-	for _, status := range compaction.DescribePartitions(tree, collector) {
+	f.RunCompaction(compaction.PlanCollection(tree, collector, listPartitionKeys(tree)...))
+}
+
+// SampleAll estimates the garbage of each partition. The caller must call install once.
+func (f *Fixture) SampleAll(tree *lsm.Tree, collector compaction.Collector) (install func()) {
+	estimation := compaction.PlanEstimation(tree, collector, listPartitionKeys(tree)...)
+	_, err := estimation.Sample(context.Background())
+	require.NoError(f.T, err)
+	return func() {
+		estimation.Install()
+		estimation.Close()
+	}
+}
+
+func listPartitionKeys(tree *lsm.Tree) (keys [][]byte) {
+	for _, status := range compaction.DescribePartitions(tree, compaction.Collector{}) {
 		keys = append(keys, status.Key)
 	}
-	f.RunCompaction(compaction.PlanCollection(tree, collector, keys...))
+	return keys
 }
 
 // NeedsMerge reports whether a merge is due in any partition.
@@ -183,7 +197,7 @@ func NewPartitionedTree(t *testing.T) (*Fixture, *lsm.Tree) {
 	tree := f.Directory.NewTree(nil)
 	AddKeys(tree, ListNumberedKeys(4000, 1)...)
 	f.FlushTree(tree)
-	f.RunCompaction(compaction.PlanInspection(tree, compaction.Collector{}))
+	f.RunCompaction(compaction.PlanSplit(tree))
 	return f, tree
 }
 

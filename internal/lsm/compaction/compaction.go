@@ -3,7 +3,8 @@
 //   - A merge combines runs, and keeps every entry.
 //   - A collection rewrites whole partitions without their garbage.
 //   - A pruning rewrites single files without part of their garbage, on a nearly full disk.
-//   - An inspection estimates garbage and splits large partitions, and writes no file.
+//   - A split divides large partitions, and writes no file.
+//   - An estimation samples the garbage of partitions, and may run beside any of those.
 //
 // Its user decides when each is due.
 package compaction
@@ -24,12 +25,12 @@ import (
 // partition. A larger run has its own, which is deleted as soon as the run is replaced.
 const maxSharedFileBytes = 8 << 20
 
-// maxSplitPartCount bounds the samples that an inspection keeps in memory. A later one splits
+// maxSplitPartCount bounds the samples that a split keeps in memory. A later one splits
 // the parts again.
 const maxSplitPartCount = 1024
 
 // Compaction changes some partitions of a tree. Call Write, Install and Close. Between
-// its planning and its installation, only flushes may change the tree's partitions.
+// its planning and its installation, only flushes and estimations may change the tree's partitions.
 type Compaction struct {
 	tree *lsm.Tree
 	// view has the partitions as they were planned.
@@ -49,14 +50,13 @@ type Compaction struct {
 	outputs table.Runs
 }
 
-// task is the work on one partition. One without inputs is an inspection.
+// task is the work on one partition. One without inputs is a split.
 type task struct {
 	partitionIndex int
 	inputs         table.Runs
 
 	// boundaries are the ascending keys at which the partition is to be split.
 	boundaries [][]byte
-	estimate   *lsm.GarbageEstimate
 }
 
 // KeepAll is the Filter of a merge.
@@ -73,7 +73,7 @@ func (c *Compaction) Write(ctx context.Context) (droppedCount int64, err error) 
 	for index := range c.tasks {
 		t := &c.tasks[index]
 		if len(t.inputs) == 0 {
-			err = c.inspectPartition(ctx, t)
+			err = c.findSplitBoundaries(t)
 		} else {
 			err = c.rewriteInputs(ctx, t)
 		}
@@ -86,12 +86,8 @@ func (c *Compaction) Write(ctx context.Context) (droppedCount int64, err error) 
 	return droppedCount - c.outputs.Summarize().Total.KeyCount, err
 }
 
-func (c *Compaction) inspectPartition(ctx context.Context, t *task) (err error) {
+func (c *Compaction) findSplitBoundaries(t *task) error {
 	options, p := &c.tree.Directory.Options, &c.view.Partitions[t.partitionIndex]
-	if !needsSplit(p, options.PartitionBytes) {
-		t.estimate, err = estimateGarbage(ctx, p.Runs, options, c.collector)
-		return err
-	}
 	// A sample covers a block, so no part is smaller than that.
 	partCount := min(int(p.Runs.Summarize().Total.ByteCount/max(options.PartitionBytes, int64(options.BlockBytes))), maxSplitPartCount)
 	partCount = max(partCount, 2)
@@ -195,23 +191,18 @@ func (c *Compaction) measureInputs() (inputBytes, freedBytes int64) {
 }
 
 // Install applies the result of Write. Like lsm.Tree.Flush, it needs one caller at a time.
-// It does not call commit if only estimates have changed, since those are not stored.
 func (c *Compaction) Install(commit lsm.Commit) error {
 	current := c.tree.GetPartitions().AddRuns(c.outputs)
 	var next lsm.Partitions
-	copiedCount, isChanged := 0, false
+	copiedCount := 0
 	for _, t := range c.tasks {
 		parts, err := c.applyTask(t, current[t.partitionIndex])
 		if err != nil {
 			return err
 		}
 		next, copiedCount = append(append(next, current[copiedCount:t.partitionIndex]...), parts...), t.partitionIndex+1
-		isChanged = isChanged || t.estimate == nil
 	}
-	if next = append(next, current[copiedCount:]...); !isChanged {
-		c.tree.Replace(next)
-		return nil
-	}
+	next = append(next, current[copiedCount:]...)
 	return c.tree.Install(next.JoinSmallNeighbors(c.tree.Directory.Options.PartitionBytes/2), c.outputs.Retain(), commit)
 }
 
@@ -219,8 +210,8 @@ func (c *Compaction) Install(commit lsm.Commit) error {
 // runs that were flushed concurrently.
 func (c *Compaction) applyTask(t task, p lsm.Partition) (parts lsm.Partitions, err error) {
 	p.Runs = slices.DeleteFunc(slices.Clone(p.Runs), func(run *table.Run) bool { return slices.Contains(t.inputs, run) })
-	if t.estimate != nil || c.pruner != nil {
-		p.Estimate = t.estimate
+	if c.pruner != nil {
+		p.Estimate = nil
 	}
 	rest := lsm.Partitions{p}
 	for _, boundary := range t.boundaries {

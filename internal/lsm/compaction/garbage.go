@@ -1,8 +1,7 @@
 package compaction
 
 import (
-	"bytes"
-	"context"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
@@ -10,14 +9,9 @@ import (
 )
 
 const (
-	// A sample seeks in each run. An estimate makes one seek for each bytesPerSeek of a partition,
-	// or minSeekCount, so that it costs a fraction of a collection however many runs there are.
-	// maxSampleCount bounds the standard error by a twentieth of the partition.
-	bytesPerSeek, minSeekCount     = 128 << 10, 16
-	minSampleCount, maxSampleCount = 2, 128
-	// A partition is sampled again once its progress has grown by a 1/resampleDivisor of its
-	// size, which takes new keys of half that share.
-	resampleDivisor = 4
+	// An estimate is due once its partition's progress has grown by resampleShare of its size,
+	// which takes new keys of half that share. oldResampleShare applies from Collector.StaleTimestamp.
+	resampleShare, oldResampleShare = 1.0 / 4, 1.0 / 16
 	// maxResampleBytes makes that sooner in a large partition, where it costs little.
 	maxResampleBytes = 128 << 20
 )
@@ -33,11 +27,23 @@ type Collector struct {
 	Filter    Filter
 	// IsPrunable reports whether a key that Filter drops may be removed while other such keys stay.
 	IsPrunable func(key []byte) bool
-	// An estimate that was made at or below StaleTimestamp is repeated after any change
-	// of its partition. A later one waits for a large change, although a small deletion may
-	// hide a large value.
+	// An estimate that was made at or below StaleTimestamp is stale after any change of its
+	// partition. A later one stays current until a large change.
 	StaleTimestamp uint64
 }
+
+// EstimateState tells whether a partition's garbage should be estimated again.
+type EstimateState int
+
+const (
+	// EstimateCurrent needs no new estimate.
+	EstimateCurrent EstimateState = iota
+	// EstimateStale follows a restart or a small change, which may be the deletion of a large value.
+	// Renewing all such estimates costs in proportion to the stored data, and so needs a rate limit.
+	EstimateStale
+	// EstimateDue follows a change that is large in proportion to the cost of an estimate.
+	EstimateDue
+)
 
 // PartitionStatus describes a partition to the policy of collections.
 type PartitionStatus struct {
@@ -54,20 +60,32 @@ type PartitionStatus struct {
 	GarbageKeyShare float64
 	// MaxTimestamp is at least the greatest timestamp of a key.
 	MaxTimestamp uint64
-	// NeedsInspection and NeedsMerge tell that PlanInspection and PlanMerge have work here.
-	NeedsInspection, NeedsMerge bool
+	// NeedsSplit and NeedsMerge tell that PlanSplit and PlanMerge have work here.
+	NeedsSplit, NeedsMerge bool
+
+	EstimateState EstimateState
+	// EstimateTimestamp is that of the last estimate, or zero. ChangedShare measures the change
+	// since then, relative to Total.
+	EstimateTimestamp uint64
+	ChangedShare      float64
+	// EstimateSeekCount is the cost of a new estimate.
+	EstimateSeekCount int
 }
 
 // DescribePartitions returns the status of each partition. The result for one collector
 // stays the same until lsm.Directory.GetChangeCount grows.
 func DescribePartitions(tree *lsm.Tree, collector Collector) []PartitionStatus {
-	partitions, maxRunCount := tree.GetPartitions(), getMaxRunCount(tree)
+	partitions, maxRunCount, options := tree.GetPartitions(), getMaxRunCount(tree), &tree.Directory.Options
 	statuses := make([]PartitionStatus, len(partitions))
 	for index := range partitions {
-		p := &partitions[index]
-		statuses[index] = describePartition(p, collector.Timestamp)
-		statuses[index].NeedsInspection = needsSplit(p, tree.Directory.Options.PartitionBytes) || needsEstimate(p, collector)
-		statuses[index].NeedsMerge = len(selectMergeInputs(p, maxRunCount)) > 0
+		p, status := &partitions[index], &statuses[index]
+		*status = describePartition(p, collector.Timestamp)
+		status.NeedsSplit, status.NeedsMerge = needsSplit(p, options.PartitionBytes), len(selectMergeInputs(p, maxRunCount)) > 0
+		// A split discards the estimate.
+		if !status.NeedsSplit {
+			status.EstimateState, status.ChangedShare = getEstimateState(p, collector)
+			status.EstimateSeekCount = countSamples(p.Runs, options) * len(p.Runs)
+		}
 	}
 	return statuses
 }
@@ -81,6 +99,7 @@ func describePartition(p *lsm.Partition, timestamp uint64) PartitionStatus {
 	liveBytes := p.Runs.CountDiskBytes()
 	if status.GarbageBytes = status.DiskBytes - liveBytes; p.Estimate != nil {
 		status.GarbageBytes, status.GarbageKeyShare = status.GarbageBytes+int64(p.Estimate.ByteShare*float64(liveBytes)), p.Estimate.KeyShare
+		status.EstimateTimestamp = p.Estimate.Timestamp
 	}
 	return status
 }
@@ -101,60 +120,45 @@ func measureProgress(r table.Runs, timestamp uint64) kv.Usage {
 	return uncollected.Add(uncollected).Subtract(sumUnexamined(r, timestamp))
 }
 
-func needsEstimate(p *lsm.Partition, collector Collector) bool {
+// getEstimateState also returns the growth of p's progress since its estimate, relative to its size.
+func getEstimateState(p *lsm.Partition, collector Collector) (state EstimateState, changedShare float64) {
 	summary := p.Runs.Summarize()
 	if collector.Timestamp == 0 || summary.Uncollected.KeyCount == 0 {
-		return false
+		return EstimateCurrent, 0
 	}
+	progress := measureProgress(p.Runs, collector.Timestamp)
 	if p.Estimate == nil {
-		return true
+		return EstimateDue, getMaxShare(progress, summary.Total)
 	}
-	growth := measureProgress(p.Runs, collector.Timestamp).Subtract(p.Estimate.Progress)
-	if p.Estimate.Timestamp <= collector.StaleTimestamp {
-		return growth != kv.Usage{}
+	growth, isOld := progress.Subtract(p.Estimate.Progress), p.Estimate.Timestamp <= collector.StaleTimestamp
+	changedShare = getMaxShare(growth, summary.Total)
+	isLarge := changedShare > resampleShare || (isOld && changedShare > oldResampleShare) || growth.ByteCount > maxResampleBytes
+	switch {
+	case isLarge && (isOld || collector.Timestamp > p.Estimate.Timestamp):
+		return EstimateDue, changedShare
+	case p.Estimate.Timestamp == 0:
+		return EstimateStale, getMaxShare(progress, summary.Total)
+	case isOld && growth != kv.Usage{}:
+		return EstimateStale, changedShare
+	default:
+		return EstimateCurrent, changedShare
 	}
-	return collector.Timestamp > p.Estimate.Timestamp &&
-		(growth.KeyCount > summary.Total.KeyCount/resampleDivisor || growth.ByteCount > min(summary.Total.ByteCount/resampleDivisor, maxResampleBytes))
 }
 
-// estimateGarbage runs the collector's own filter on a sample of the rows, so it needs no
-// model of what makes garbage. It is exact for a partition of a few blocks.
-func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, collector Collector) (_ *lsm.GarbageEstimate, err error) {
-	spans, localIndexes := []kv.Span{r.GetSpan()}, table.NewLocalIndexes()
-	if byteCount := r.Summarize().Total.ByteCount; byteCount > int64(options.SectionBytes) {
-		seekCount := max(int(byteCount/bytesPerSeek), minSeekCount)
-		if spans, err = r.SampleRows(&options.Schema, min(max(seekCount/len(r), minSampleCount), maxSampleCount), localIndexes); err != nil {
-			return nil, err
-		}
-	}
-	// Each span represents the same number of bytes, so its counts are divided by its size.
-	var total, kept kv.Usage
-	var spanCount, droppedBytes, keyCount, droppedKeyCount float64
-	for index, span := range spans {
-		if index == 0 || !bytes.Equal(span.Lower, spans[index-1].Lower) || !bytes.Equal(span.Upper, spans[index-1].Upper) {
-			if total, kept, err = measureFilter(ctx, lsm.NewRunView(&options.Schema, r, span, localIndexes), collector.Filter); err != nil {
-				return nil, err
-			}
-		}
-		if total.ByteCount > 0 {
-			dropped, weight := total.Subtract(kept), 1/float64(total.ByteCount)
-			spanCount, droppedBytes = spanCount+1, droppedBytes+weight*float64(dropped.ByteCount)
-			keyCount, droppedKeyCount = keyCount+weight*float64(total.KeyCount), droppedKeyCount+weight*float64(dropped.KeyCount)
-		}
-	}
-	estimate := &lsm.GarbageEstimate{Timestamp: collector.Timestamp, Progress: measureProgress(r, collector.Timestamp)}
-	if spanCount > 0 {
-		estimate.KeyShare, estimate.ByteShare = droppedKeyCount/keyCount, max(droppedBytes/spanCount, 0)
-	}
-	return estimate, nil
+// getMaxShare returns the greater of part's shares of the keys and of the bytes of total.
+func getMaxShare(part, total kv.Usage) float64 {
+	return max(float64(part.KeyCount)/float64(total.KeyCount), float64(part.ByteCount)/float64(total.ByteCount))
 }
 
-// measureFilter returns the usage of a view, and that of the part that filter keeps.
-func measureFilter(ctx context.Context, v *lsm.View, filter Filter) (total, kept kv.Usage, err error) {
-	v.Visited = &total
-	err = filter(v, func(key, value []byte) error {
-		kept.Record(key, value)
-		return ctx.Err()
-	})
-	return total, kept, err
+// DeferEstimates returns a copy of partitions in which those without an estimate are
+// EstimateStale, until they change as much as makes any estimate due. timestamp is that
+// of the current collector.
+func DeferEstimates(partitions lsm.Partitions, timestamp uint64) lsm.Partitions {
+	partitions = slices.Clone(partitions)
+	for index := range partitions {
+		if p := &partitions[index]; p.Estimate == nil {
+			p.Estimate = &lsm.GarbageEstimate{Progress: measureProgress(p.Runs, timestamp)}
+		}
+	}
+	return partitions
 }

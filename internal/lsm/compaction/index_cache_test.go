@@ -33,12 +33,12 @@ func TestBackgroundReadsEvictNoIndex(t *testing.T) {
 	require.Less(t, cachedCount, uncachedCount)
 
 	collector := newVersionCollector(100)
-	f.RunCompaction(compaction.PlanInspection(compacted, collector))
+	f.SampleAll(compacted, collector)()
 	require.Equal(t, cachedCount, countQueryReads(), "after an estimate")
 	f.RunCompaction(compaction.PlanMerge(compacted))
 	require.Equal(t, cachedCount, countQueryReads(), "after a merge")
 	f.Directory.Options.PartitionBytes = lsmtest.PartitionBytes
-	f.RunCompaction(compaction.PlanInspection(compacted, compaction.Collector{}))
+	f.RunCompaction(compaction.PlanSplit(compacted))
 	require.Equal(t, cachedCount, countQueryReads(), "after a split")
 	f.CollectAll(compacted, collector)
 	require.Equal(t, cachedCount, countQueryReads(), "after a collection")

@@ -74,15 +74,30 @@ func TestEstimateFollowsRealGarbage(t *testing.T) {
 	// No partition is to be split.
 	f.Directory.Options.PartitionBytes *= 2
 	collector := newVersionCollector(2)
-	f.RunCompaction(compaction.PlanInspection(tree, collector))
+	f.SampleAll(tree, collector)()
 	var garbageBytes int64
 	for _, status := range compaction.DescribePartitions(tree, collector) {
-		require.False(t, status.NeedsInspection)
+		require.False(t, status.NeedsSplit)
+		require.Equal(t, compaction.EstimateCurrent, status.EstimateState)
 		if garbageBytes += status.GarbageBytes; string(status.Key) >= "2000/" {
 			require.Zero(t, status.GarbageBytes)
 		}
 	}
 	require.InEpsilon(t, tree.GetStatus().DiskBytes/3, garbageBytes, 0.2)
+}
+
+func TestEstimateIsDiscardedAfterConcurrentCollection(t *testing.T) {
+	t.Parallel()
+	f, tree := lsmtest.NewPartitionedTree(t)
+	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(4000, 2)...)
+	f.FlushTree(tree)
+	collector := newVersionCollector(2)
+	installEstimates := f.SampleAll(tree, collector)
+	f.CollectAll(tree, collector)
+	installEstimates()
+	for _, status := range compaction.DescribePartitions(tree, collector) {
+		require.Zero(t, status.GarbageKeyShare)
+	}
 }
 
 func TestPartitionsThatShrinkAreJoined(t *testing.T) {
@@ -104,8 +119,8 @@ func TestPartitionOfOneRowIsNotInspectedRepeatedly(t *testing.T) {
 		lsmtest.AddKeys(tree, lsmtest.EncodeKey("row", "", timestamp))
 	}
 	f.FlushTree(tree)
-	require.True(t, compaction.DescribePartitions(tree, compaction.Collector{})[0].NeedsInspection)
-	f.RunCompaction(compaction.PlanInspection(tree, compaction.Collector{}))
+	require.True(t, compaction.DescribePartitions(tree, compaction.Collector{})[0].NeedsSplit)
+	f.RunCompaction(compaction.PlanSplit(tree))
 	require.Len(t, compaction.DescribePartitions(tree, compaction.Collector{}), 1)
-	require.False(t, compaction.DescribePartitions(tree, compaction.Collector{})[0].NeedsInspection)
+	require.False(t, compaction.DescribePartitions(tree, compaction.Collector{})[0].NeedsSplit)
 }

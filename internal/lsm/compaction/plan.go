@@ -116,12 +116,11 @@ func (c *Compaction) isReclamation() bool {
 	return outputBytes < min(max(freedBytes, inputBytes/2), c.tree.Directory.Options.Disk.GetSpareBytes(diskspace.Reclamation))
 }
 
-// PlanInspection returns a compaction that writes no file. It splits the partitions that
-// are too large, and estimates the garbage of those that have changed.
-func PlanInspection(tree *lsm.Tree, collector Collector) *Compaction {
-	c := newCompaction(tree, collector)
+// PlanSplit returns a compaction that splits the partitions that are too large. It writes no file.
+func PlanSplit(tree *lsm.Tree) *Compaction {
+	c := newCompaction(tree, Collector{})
 	for index := range c.view.Partitions {
-		if p := &c.view.Partitions[index]; needsSplit(p, tree.Directory.Options.PartitionBytes) || needsEstimate(p, collector) {
+		if needsSplit(&c.view.Partitions[index], tree.Directory.Options.PartitionBytes) {
 			c.tasks = append(c.tasks, task{partitionIndex: index})
 		}
 	}

@@ -31,7 +31,7 @@ const (
 	// coldDelay, an hour in timestamps, is how far the safe point has passed the last write of
 	// such a partition.
 	coldDelay = uint64(time.Hour/time.Millisecond) << pb.TimestampCounterBits
-	// A small change may hide large values. So it causes a flush and a new estimate once in each
+	// A small change may hide large values. So it causes a flush and a stale estimate once in each
 	// retention period, but at intervals of at least minSmallChangeDelay, and at most coldDelay.
 	minSmallChangeDelay = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
 	// maxCaughtUpLag, a second in timestamps, is the lag up to which isSafePointCaughtUp holds.
@@ -60,16 +60,16 @@ type shardStats struct {
 	safePoint  uint64
 	partitions []compaction.PartitionStatus
 	// These summarize the partitions.
-	total, unexamined           kv.Usage
-	maxTimestamp                uint64
-	needsInspection, needsMerge bool
+	total, unexamined      kv.Usage
+	maxTimestamp           uint64
+	needsSplit, needsMerge bool
 }
 
 func newShardStats(safePoint uint64, partitions []compaction.PartitionStatus) shardStats {
 	s := shardStats{safePoint: safePoint, partitions: partitions}
 	for _, p := range partitions {
 		s.total, s.unexamined, s.maxTimestamp = s.total.Add(p.Total), s.unexamined.Add(p.Unexamined), max(s.maxTimestamp, p.MaxTimestamp)
-		s.needsInspection, s.needsMerge = s.needsInspection || p.NeedsInspection, s.needsMerge || p.NeedsMerge
+		s.needsSplit, s.needsMerge = s.needsSplit || p.NeedsSplit, s.needsMerge || p.NeedsMerge
 	}
 	return s
 }
@@ -87,10 +87,26 @@ func (s *shardStats) needsCheckpoint(applied *pb.ShardState, tree lsm.Status, ga
 	return applied.SafePoint >= s.safePoint+coldDelay || (applied.SafePoint >= s.maxTimestamp && isDue)
 }
 
-// dueCollection is a partition of the shard at shardIndex.
-type dueCollection struct {
+// shardPartition is a partition of the shard at shardIndex.
+type shardPartition struct {
 	shardIndex int
 	*compaction.PartitionStatus
+}
+
+// filterByShard returns those of partitions that are in the shard at shardIndex.
+func filterByShard(partitions []shardPartition, shardIndex int) []shardPartition {
+	return slices.DeleteFunc(slices.Clone(partitions), func(p shardPartition) bool { return p.shardIndex != shardIndex })
+}
+
+// selectCollectionBatch returns the first partitions of due, as many as one compaction takes.
+func selectCollectionBatch(due []shardPartition) []shardPartition {
+	var totalBytes int64
+	for index, p := range due {
+		if totalBytes += p.Total.ByteCount; totalBytes > compaction.MaxBatchBytes && index > 0 {
+			return due[:index]
+		}
+	}
+	return due
 }
 
 func getGarbageShare(p *compaction.PartitionStatus) float64 {
@@ -99,18 +115,18 @@ func getGarbageShare(p *compaction.PartitionStatus) float64 {
 
 // selectCollections returns the partitions that are due, those with the greatest share of
 // garbage first. Once they are collected, at most garbageShare of all bytes are garbage.
-func selectCollections(shards []shardStats, garbageShare float64) (due []dueCollection) {
-	var candidates []dueCollection
+func selectCollections(shards []shardStats, garbageShare float64) (due []shardPartition) {
+	var candidates []shardPartition
 	var diskBytes, garbageBytes int64
 	for shardIndex, shard := range shards {
 		for index := range shard.partitions {
 			p := &shard.partitions[index]
 			if diskBytes, garbageBytes = diskBytes+p.DiskBytes, garbageBytes+p.GarbageBytes; p.GarbageBytes > 0 || p.GarbageKeyShare > 0 {
-				candidates = append(candidates, dueCollection{shardIndex, p})
+				candidates = append(candidates, shardPartition{shardIndex, p})
 			}
 		}
 	}
-	slices.SortFunc(candidates, func(first, second dueCollection) int {
+	slices.SortFunc(candidates, func(first, second shardPartition) int {
 		return cmp.Compare(getGarbageShare(second.PartitionStatus), getGarbageShare(first.PartitionStatus))
 	})
 	for _, candidate := range candidates {

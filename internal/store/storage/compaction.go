@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
@@ -20,10 +21,8 @@ func (s *Shard) PauseCollections() (resume func()) {
 	}
 }
 
-func (s *Shard) inspectPartitions() error {
-	_, err := s.runCompaction(func(collector compaction.Collector) *compaction.Compaction {
-		return compaction.PlanInspection(s.Tree, collector)
-	})
+func (s *Shard) splitPartitions() error {
+	_, err := s.runCompaction(func(compaction.Collector) *compaction.Compaction { return compaction.PlanSplit(s.Tree) })
 	return err
 }
 
@@ -35,22 +34,25 @@ func (s *Shard) mergeRuns() error {
 // removeGarbage collects the first partitions of due, as many as one compaction takes. If their
 // output could take the space of accepted work, it prunes files of any of due instead, while
 // some can be pruned.
-func (s *Shard) removeGarbage(due []*compaction.PartitionStatus) error {
-	var keys [][]byte
-	var totalBytes, batchDiskBytes int64
-	batchCount := 0
-	for index, p := range due {
-		keys = append(keys, p.Key)
-		if totalBytes += p.Total.ByteCount; totalBytes <= compaction.MaxBatchBytes || index == 0 {
-			batchCount, batchDiskBytes = index+1, batchDiskBytes+p.DiskBytes
-		}
+func (s *Shard) removeGarbage(due []shardPartition) error {
+	batch := selectCollectionBatch(due)
+	var batchDiskBytes int64
+	for _, p := range batch {
+		batchDiskBytes += p.DiskBytes
 	}
 	if s.engine.Disk.GetSpareBytes(diskspace.Background) < batchDiskBytes {
-		if err := s.pruneFiles(keys); !errors.Is(err, diskspace.ErrNoSpace) {
+		if err := s.pruneFiles(listKeys(due)); !errors.Is(err, diskspace.ErrNoSpace) {
 			return err
 		}
 	}
-	return s.CollectPartitions(keys[:batchCount]...)
+	return s.CollectPartitions(listKeys(batch)...)
+}
+
+func listKeys(partitions []shardPartition) (keys [][]byte) {
+	for _, p := range partitions {
+		keys = append(keys, p.Key)
+	}
+	return keys
 }
 
 // pruneFiles rewrites some files of the partitions that have keys. It returns
@@ -74,22 +76,49 @@ func (s *Shard) CollectPartitions(keys ...[]byte) error {
 	return err
 }
 
-// runCompaction gives plan the safe point of the runs on disk. The applied one may be ahead of
-// them, and a restart would return to theirs.
 func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compaction) (droppedCount int64, err error) {
-	s.catalogMutex.Lock()
-	ctx, planned := s.rangeContext, plan(newCollector(s.storedState.Load()))
-	s.catalogMutex.Unlock()
+	ctx, planned := planJob(s, plan)
 	defer planned.Close()
 	if droppedCount, err = planned.Write(ctx); err != nil {
 		return 0, err
 	}
+	return droppedCount, s.installJob(ctx, func() error {
+		return planned.Install(func(runs lsm.Partitions) error {
+			return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs))
+		})
+	})
+}
+
+// estimateGarbage renews and returns the estimates of the partitions that have keys.
+func (s *Shard) estimateGarbage(keys [][]byte) ([]*lsm.GarbageEstimate, error) {
+	ctx, planned := planJob(s, func(collector compaction.Collector) *compaction.Estimation {
+		return compaction.PlanEstimation(s.Tree, collector, keys...)
+	})
+	defer planned.Close()
+	estimates, err := planned.Sample(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return estimates, s.installJob(ctx, func() error {
+		planned.Install()
+		return nil
+	})
+}
+
+// planJob gives plan the safe point of the runs on disk. The applied one may be ahead of
+// them, and a restart would return to theirs. The context ends with the shard's current range.
+func planJob[Job any](s *Shard, plan func(compaction.Collector) Job) (context.Context, Job) {
+	s.catalogMutex.Lock()
+	defer s.catalogMutex.Unlock()
+	return s.rangeContext, plan(newCollector(s.storedState.Load()))
+}
+
+// installJob calls install unless ctx, which is from planJob, has ended.
+func (s *Shard) installJob(ctx context.Context, install func() error) error {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	if ctx.Err() != nil {
-		return 0, multiraft.ErrStopped
+		return multiraft.ErrStopped
 	}
-	return droppedCount, planned.Install(func(runs lsm.Partitions) error {
-		return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs))
-	})
+	return install()
 }

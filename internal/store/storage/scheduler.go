@@ -28,21 +28,26 @@ const (
 	// store. It grows by passIntervalPerShard for each of them.
 	passInterval         = 20 * time.Millisecond
 	passIntervalPerShard = 50 * time.Microsecond
+	// minBudgetDelay bounds the rate of passes while estimates wait for a slot or for the seekBudget.
+	minBudgetDelay = time.Second
 )
 
-// Scheduler starts the flushes and compactions of an engine, one of each at a time in a shard.
-// A pass visits the partitions only if a flush or compaction has changed some.
+// Scheduler starts the flushes, compactions and estimations of an engine, one of each at a time in
+// a shard. A pass visits the partitions only if one of those jobs has changed some.
 type Scheduler struct {
-	engine                      *Engine
-	listShards                  func() []*Shard
-	flushSlots, compactionSlots chan struct{}
+	engine     *Engine
+	listShards func() []*Shard
+	// Each kind of job has its own slots, so that none starves another.
+	flushSlots, mergeSlots, collectionSlots, estimationSlots chan struct{}
+	seekBudget                                               seekBudget
 
-	// due is the result of the last updateStats, and the other fields are its inputs. Its
-	// shardIndex refers to measured.
-	due          []dueCollection
-	measured     []shardStatus
-	changeCount  uint64
-	garbageShare float64
+	// The due lists and totals are the results of the last updateStats, and the other fields are its
+	// inputs. Each shardIndex refers to measured.
+	dueCollections, dueEstimates []shardPartition
+	totals                       compactionTotals
+	measured                     []shardStatus
+	changeCount                  uint64
+	garbageShare                 float64
 }
 
 type shardStatus struct {
@@ -53,19 +58,25 @@ type shardStatus struct {
 // NewScheduler returns the scheduler of the shards that listShards returns.
 func NewScheduler(engine *Engine, listShards func() []*Shard) *Scheduler {
 	slotCount := max(runtime.GOMAXPROCS(0)/8, 2)
-	return &Scheduler{engine: engine, listShards: listShards, flushSlots: make(chan struct{}, slotCount), compactionSlots: make(chan struct{}, slotCount)}
+	newSlots := func() chan struct{} { return make(chan struct{}, slotCount) }
+	return &Scheduler{engine: engine, listShards: listShards, flushSlots: newSlots(), mergeSlots: newSlots(), collectionSlots: newSlots(), estimationSlots: newSlots()}
 }
 
 // Run schedules jobs until the store stops. It sleeps until Engine.WakeScheduler reports a
-// change, so an idle store does nothing.
+// change or a stale estimate may be renewed, so an idle store does nothing.
 func (s *Scheduler) Run() {
 	for {
 		shardCount := s.StartDueJobs()
 		if rpc.Sleep(s.engine.ctx, passInterval+time.Duration(shardCount)*passIntervalPerShard) != nil {
 			return
 		}
+		var budgetTimer <-chan time.Time
+		if len(s.dueEstimates) > 0 {
+			budgetTimer = time.After(max(s.seekBudget.getDelay(), minBudgetDelay))
+		}
 		select {
 		case <-s.engine.signal:
+		case <-budgetTimer:
 		case <-s.engine.ctx.Done():
 			return
 		}
@@ -80,7 +91,16 @@ func (s *Scheduler) StartDueJobs() (shardCount int) {
 	}
 	s.engine.reserveFlushSpace()
 	s.startFlushes(shards)
-	s.startCompactions(shards)
+	// These are read first, so that updateStats finds the results of the jobs that have ended.
+	canCompact, canEstimate := map[*Shard]bool{}, map[*Shard]bool{}
+	for _, shard := range shards {
+		canCompact[shard.Shard], canEstimate[shard.Shard] = !shard.isCompacting.Load(), !shard.isEstimating.Load()
+	}
+	s.updateStats(shards)
+	s.requestCheckpoints(shards)
+	s.engine.isCompactionLagging.Store(slices.ContainsFunc(shards, func(shard shardStatus) bool { return shard.RunCount >= OverloadRunCount && shard.stats.needsMerge }))
+	s.startCompactions(canCompact)
+	s.startEstimations(canEstimate)
 	return len(shards)
 }
 
@@ -122,48 +142,66 @@ func (s *Scheduler) startFlushes(shards []shardStatus) {
 // OverloadRunCount is the number of unmerged runs in a partition at which a store rejects ingest.
 const OverloadRunCount = 96
 
-func (s *Scheduler) startCompactions(shards []shardStatus) {
-	// The compactions of these replicas have ended, so updateStats finds their results.
-	isAvailable := map[*Shard]bool{}
-	for _, shard := range shards {
-		isAvailable[shard.Shard] = !shard.isCompacting.Load()
-	}
-	s.updateStats(shards)
-	start := func(shard *Shard, isCollection bool, job func() error) {
-		if isAvailable[shard] && len(s.compactionSlots) < cap(s.compactionSlots) {
-			isAvailable[shard], shard.wasCollecting = false, isCollection
-			s.startJob(s.compactionSlots, &shard.isCompacting, job)
-		}
-	}
+func (s *Scheduler) requestCheckpoints(shards []shardStatus) {
 	for _, shard := range shards {
 		if !shard.isFlushing.Load() && shard.storedState.Load().SafePoint == shard.stats.safePoint && shard.stats.needsCheckpoint(shard.source.GetState(), shard.Status, s.garbageShare) {
 			shard.RequestCheckpoint()
 		}
-		if shard.stats.needsInspection {
-			start(shard.Shard, shard.wasCollecting, shard.inspectPartitions)
+	}
+}
+
+func (s *Scheduler) startCompactions(isAvailable map[*Shard]bool) {
+	planner := compactionPlanner{
+		shards: make([]compactionCandidate, len(s.measured)), dueCollections: s.dueCollections,
+		slotCount: cap(s.mergeSlots), mergeCount: len(s.mergeSlots), collectionCount: len(s.collectionSlots),
+		allowedGarbageShare: s.garbageShare, garbageShare: float64(s.totals.garbageBytes) / float64(max(s.totals.diskBytes, 1)),
+	}
+	for index, shard := range s.measured {
+		planner.shards[index] = compactionCandidate{
+			isAvailable: isAvailable[shard.Shard], isTransferring: shard.transferCount.Load() > 0,
+			needsSplit: shard.stats.needsSplit, needsMerge: shard.stats.needsMerge, runCount: shard.RunCount, history: &shard.history,
 		}
 	}
-	// A collection makes a merge unnecessary, and so comes first. But it takes long, so the two
-	// alternate in a replica, and one slot stays free for merges.
-	collectionSlotCount := cap(s.compactionSlots) - 1
-	if s.garbageShare == criticalDiskGarbageShare {
-		// The headroom holds the output of one.
-		collectionSlotCount = 1
-	}
-	for _, collection := range s.due {
-		shard := s.measured[collection.shardIndex].Shard
-		isPaused := shard.transferCount.Load() > 0 && s.garbageShare == maxGarbageShare
-		if isAvailable[shard] && !isPaused && len(s.compactionSlots) < collectionSlotCount && (!shard.wasCollecting || !shard.stats.needsMerge) {
-			due := s.listDuePartitions(collection.shardIndex)
-			start(shard, true, func() error { return shard.removeGarbage(due) })
+	for _, job := range planner.planJobs() {
+		shard, slots := s.measured[job.shardIndex].Shard, s.mergeSlots
+		if job.usesCollectionSlot {
+			slots = s.collectionSlots
+		}
+		switch job.kind {
+		case jobSplit:
+			s.startJob(slots, &shard.isCompacting, shard.splitPartitions)
+		case jobMerge:
+			s.startJob(slots, &shard.isCompacting, shard.mergeRuns)
+		case jobCollection:
+			s.startJob(slots, &shard.isCompacting, func() error { return shard.removeGarbage(job.duePartitions) })
 		}
 	}
-	slices.SortFunc(shards, func(first, second shardStatus) int { return cmp.Compare(second.RunCount, first.RunCount) })
-	s.engine.isCompactionLagging.Store(len(shards) > 0 && shards[0].RunCount >= OverloadRunCount && shards[0].stats.needsMerge)
-	for _, shard := range shards {
-		if shard.stats.needsMerge {
-			start(shard.Shard, false, shard.mergeRuns)
+}
+
+func (s *Scheduler) startEstimations(isAvailable map[*Shard]bool) {
+	// A low disk needs to find all its garbage, whatever that costs.
+	budget := &s.seekBudget
+	if s.garbageShare < maxGarbageShare {
+		budget = nil
+	}
+	for _, first := range s.dueEstimates {
+		if len(s.estimationSlots) == cap(s.estimationSlots) {
+			return
 		}
+		shard := s.measured[first.shardIndex].Shard
+		if !isAvailable[shard] {
+			continue
+		}
+		batch := budget.admitBatch(filterByShard(s.dueEstimates, first.shardIndex))
+		if len(batch) == 0 {
+			return
+		}
+		isAvailable[shard] = false
+		s.startJob(s.estimationSlots, &shard.isEstimating, func() error {
+			estimates, err := shard.estimateGarbage(listKeys(batch))
+			budget.refundUrgent(batch, estimates)
+			return err
+		})
 	}
 }
 
@@ -184,12 +222,13 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 			totals.addPartition(p)
 		}
 	}
-	s.due = selectCollections(stats, garbageShare)
-	for _, collection := range s.due {
-		if !collection.NeedsInspection && !collection.NeedsMerge {
+	s.dueCollections, s.dueEstimates = selectCollections(stats, garbageShare), selectEstimates(stats)
+	for _, collection := range s.dueCollections {
+		if !hasPendingJob(collection.PartitionStatus) {
 			totals.pendingBytes += collection.Total.ByteCount
 		}
 	}
+	s.totals = totals
 	s.engine.totals.Store(&totals)
 }
 
@@ -199,17 +238,12 @@ type compactionTotals struct{ partitionCount, diskBytes, garbageBytes, unexamine
 func (t *compactionTotals) addPartition(p compaction.PartitionStatus) {
 	t.partitionCount++
 	t.diskBytes, t.garbageBytes, t.unexaminedBytes = t.diskBytes+p.DiskBytes, t.garbageBytes+p.GarbageBytes, t.unexaminedBytes+p.Unexamined.ByteCount
-	if p.NeedsInspection || p.NeedsMerge {
+	if hasPendingJob(&p) {
 		t.pendingBytes += p.Total.ByteCount
 	}
 }
 
-// listDuePartitions returns the shard's due partitions, those with the most garbage first.
-func (s *Scheduler) listDuePartitions(shardIndex int) (due []*compaction.PartitionStatus) {
-	for _, collection := range s.due {
-		if collection.shardIndex == shardIndex {
-			due = append(due, collection.PartitionStatus)
-		}
-	}
-	return due
+// hasPendingJob reports whether a job other than a collection is due in p.
+func hasPendingJob(p *compaction.PartitionStatus) bool {
+	return p.NeedsSplit || p.NeedsMerge || p.EstimateState == compaction.EstimateDue
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/events"
@@ -39,12 +40,12 @@ type Shard struct {
 	rangeContext context.Context
 	cancelRange  context.CancelFunc
 
-	needsCheckpoint, isFlushing, isCompacting atomic.Bool
+	needsCheckpoint, isFlushing, isCompacting, isEstimating atomic.Bool
 	// transferCount is the number of snapshots whose bulk is being sent.
 	transferCount atomic.Int32
 	// These belong to the Scheduler.
-	stats         shardStats
-	wasCollecting bool
+	stats   shardStats
+	history compactionHistory
 }
 
 // Checkpoint is a replica at one applied index, before it is stored.
@@ -56,7 +57,8 @@ type Checkpoint struct {
 
 // OpenShard opens the runs that the catalog has with storedState.
 func (e *Engine) OpenShard(storedState *pb.ShardState, source Source) *Shard {
-	s := &Shard{Tree: e.Directory.NewTree(e.Catalog.GetRuns(storedState.Shard.Id)), id: storedState.Shard.Id, engine: e, source: source}
+	partitions := compaction.DeferEstimates(e.Catalog.GetRuns(storedState.Shard.Id), storedState.SafePoint)
+	s := &Shard{Tree: e.Directory.NewTree(partitions), id: storedState.Shard.Id, engine: e, source: source}
 	s.rangeContext, s.cancelRange = context.WithCancel(context.Background())
 	s.storedState.Store(storedState)
 	return s
