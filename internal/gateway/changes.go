@@ -64,10 +64,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 	defer cancel(nil)
 	defer context.AfterFunc(s.running, func() { cancel(errShuttingDown) })()
 
-	until, err := stream.openFirstBatchEnd(ctx)
-	if err == nil {
-		err = stream.pinCheckpoint(ctx, cmp.Or(options.Since, until.Token()))
-	}
+	until, err := stream.openFirstBatch(ctx)
 	if err != nil {
 		return nil, stream.explainError(err)
 	}
@@ -112,6 +109,28 @@ func (c *changeStream) sendBatches(ctx context.Context, until *client.Snapshot) 
 			return err
 		}
 	}
+}
+
+// openFirstBatch pins the start of the first batch, and returns its end.
+func (c *changeStream) openFirstBatch(ctx context.Context) (*client.Snapshot, error) {
+	// The pin comes first, since the checkpoint can take longer than a short GC retention.
+	start := cmp.Or(c.options.Since, c.options.Until)
+	isStartGiven := !start.IsZero()
+	if !isStartGiven {
+		current, err := c.cluster.NewSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		start = current.Token()
+	}
+	if err := c.pinCheckpoint(ctx, start); err != nil {
+		return nil, err
+	}
+	until, err := c.openFirstBatchEnd(ctx)
+	if err != nil || isStartGiven {
+		return until, err
+	}
+	return until, c.pinCheckpoint(ctx, until.Token())
 }
 
 func (c *changeStream) openFirstBatchEnd(ctx context.Context) (*client.Snapshot, error) {

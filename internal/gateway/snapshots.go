@@ -87,17 +87,23 @@ func pinTimestamp(ctx context.Context, cluster *client.Client, timestamp client.
 
 // openPinnedSnapshot is openSnapshot with a checkpoint, and with a pin, which release ends.
 func (s *service) openPinnedSnapshot(ctx context.Context, options api.ReadOptions) (snapshot *client.Snapshot, release func(), err error) {
+	release = func() {}
 	err = s.runInOneTimeline(ctx, func(marks *watermarks) (err error) {
 		if snapshot, err = s.openSnapshot(ctx, marks, options); err != nil {
 			return err
 		}
+		// The pin comes first, since the checkpoint can take longer than a short GC retention.
+		releasePin, err := snapshot.Pin(ctx)
+		if err != nil {
+			return fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
+		}
+		release()
+		release = releasePin
 		return s.cluster.CommitCheckpoint(ctx, snapshot)
 	})
 	if err != nil {
+		release()
 		return nil, nil, err
-	}
-	if release, err = snapshot.Pin(ctx); err != nil {
-		return nil, nil, fmt.Errorf("pin snapshot %s: %w", snapshot.Timestamp(), err)
 	}
 	return snapshot, release, nil
 }
