@@ -34,6 +34,8 @@ The first version let each replica recover by itself. An independent test, befor
 
 With that wait, only the first such store exits, and the others wait for it. If the loss was accepted on that one alone, it cleared the records before the others had seen its response, and a lost merge was never recovered. An acceptance now waits for every store that is still looking for a commit (`TestLostMergeIsRecoveredIfLossIsAcceptedOnOneStoreAtATime`).
 
+The plan of `recover-shards` took an old shard for current if the shard map had missed its successor, although no replica could recover under it. The plan now includes the registered descriptors (`TestAcceptedLossRecoversRangeOfUnreportedSplit`).
+
 ## Cost
 
 - A store learns of lost writes only if it is a registered holder. Of three stores on old copies, one may have no `LOST_WRITES`. It waits, and follows once the others accept the loss.

@@ -47,7 +47,11 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 			}
 		}
 	}
-	if s.pieces = planPieces(shardMap, s.replicas, s.isLost, s.rolledBackNodeIDs...); len(s.pieces) == 0 {
+	registered, err := s.fetchRegisteredShards(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("read the registered shards: %w", err)
+	}
+	if s.pieces = planPieces(slices.Concat(shardMap, registered), s.replicas, s.isLost, s.rolledBackNodeIDs...); len(s.pieces) == 0 {
 		return nil, ErrQuorumIntact
 	}
 	if index := slices.IndexFunc(s.pieces, func(p *piece) bool { return p.shard == nil }); index >= 0 && len(s.listLostVoters())+len(s.rolledBackNodeIDs) == 0 {
@@ -58,6 +62,22 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 		return nil, err
 	}
 	return s, s.checkStoresAreGone(ctx)
+}
+
+// fetchRegisteredShards returns the descriptors under which the replicas of rolled-back stores would
+// recover. The shard map lacks those whose leaders had not reported them before the rollback.
+func (s *survey) fetchRegisteredShards(ctx context.Context) ([]*pb.ShardDescriptor, error) {
+	shardsByID := map[uint64]*pb.ShardDescriptor{}
+	for _, r := range s.replicas {
+		if slices.Contains(s.rolledBackNodeIDs, r.nodeID) {
+			shardsByID[r.State.Shard.Id] = r.State.Shard
+		}
+	}
+	if len(shardsByID) == 0 {
+		return nil, nil
+	}
+	response, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.RegisterShards, &pb.RegisteredShards{Shards: slices.Collect(maps.Values(shardsByID))})
+	return response.GetShards(), err
 }
 
 func (s *survey) isLost(nodeID uint64) bool { return s.stores[nodeID].GetIsLost() }
