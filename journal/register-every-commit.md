@@ -23,3 +23,5 @@ Writing it showed three faults in the rules:
 | A leader that was copied between an append and its commit has the registered entry, and so confirmed reads at its earlier commit index. | The read index is at least the registered index. |
 | A registration counted as admitted if the record had its nonce, which a resumed process can repeat for another entry. This came from reading the code; the model has no nonces. | The term, index and checksum must match too. |
 | With two holders rolled back, the peers' logs end before the position in an upgraded, incomplete record. | An incomplete record still raises the recovery bounds. |
+
+The cost is measured in [cost-of-fixes.md](cost-of-fixes.md), and on slow disks in [slow-fsyncs-and-transfers.md](slow-fsyncs-and-transfers.md).

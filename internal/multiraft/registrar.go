@@ -1,9 +1,22 @@
 package multiraft
 
-import "github.com/cutwater/cutwater/internal/queue"
+import (
+	"slices"
+	"time"
 
-// registrar merges the requests of all groups to a service outside the node. It has one call in
-// flight, and the next call has all requests that have arrived since.
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/queue"
+)
+
+const (
+	maxConcurrentRegistrarCalls = 4
+	// registrarOverlapDelay exceeds a call to coordinators with healthy disks, which so get one at a time.
+	registrarOverlapDelay = 100 * time.Millisecond
+)
+
+// registrar merges the requests of all groups to a service outside the node. Each call has all requests
+// that have arrived since the last one began, and waits for its end or for registrarOverlapDelay.
 type registrar[Request, Response any] struct {
 	pending *queue.Queue[registrarRequest[Request, Response]]
 }
@@ -28,26 +41,41 @@ func (r registrar[Request, Response]) submitRequest(group *Group, request Reques
 }
 
 func (r registrar[Request, Response]) serveRequests(closing <-chan struct{}, callService func([]Request) ([]Response, error)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxConcurrentRegistrarCalls)
+	defer func() { _ = calls.Wait() }() // A call fails only when the node stops.
 	for {
 		select {
 		case <-r.pending.Ready():
 		case <-closing:
 			return
 		}
-		batch := r.pending.Take()
+		batch, done := slices.Clone(r.pending.Take()), make(chan struct{})
 		if len(batch) == 0 {
 			continue
 		}
-		requests := make([]Request, len(batch))
-		for index, pending := range batch {
-			requests[index] = pending.request
-		}
-		responses, err := callService(requests)
-		if err != nil {
-			return
-		}
-		for index, pending := range batch {
-			pending.group.enqueueEvent(func() { pending.onDone(responses[index]) })
+		calls.Go(func() error {
+			defer close(done)
+			return r.serveBatch(batch, callService)
+		})
+		select {
+		case <-done:
+		case <-time.After(registrarOverlapDelay):
 		}
 	}
+}
+
+func (registrar[Request, Response]) serveBatch(batch []registrarRequest[Request, Response], callService func([]Request) ([]Response, error)) error {
+	requests := make([]Request, len(batch))
+	for index, pending := range batch {
+		requests[index] = pending.request
+	}
+	responses, err := callService(requests)
+	if err != nil {
+		return err
+	}
+	for index, pending := range batch {
+		pending.group.enqueueEvent(func() { pending.onDone(responses[index]) })
+	}
+	return nil
 }

@@ -9,13 +9,13 @@ import (
 )
 
 // A CommitRegistry durably applies each request as pb.ShardCommit.Admits decides, and returns, in
-// the same order, the records that it then holds. A request without a term only reads. It fails
-// only when the node stops.
+// the same order, the records that it then holds. A request without a term only reads. Calls
+// may be concurrent. It fails only when the node stops.
 type CommitRegistry func(requests []*pb.CommitRegistration) ([]*pb.ShardCommit, error)
 
 // A MembershipSource returns, by group ID, a committed membership that is at least as new as
 // any under which a quorum had formed before the call. It may omit a group for which it knows
-// none. It fails only when the node stops.
+// none. Calls may be concurrent. It fails only when the node stops.
 type MembershipSource func(groupIDs []uint64) (map[uint64]*pb.Membership, error)
 
 // NewFinalMembership returns what a MembershipSource reports for a group that no longer

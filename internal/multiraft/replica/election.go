@@ -41,6 +41,10 @@ type election struct {
 	// lateRegistrationCount counts the registrations that have ended after their timeout since
 	// the replica last knew a leader.
 	lateRegistrationCount int
+	// syncDuration is the argument of the last Tick.
+	syncDuration time.Duration
+	// transferExtensionTicks is what remains of the extension of this replica's last leadership transfer.
+	transferExtensionTicks int
 }
 
 // termBackoff doubles the election timeout with each term in which the replica has voted, and that
@@ -82,7 +86,11 @@ func (e *election) skipFirstLeaderTick() bool {
 }
 
 // advanceTimers is the tick of a replica that has caught up. hasHeldMessages is set while messages wait for a log write.
-func (e *election) advanceTimers(syncDuration time.Duration, hasHeldMessages bool) {
+func (e *election) advanceTimers(hasHeldMessages bool) {
+	if e.isAwaitingSuccessor() {
+		e.transferExtensionTicks--
+		return
+	}
 	status := e.node.BasicStatus()
 	if status.Lead != raft.None {
 		e.lateRegistrationCount, e.termBackoff = 0, termBackoff{term: status.GetTerm()}
@@ -104,7 +112,7 @@ func (e *election) advanceTimers(syncDuration time.Duration, hasHeldMessages boo
 	}
 	// While registrations are late, a term without this replica's vote may have a candidate that awaits its own.
 	if status.Lead == raft.None && len(e.heldVoteRequests) == 0 && (status.GetVote() != raft.None || e.lateRegistrationCount > 0) {
-		isSkipped := e.termBackoff.skipTick(status.GetTerm(), syncDuration)
+		isSkipped := e.termBackoff.skipTick(status.GetTerm(), e.syncDuration)
 		if status.RaftState == raft.StateCandidate {
 			e.termBackoff.voteWaitTicks++
 		}

@@ -138,6 +138,7 @@ func (r *Replica) Stop() { r.endLeadership() }
 
 // Tick advances time by timing.RaftTick. syncDuration is that of the log's last or pending fsync.
 func (r *Replica) Tick(syncDuration time.Duration) {
+	r.election.syncDuration = syncDuration
 	r.updateCatchUp()
 	if r.probe.SkipTick() {
 		return
@@ -160,7 +161,7 @@ func (r *Replica) Tick(syncDuration time.Duration) {
 			return
 		}
 	}
-	r.election.advanceTimers(syncDuration, r.heldBatchCount > 0)
+	r.election.advanceTimers(r.heldBatchCount > 0)
 }
 
 // Step takes a message for this replica from the node fromNodeID.
@@ -175,7 +176,8 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 	}
 	r.probe.RecordContact(message.From, fromNodeID)
 	isAdmitted, minTerm := r.recovery.AdmitMessage(message)
-	if !isAdmitted || (message.Type == int32(raftpb.MsgPreVote) && r.election.isAwaitingRegistration()) || r.rejectConflict(message) {
+	isCompeting := message.Type == int32(raftpb.MsgPreVote) && (r.election.isAwaitingRegistration() || r.election.isAwaitingSuccessor())
+	if !isAdmitted || isCompeting || r.rejectConflict(message) {
 		return
 	}
 	if minTerm != 0 {
@@ -221,6 +223,9 @@ func (r *Replica) updateLeadership() {
 	r.currentTerm, r.commitIndex = status.GetTerm(), status.GetCommit()
 	if status.Lead != raft.None {
 		r.status.lastLeaderTerm.Store(r.currentTerm)
+		if status.LeadTransferee == raft.None {
+			r.election.transferExtensionTicks = 0
+		}
 	}
 	if r.probe.IsActive(status.Lead) {
 		r.status.leaderNodeID.Store(r.probe.FindNodeID(status.Lead))

@@ -6,11 +6,21 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // ForcedElectionTicks is how long the followers may need to replace a leader whose messages they ignore.
 const ForcedElectionTicks = leaderTimeoutTicks + campaignSpacingTicks
+
+// syncsPerTransfer covers the target's last append, its term, its registration and a vote, each of
+// which waits for the fsync in progress and then for its own.
+const syncsPerTransfer = 8
+
+// isAwaitingSuccessor reports whether the replica's leadership transfer is extended for slow fsyncs. Raft
+// gets no tick then: it would abort the transfer, and append entries that the target lacks. Once deposed,
+// the replica neither campaigns nor grants a pre-vote, which would compete with the target.
+func (e *election) isAwaitingSuccessor() bool { return e.transferExtensionTicks > 0 }
 
 // ListTransferTargets counts a leader's active, eligible voters, and returns the nodes of those
 // whose logs have caught up.
@@ -37,6 +47,7 @@ func (r *Replica) StartTransfer(isEligible func(nodeID uint64) bool) (replicaID 
 	if nodeIDs, _ := r.ListTransferTargets(isEligible); len(nodeIDs) > 0 && r.node.BasicStatus().LeadTransferee == raft.None {
 		replicaID = r.membership.FindNode(nodeIDs[0]).ReplicaId
 		r.node.TransferLeader(replicaID)
+		r.election.transferExtensionTicks = int(min(syncsPerTransfer*r.election.syncDuration, maxSyncExtension) / timing.RaftTick)
 		r.markChanged()
 	}
 	return replicaID
