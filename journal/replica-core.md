@@ -21,4 +21,6 @@ The event loop also read the disk. Raft's `Storage.Entries` is synchronous, so a
 
 The replica keeps the position, checksum, size and type of each entry from the last applied one on, which takes 32 bytes each. The start of a replica therefore reads its unapplied entries twice.
 
+The first version resumed the append of every member whose next index had been read, the leader included. Raft panics on that, as an independent test showed with an entry that left the cache before its commit.
+
 **Test:** `TestBlockedReadForLaggingFollowerDelaysNoCommit`.

@@ -155,7 +155,7 @@ func (v *logView) requestEntryRead(low, high, maxBytes uint64) {
 func (v *logView) resumeAppends(term, index uint64) {
 	var replicaIDs []uint64
 	v.state.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if progress.Next != index {
+		if progress.Next != index || replicaID == v.state.id.Replica {
 			return
 		}
 		if replicaIDs = append(replicaIDs, replicaID); progress.State == tracker.StateReplicate {
