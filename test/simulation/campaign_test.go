@@ -25,12 +25,13 @@ import (
 )
 
 var (
-	firstSeed       = flag.Uint64("seed", 1, "first seed")
-	seedCount       = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds")
-	parallelism     = flag.Int("jobs", runtime.GOMAXPROCS(0), "number of seeds that run at once")
-	outputDirectory = flag.String("output-dir", os.TempDir(), "`directory` in which each seed creates its own")
-	scenarioName    = flag.String("scenario", "", "`name` of the scenario that replaces the standard load")
-	keepsFiles      = flag.Bool("keep", false, "keep the files of seeds that pass")
+	firstSeed        = flag.Uint64("seed", 1, "first seed")
+	seedCount        = flag.Uint64("seeds", defaultSeedCount, "number of consecutive seeds")
+	parallelism      = flag.Int("jobs", runtime.GOMAXPROCS(0), "number of seeds that run at once")
+	outputDirectory  = flag.String("output-dir", os.TempDir(), "`directory` in which each seed creates its own")
+	scenarioName     = flag.String("scenario", "", "`name` of the scenario that replaces the standard load")
+	coordinatorCount = flag.Int("coordinators", 3, "number of coordinators")
+	keepsFiles       = flag.Bool("keep", false, "keep the files of seeds that pass")
 )
 
 const (
@@ -150,7 +151,8 @@ func runSeedProcess(ctx context.Context, binaryPath, scenarioName string, seed u
 	}
 	ctx, cancel := context.WithTimeout(ctx, processTimeout)
 	defer cancel()
-	command := exec.CommandContext(ctx, binaryPath, "-test.run", "^TestSimulation$", "-scenario", scenarioName, "-seed", strconv.FormatUint(seed, 10), "-output-dir", ".")
+	command := exec.CommandContext(ctx, binaryPath, "-test.run", "^TestSimulation$", "-scenario", scenarioName, "-seed", strconv.FormatUint(seed, 10), "-output-dir", ".",
+		"-coordinators", strconv.Itoa(*coordinatorCount))
 	command.Dir, command.Env = directory, append(os.Environ(), simruntime.Environment...)
 	// SIGQUIT prints the stacks of all goroutines.
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) }

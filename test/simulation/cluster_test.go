@@ -32,7 +32,7 @@ const gatewayAddress = "localhost:80"
 func (s *simulation) createProcesses(t *testing.T) {
 	s.network.GetLatency = func() time.Duration { return drawLatency(s.NetworkLatency) }
 	s.cluster = clustertest.Start(t, clustertest.Options{
-		CoordinatorCount: coordinatorCount, StoreCount: s.StoreCount, ReplicaCount: replicaCount,
+		CoordinatorCount: *coordinatorCount, StoreCount: s.StoreCount, ReplicaCount: replicaCount,
 		Retention: retention, DeadStoreTimeout: deadStoreTimeout, MergeDelay: mergeDelay,
 		SplitBytes: s.SplitBytes, LogRetentionBytes: s.LogRetentionBytes, MemoryBytes: s.MemoryBytes,
 		Clock:   func() time.Time { return time.Now().Add(s.clockOffset) },

@@ -9,10 +9,9 @@ import (
 
 // The durations are short, so that one run has repairs, merges and collections.
 const (
-	coordinatorCount = 3
-	replicaCount     = 3
-	workerCount      = 2
-	clientCount      = 2
+	replicaCount = 3
+	workerCount  = 2
+	clientCount  = 2
 	// loadIntervalFactor lightens the load. More seeds find more than more transactions in each.
 	loadIntervalFactor = 3
 
