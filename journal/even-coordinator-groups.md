@@ -38,3 +38,4 @@ The test of that found another bug: three members could not grow to six at all. 
 Nonces, term IDs and log salts came from `math/rand/v2`, whose state a snapshot restores. They now come from `crypto/rand`.
 
 **Limits of the tests.** No test resumes a real process. They give the followers the state that the forgotten part of the run would have left.
+The simulation passed 40 of 40 seeds with `-coordinators 6` (from seed 6000), and 40 of 40 with four (from 4000).

@@ -68,7 +68,7 @@ func (c *coordinator) checkRebuildIsNeeded(state *pb.CoordinatorState) error {
 }
 
 func newFormerMemberError(address string) error {
-	return fmt.Errorf("the former coordinator at %s is running; a rebuild is only for a group that has lost its majority for good, and whose other members are stopped", address)
+	return fmt.Errorf("the former coordinator at %s is running; a rebuild is only for a group that has permanently lost its majority, and whose other members are stopped", address)
 }
 
 // checkPeersAreEmpty refuses Config.RebuildFrom if a peer is a former member.

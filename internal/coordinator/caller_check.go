@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// An empty coordinator that is started without its list founds a cluster of one, although the
+// An empty coordinator that is started without its list bootstraps a cluster of one, although the
 // nodes of another cluster have its address. It must give them no shard ID, term or timestamp.
 
 const (
@@ -24,7 +24,7 @@ const (
 	mismatchDuration = 4 * membership.PollInterval
 )
 
-var errClusterIDMismatch = status.Error(codes.Unavailable, "this coordinator has founded a cluster of its own at an address of another group; start it with an empty data directory and that group's --coordinators")
+var errClusterIDMismatch = status.Error(codes.Unavailable, "cluster ID mismatch: this coordinator has bootstrapped a separate cluster at an address of another group; start it with an empty data directory and that group's --coordinators")
 
 // callerCheck keeps a coordinator from serving the processes of another cluster.
 type callerCheck struct {

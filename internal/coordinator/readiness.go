@@ -28,7 +28,7 @@ func (c *coordinator) checkServing() error {
 		return err
 	}
 	if r := c.replica.Load(); r == nil || r.Group.GetLeaderNodeID() == 0 {
-		return errors.New("the coordinator has not heard from a leader lately")
+		return errors.New("the coordinator has received no leader heartbeat within the election timeout")
 	}
 	return nil
 }

@@ -155,7 +155,7 @@ func listNamedStores(stores []*pb.StoreRecord, shards []*pb.ShardDescriptor, des
 // newStoreWait describes the wait for a store, whose record may be nil. The command has the
 // ID, since a running store may have its name.
 func (r *Rebuilder) newStoreWait(nodeID uint64, store *pb.StoreRecord) *pb.RecoveryWait {
-	wait := &pb.RecoveryWait{WaitingNode: r.config.NodeName, MissingNode: metadata.FormatNodeID(nodeID), ReplicaCount: 1, Remedy: "and if its disk is gone for good, run: cutwater declare-lost " + metadata.FormatNodeID(nodeID)}
+	wait := &pb.RecoveryWait{WaitingNode: r.config.NodeName, MissingNode: metadata.FormatNodeID(nodeID), ReplicaCount: 1, Remedy: "and if its disk is permanently lost, run: cutwater declare-lost " + metadata.FormatNodeID(nodeID)}
 	if store != nil {
 		wait.MissingNode = store.Name
 	}
