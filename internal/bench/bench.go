@@ -42,6 +42,7 @@ const defaultCrawlRate = 3000
 var scenarios = []Scenario{
 	{"crawl", "ingest a synthetic crawl while queries run", defaultCrawlRate, 0, "", runCrawl},
 	{"burst", "crawl above the sustainable rate, and time the drain", 20_000, 0, "", runBurst},
+	{"step", "crawl from an idle cluster, and report the peak of freshness", 10_000, 0, "", runStep},
 	{"hot-url", "crawl with a link from every page to one URL, and read its count", defaultCrawlRate, 0, "viral-target", runHotURL},
 	{"hot-count", "add or remove a link to one URL in every change, and read its count", defaultCrawlRate, 0, "viral-toggle", runHotURL},
 	{"hot-domain", "crawl one domain, and read its summary", defaultCrawlRate, 0, "hot-domain", runHotDomain},
@@ -91,6 +92,10 @@ type Options struct {
 	InlinkCount int `json:"inlinks"`
 	// ShardCount is the number of shards of the idle-shards scenario. Zero selects 50 per store.
 	ShardCount int `json:"shards,omitempty"`
+	// LinkDelay is added to the round trip of each connection to a store of the cluster that Run starts.
+	LinkDelay time.Duration `json:"link_delay_ns,omitempty"`
+	// NodeCoreCount, unless zero, is the GOMAXPROCS of each node of that cluster.
+	NodeCoreCount int `json:"node_cores,omitempty"`
 	// Endpoint is a gateway of a running cluster. If it is empty, Run starts a cluster.
 	Endpoint string `json:"endpoint,omitempty"`
 	// Credentials are for Endpoint, and TLSDirectory is for the nodes behind it.
@@ -214,7 +219,16 @@ func (s *session) runInTemporaryDirectory(ctx context.Context, scenario Scenario
 }
 
 func (s *session) runOnNewCluster(ctx context.Context, scenario Scenario) (err error) {
-	if s.Cluster.BasePort, err = launcher.FindFreeBasePort(s.Cluster); err == nil {
+	if s.NodeCoreCount > 0 {
+		s.Cluster.Environment = append(slices.Clip(s.Cluster.Environment), fmt.Sprintf("GOMAXPROCS=%d", s.NodeCoreCount))
+	}
+	// The nodes need the proxies during their shutdown.
+	proxyContext, stopProxies := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopProxies()
+	if s.Cluster.BasePort, err = launcher.FindFreeBasePort(s.Cluster); err == nil && s.LinkDelay > 0 {
+		err = s.startStoreProxies(proxyContext)
+	}
+	if err == nil {
 		s.cluster, err = launcher.Start(ctx, s.Cluster)
 	}
 	if errors.Is(err, launcher.ErrInvalidConfig) {

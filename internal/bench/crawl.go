@@ -28,6 +28,8 @@ type crawlRun struct {
 	*session
 	// sendsLateChanges sends the whole schedule, however far ingest falls behind.
 	sendsLateChanges bool
+	// startsIdle delays the load until the workers of the preload have been deactivated.
+	startsIdle bool
 	// runAlongside, unless nil, starts with the load in the first partition. The measurement waits for it.
 	runAlongside func(context.Context) error
 
@@ -64,6 +66,9 @@ func runCrawl(ctx context.Context, s *session) error {
 func (r *crawlRun) measureAndCheck(ctx context.Context) error {
 	meter := r.newUsageMeter()
 	firstIndex, err := r.prepareIndex(ctx)
+	if err == nil && r.startsIdle {
+		err = r.waitUntilIdle(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,7 @@ import (
 // benchClusterFlags configure the cluster that bench starts, so --endpoint excludes them.
 var benchClusterFlags = []string{
 	"data-dir", "stores", "workers", "replicas", "dead-store-timeout",
-	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug", "tls",
+	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug", "tls", "link-delay", "node-cores",
 }
 
 func newBenchCommand() *cobra.Command {
@@ -92,6 +92,8 @@ is the headline figure. A run that fails a check exits with 1.
 	addMemoryFlag(command, &config.StoreMemory, "store", storeMemoryUsage)
 	addStoreTuningFlags(command, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
+	addDurationFlag(command, &options.LinkDelay, "link-delay", "time added to the round trip of each connection to a store")
+	addIntegerFlag(command, &options.NodeCoreCount, 1, "node-cores", "GOMAXPROCS of each node (default all cores)")
 	flags.BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	flags.BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)
 

@@ -54,6 +54,9 @@ type Config struct {
 	// WorkerCount is the number of worker processes. Zero selects
 	// DefaultWorkerCount, and a negative value starts none.
 	WorkerCount int
+	// AdvertiseAddresses maps an address of ListStoreAddresses to that of a proxy, through
+	// which the other nodes then reach the store.
+	AdvertiseAddresses map[string]string
 
 	// Retention is how long old versions stay readable. For it and the fields down
 	// to WorkerConcurrency, zero selects the default of the node.

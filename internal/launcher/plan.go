@@ -49,6 +49,17 @@ func listCoordinatorAddresses(config *Config) []string {
 	return addresses
 }
 
+// ListStoreAddresses returns the listen addresses of the stores of a new cluster with config.
+func ListStoreAddresses(config Config) (addresses []string) {
+	config.applyDefaults(layout{})
+	for _, planned := range planNodes(&config) {
+		if planned.process.Role == RoleStore {
+			addresses = append(addresses, planned.process.Address)
+		}
+	}
+	return addresses
+}
+
 // planNodes returns the nodes of config in start order, none of them started.
 func planNodes(config *Config) []*node {
 	coordinators := listCoordinatorAddresses(config)
@@ -97,6 +108,7 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 		arguments = appendFlag(arguments, "gc-retention", config.Retention)
 		arguments = appendFlag(arguments, "dead-store-timeout", config.DeadStoreTimeout)
 	case RoleStore:
+		arguments = appendFlag(arguments, "advertise", config.AdvertiseAddresses[process.Address])
 		arguments = appendFlag(arguments, "memory", int64(config.StoreMemory))
 		arguments = appendFlag(arguments, "split-bytes", config.SplitBytes)
 		arguments = appendFlag(arguments, "log-retention-bytes", config.LogRetentionBytes)
