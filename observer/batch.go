@@ -38,8 +38,9 @@ type beginFunc func(context.Context) (*client.Transaction, error)
 // batchRunner processes batches of one observer's rows.
 type batchRunner struct {
 	*worker
-	observer Observer
-	metrics  *runMetrics
+	observer     Observer
+	maxBatchRows int
+	metrics      *runMetrics
 	// repeatedRowCount counts the rows of the transactions that failed and were run again.
 	repeatedRowCount atomic.Uint64
 	// isObserverBound reports that the last transaction succeeded, and spent over two
@@ -205,7 +206,11 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 		}
 	}
 	_, err = transaction.CommitWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true, DrainedObservers: r.listDrainedObservers(rows), IsPaced: rows[0].claim.IsPaced})
-	r.isObserverBound.Store(err == nil && 3*observeTime > 2*time.Since(startTime))
+	sample := commitSample{fillRatio: float64(len(rows)) / float64(r.maxBatchRows), observeTime: observeTime, commitTime: time.Since(startTime) - observeTime}
+	r.isObserverBound.Store(err == nil && sample.isObserverBound())
+	if err == nil {
+		r.slots.recordCommit(sample)
+	}
 	return results, classifyClusterError(err)
 }
 

@@ -17,7 +17,7 @@ const (
 	// one. Rows that arrive later join the next round, and their cells are read again.
 	gatherTimeout = 500 * time.Millisecond
 	// maxRoundBatchCount bounds the rows and cells that one round claims.
-	maxRoundBatchCount = 4
+	maxRoundBatchCount = 6
 	// claimRetryDelay separates the claims from a store that does not answer.
 	claimRetryDelay = 100 * time.Millisecond
 )
@@ -26,8 +26,7 @@ const (
 // the rows of all of them in shared transactions.
 type gatherer struct {
 	batchRunner
-	maxBatchRows int
-	tasks        sync.WaitGroup
+	tasks sync.WaitGroup
 	// signal wakes gatherBatches after an answer or a change of the assignment.
 	signal chan struct{}
 
@@ -40,6 +39,8 @@ type gatherer struct {
 	lastRoundTime time.Time
 	// slotWaitStart is zero unless the gatherer is waiting for a slot.
 	slotWaitStart time.Time
+	// batchDuration is the moving mean of the time for which a batch holds its slot.
+	batchDuration time.Duration
 	// pollCount counts the requests in flight, also to stores that are no longer assigned.
 	pollCount int
 }
@@ -52,10 +53,9 @@ type storeClaim struct {
 
 func newGatherer(w *worker, observer Observer) *gatherer {
 	return &gatherer{
-		batchRunner:  batchRunner{worker: w, observer: observer, metrics: newRunMetrics(observer.Name)},
-		maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows),
-		signal:       make(chan struct{}, 1),
-		awaited:      map[*source]struct{}{},
+		batchRunner: batchRunner{worker: w, observer: observer, maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows), metrics: newRunMetrics(observer.Name)},
+		signal:      make(chan struct{}, 1),
+		awaited:     map[*source]struct{}{},
 	}
 }
 
@@ -84,7 +84,7 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 		if !g.acquireSlot(ctx) {
 			return
 		}
-		<-g.slots
+		g.slots.releaseSlot()
 		isPaced := g.awaitRound(ctx, workContext)
 		round, err := g.client.BeginRound(ctx)
 		if err != nil {
@@ -173,10 +173,11 @@ func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *workerc
 	return claims
 }
 
-// startRoundClaims divides a batch for each free slot among the stores by their demand, and
-// half as much again evenly, since a store's rate varies. The caller holds the mutex.
+// startRoundClaims divides a batch for each free slot among the stores: two thirds by their
+// demand, and one third evenly, since a store's rate varies. The caller holds the mutex.
 func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Round) {
-	roundRowCount, totalDemand := g.maxBatchRows*min(max(cap(g.slots)-len(g.slots), 1), maxRoundBatchCount), 0
+	// Each store gets one row beyond its share.
+	roundRowCount, totalDemand := max(g.maxBatchRows*min(max(g.slots.countFree(), 1), maxRoundBatchCount)-len(g.sources), 0), 0
 	for _, s := range g.sources {
 		totalDemand += s.claimedCount + s.remainingCount
 	}
@@ -184,7 +185,7 @@ func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Rou
 		if s.isPolling || s.claimedCount == 0 {
 			continue
 		}
-		maxRowCount := min(roundRowCount*(s.claimedCount+s.remainingCount)/totalDemand+roundRowCount/(2*len(g.sources))+1, roundRowCount)
+		maxRowCount := (2*roundRowCount*(s.claimedCount+s.remainingCount)/totalDemand+roundRowCount/len(g.sources))/3 + 1
 		g.awaited[s] = struct{}{}
 		g.startClaim(ctx, s, func() (*workerclient.Claim, error) {
 			return round.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount, g.observer.listClaimedColumns())
@@ -250,13 +251,14 @@ func (g *gatherer) startBatches(ctx context.Context, round *workerclient.Round, 
 	}
 	var batches sync.WaitGroup
 	startEach := func(rows []claimedRow, begin beginFunc) {
-		batchCount := (len(rows)-1)/g.getTargetBatchRows() + 1
+		batchCount := g.countBatches(len(rows))
 		for batch := range slices.Chunk(rows, (len(rows)-1)/batchCount+1) {
 			if !g.acquireSlot(ctx) {
 				return
 			}
 			batches.Go(func() {
-				defer func() { <-g.slots }()
+				defer g.slots.releaseSlot()
+				defer g.recordBatch(time.Now())
 				g.process(ctx, begin, batch)
 			})
 		}
@@ -295,10 +297,5 @@ func mergeRows(claims []*storeClaim) (rows []claimedRow) {
 func (g *gatherer) acquireSlot(ctx context.Context) bool {
 	g.setSlotWaitStart(time.Now())
 	defer g.setSlotWaitStart(time.Time{})
-	select {
-	case g.slots <- struct{}{}:
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	return g.slots.acquireSlot(ctx)
 }

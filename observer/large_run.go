@@ -29,10 +29,10 @@ const (
 
 var errNoLargeRunSlot = errors.New("the run exceeds the memory that is free in its worker, and will be repeated")
 
-// newLargeRunSlots returns nil if every transaction may be large.
-func (o Options) newLargeRunSlots() chan struct{} {
+// newLargeRunSlots returns nil if each of concurrency transactions may be large.
+func (o Options) newLargeRunSlots(concurrency int) chan struct{} {
 	slotCount := max(int(o.MemoryBytes/memoryBytesPerLargeRun), 1)
-	if o.MemoryBytes <= 0 || o.Concurrency != 0 || slotCount >= o.getConcurrency() {
+	if o.MemoryBytes <= 0 || o.Concurrency != 0 || slotCount >= concurrency {
 		return nil
 	}
 	return make(chan struct{}, slotCount)
@@ -58,7 +58,7 @@ func (a *runAdmission) tryAcquireSlot() bool {
 // waitForSlot reports whether it has acquired a slot of largeRunSlots within slotWaitTimeout. It
 // releases the caller's batch slot during the wait, and always returns with one.
 func (a *runAdmission) waitForSlot(ctx context.Context) bool {
-	<-a.slots
+	a.slots.releaseSlot()
 	a.waitingRunCount.Add(1)
 	select {
 	case a.largeRunSlots <- struct{}{}:
@@ -67,7 +67,7 @@ func (a *runAdmission) waitForSlot(ctx context.Context) bool {
 	case <-ctx.Done():
 	}
 	a.waitingRunCount.Add(-1)
-	a.slots <- struct{}{}
+	a.slots.acquireSlot(context.WithoutCancel(ctx))
 	return a.hasSlot
 }
 

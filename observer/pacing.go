@@ -14,19 +14,8 @@ const (
 	// So it has a row for each tickTimePerRow of a tick, which the link observer processes
 	// in under two ticks.
 	tickTimePerRow = 30 * time.Microsecond
-	// Another worker is activated above batchesPerWorker batches in a round. With two, a
-	// worker's batches are at least half full.
-	batchesPerWorker = 2
-	// failureMemory is how long a store counts as failing. It exceeds the delay with
-	// which a store offers failed rows again.
-	failureMemory = 3 * time.Second
 	// rateWindow is the time constant of a store's measured rate.
 	rateWindow = time.Second
-	// A worker whose slots are all busy reports saturatedLoad, if the cause is its
-	// observer's own code. If the cause is the cluster, more workers would add to it.
-	// stallTimeout is for calls of Observe that do not return at all.
-	stallTimeout  = 10 * time.Second
-	saturatedLoad = 2
 )
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.
@@ -57,10 +46,16 @@ func (g *gatherer) getTargetBatchRows() int {
 	return min(int(g.client.GetSchedule().GetTick()/tickTimePerRow), g.maxBatchRows)
 }
 
-func (g *gatherer) setSlotWaitStart(startTime time.Time) {
+// countBatches returns into how many batches to divide rowCount rows. Batches exceed the target
+// size if rows would otherwise wait, in the stores or for a slot.
+func (g *gatherer) countBatches(rowCount int) int {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.slotWaitStart = startTime
+	minCount := (rowCount-1)/g.maxBatchRows + 1
+	if _, remainingCount := g.sumSources(time.Now()); remainingCount >= g.getTargetBatchRows() {
+		return minCount
+	}
+	return max(min((rowCount-1)/g.getTargetBatchRows()+1, g.slots.countFree()), minCount)
 }
 
 // sumSources returns the rate of all stores and the rows that they have left. The
@@ -83,27 +78,7 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 	}
 	if _, remainingCount := g.sumSources(now); 2*remainingCount >= g.getTargetBatchRows() {
 		// Ticks would limit the throughput of small batches.
-		return 0, g.maxBatchRows >= defaultMaxBatchRows && cap(g.slots) > maxRoundBatchCount
+		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > minSlotLimit
 	}
 	return schedule.GetPhaseDelay(now, pacing.PhaseClaim), true
-}
-
-// measureLoads returns the load of each store: 1 is batchesPerWorker batches of the target
-// size in each round.
-func (g *gatherer) measureLoads(now time.Time) (loads []workerclient.StoreLoad) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	fullRate := float64(batchesPerWorker*g.getTargetBatchRows()) / g.client.GetSchedule().GetPeriod().Seconds()
-	_, remainingCount := g.sumSources(now)
-	waitStart := g.slotWaitStart
-	isStalled := now.Sub(waitStart) > stallTimeout && int(g.observingCount.Load()) == cap(g.slots)
-	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || (!waitStart.IsZero() && (remainingCount > 0 && g.isObserverBound.Load() || isStalled))
-	for _, s := range g.sources {
-		load := s.getRate(now) / fullRate
-		if isSaturated {
-			load = max(load, saturatedLoad/float64(len(g.sources)))
-		}
-		loads = append(loads, workerclient.StoreLoad{StoreID: s.storeID, Load: load, IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory})
-	}
-	return loads
 }

@@ -10,17 +10,58 @@ import (
 	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
-func TestWorkerAsksForHelpOnlyIfItsObserverIsTheLimit(t *testing.T) {
-	t.Parallel()
+// newTestGatherer returns a gatherer of store 1 that is not running.
+func newTestGatherer(t *testing.T, concurrency int) *gatherer {
+	t.Helper()
 	c, err := client.Open(client.Config{Coordinators: []string{"127.0.0.1:0"}})
 	require.NoError(t, err)
-	defer c.Close()
-	g, now := newGatherer(&worker{client: workerclient.New(c), slots: make(chan struct{}, 1)}, Observer{}), time.Now()
+	t.Cleanup(func() { c.Close() })
+	g := newGatherer(&worker{client: workerclient.New(c), slots: newSlotPool(Options{Concurrency: concurrency})}, Observer{MaxBatchRows: 2000})
 	g.setStores([]workerclient.StoreID{1})
+	return g
+}
+
+func TestWorkerIsSaturatedOnlyIfItsObserverIsTheLimit(t *testing.T) {
+	t.Parallel()
+	g, now := newTestGatherer(t, 1), time.Now()
 	g.sources[1].remainingCount = 100_000
 	g.setSlotWaitStart(now.Add(-2 * stallTimeout))
-	require.Zero(t, g.measureLoads(now)[0].Load, "the slot is waiting for a commit")
+	stores, _, _ := g.measureDemand(now)
+	require.Zero(t, stores[0].Load, "the slot is waiting for a commit")
 
 	g.isObserverBound.Store(true)
-	require.EqualValues(t, saturatedLoad, g.measureLoads(now)[0].Load)
+	stores, _, _ = g.measureDemand(now)
+	require.EqualValues(t, saturatedLoad, stores[0].Load)
+}
+
+func TestWorkerWithoutFreeSlotIsBacklogged(t *testing.T) {
+	t.Parallel()
+	g, now := newTestGatherer(t, 1), time.Now()
+	g.setSlotWaitStart(now)
+	for slotWait, expected := range map[time.Duration]bool{drainTime / 2: false, 2 * drainTime: true} {
+		_, _, isBacklogged := g.measureDemand(now.Add(slotWait))
+		require.Equal(t, expected, isBacklogged, slotWait)
+	}
+}
+
+func TestOccupiedSlotsCountAsLoad(t *testing.T) {
+	t.Parallel()
+	g, now := newTestGatherer(t, 2), time.Now()
+	g.sources[1].recordClaim(&workerclient.Claim{Rows: make([]workerclient.NotifiedRow, g.maxBatchRows)}, now)
+	for batchDuration, expectedLoad := range map[time.Duration]float64{time.Second: 0.5, time.Minute: maxOccupancyLoad} {
+		g.batchDuration = batchDuration
+		stores, _, _ := g.measureDemand(now)
+		require.InDelta(t, expectedLoad, stores[0].Load, 0.001)
+	}
+}
+
+func TestBatchesGrowIfRowsWouldWait(t *testing.T) {
+	t.Parallel()
+	g := newTestGatherer(t, 4)
+	rowCount := 4 * g.getTargetBatchRows()
+	require.Equal(t, 4, g.countBatches(rowCount))
+	require.True(t, g.acquireSlot(t.Context()))
+	require.Equal(t, 3, g.countBatches(rowCount))
+	g.sources[1].remainingCount = rowCount
+	require.Equal(t, 2, g.countBatches(rowCount))
 }

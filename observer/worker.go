@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -29,8 +28,9 @@ const (
 type Options struct {
 	// Name identifies the worker in the cluster's status. The default is random.
 	Name string
-	// Concurrency limits the transactions in progress. The default is the number
-	// of cores and at least 4, within MemoryBytes.
+	// Concurrency limits the transactions in progress. By default the limit adapts, so that a
+	// batch takes about 1.5 s at most. It stays between 4 and what MemoryBytes allows, or without
+	// MemoryBytes the greater of 15 and the number of cores.
 	Concurrency int
 	// MemoryBytes, if not zero, limits the default Concurrency to one transaction for
 	// each 256 MiB after the first. Of those, one for each GiB may get and write more than
@@ -45,22 +45,12 @@ type Options struct {
 	Metrics prometheus.Registerer
 }
 
-func (o Options) getConcurrency() int {
-	const bytesPerTransaction = client.MaxBatchReadBytes + client.MaxTransactionBytes
-	concurrency := max(runtime.GOMAXPROCS(0), 4)
-	if o.MemoryBytes > 0 {
-		concurrency = min(concurrency, max(int(o.MemoryBytes/bytesPerTransaction)-1, 1))
-	}
-	return cmp.Or(o.Concurrency, concurrency)
-}
-
 type worker struct {
 	id     uint64
 	name   string
 	client *workerclient.Client
 	logger *slog.Logger
-	// slots has an element for each batch in progress.
-	slots chan struct{}
+	slots  *slotPool
 	// largeRunSlots, unless nil, has an element for each run above maxSmallRunBytes.
 	largeRunSlots chan struct{}
 	// waitingRunCount counts the runs that wait for largeRunSlots.
@@ -78,9 +68,9 @@ func Run(ctx context.Context, c *client.Client, options Options, observers ...Ob
 		id:     rand.Uint64(),
 		client: workerclient.New(c),
 		logger: cmp.Or(options.Logger, slog.Default()),
-		slots:  make(chan struct{}, options.getConcurrency()),
+		slots:  newSlotPool(options),
 	}
-	w.largeRunSlots = options.newLargeRunSlots()
+	w.largeRunSlots = options.newLargeRunSlots(w.slots.getCapacity())
 	w.name = cmp.Or(options.Name, fmt.Sprintf("%016x", w.id))
 	if index := slices.IndexFunc(observers, func(o Observer) bool { return o.Observe == nil }); index >= 0 {
 		return fmt.Errorf("observer %q has no Observe function", observers[index].Name)
@@ -141,7 +131,8 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 		_, _, _ = g.client.RequestAssignment(ctx, report)
 	}()
 	for {
-		report.Stores, report.RepeatedRowCount = g.measureLoads(time.Now()), g.repeatedRowCount.Load()
+		report.Stores, report.Throughput, report.IsBacklogged = g.measureDemand(time.Now())
+		report.RepeatedRowCount = g.repeatedRowCount.Load()
 		storeIDs, delay, err := g.client.RequestAssignment(ctx, report)
 		if err != nil {
 			return fmt.Errorf("request the stores of observer %q: %w", g.observer.Name, err)

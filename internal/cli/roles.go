@@ -34,7 +34,7 @@ const (
 	defaultShutdownDelay = 8 * time.Second
 )
 
-const workerConcurrencyUsage = "batches that a worker processes at once (default: its cores, at least 4, within its memory)"
+const workerConcurrencyUsage = "batches that a worker processes at once (default: follows the load, within its memory)"
 
 const storeMemoryUsage = "bound on the memory of each store (default 4GiB; together at most half of the machine or cgroup)"
 

@@ -18,6 +18,8 @@ type StoreLoad struct {
 	StoreID StoreID
 	// Load is the share of one worker that the store's rows need.
 	Load float64
+	// Backlog is the further share that would drain its waiting rows in time.
+	Backlog float64
 	// IsFailing reports that the worker cannot claim or commit the store's rows.
 	IsFailing bool
 }
@@ -30,6 +32,10 @@ type WorkerReport struct {
 	// Stores has the stores of the last assignment.
 	Stores           []StoreLoad
 	RepeatedRowCount uint64
+	// Throughput is the rate of claimed rows, as a multiple of the rate that fills the worker's rounds.
+	Throughput float64
+	// IsBacklogged reports that rows are waiting for the worker, or that it has no slot with which to find out.
+	IsBacklogged bool
 	// IsLeaving releases the stores immediately.
 	IsLeaving bool
 }
@@ -41,9 +47,10 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 	request := &pb.AssignmentRequest{
 		WorkerId: report.WorkerID, WorkerName: report.Name, Observer: report.Observer, IsLeaving: report.IsLeaving,
 		DirectoryVersion: c.router.GetDirectory().Version, Usage: rpc.ReadUsage(), RepeatedRowCount: report.RepeatedRowCount,
+		Throughput: report.Throughput, IsBacklogged: report.IsBacklogged,
 	}
 	for _, store := range report.Stores {
-		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, IsFailing: store.IsFailing})
+		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, Backlog: store.Backlog, IsFailing: store.IsFailing})
 	}
 	// Another worker is likely to serve such a store much sooner.
 	request.UnreachableAddresses = c.router.GetLinks().WatchUnreachableStores()

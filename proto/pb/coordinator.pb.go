@@ -1530,6 +1530,10 @@ type AssignmentRequest struct {
 	Usage            *ProcessUsage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	// The rows that the worker has run again after a failed transaction.
 	RepeatedRowCount uint64 `protobuf:"varint,8,opt,name=repeated_row_count,json=repeatedRowCount,proto3" json:"repeated_row_count,omitempty"`
+	// The rate of the worker's claimed rows, as a multiple of the rate that fills its rounds.
+	Throughput float64 `protobuf:"fixed64,9,opt,name=throughput,proto3" json:"throughput,omitempty"`
+	// Rows are waiting for the worker, or it has no slot with which to find out.
+	IsBacklogged bool `protobuf:"varint,10,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
 	// The stores that the worker reaches on no path, or only with a long delay. It probes them until that ends.
 	UnreachableAddresses []string `protobuf:"bytes,70,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1622,6 +1626,20 @@ func (x *AssignmentRequest) GetRepeatedRowCount() uint64 {
 	return 0
 }
 
+func (x *AssignmentRequest) GetThroughput() float64 {
+	if x != nil {
+		return x.Throughput
+	}
+	return 0
+}
+
+func (x *AssignmentRequest) GetIsBacklogged() bool {
+	if x != nil {
+		return x.IsBacklogged
+	}
+	return false
+}
+
 func (x *AssignmentRequest) GetUnreachableAddresses() []string {
 	if x != nil {
 		return x.UnreachableAddresses
@@ -1635,7 +1653,9 @@ type StoreLoad struct {
 	// The share of one worker that the store's rows need.
 	Load float64 `protobuf:"fixed64,2,opt,name=load,proto3" json:"load,omitempty"`
 	// The worker cannot claim or commit the store's rows.
-	IsFailing     bool `protobuf:"varint,3,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
+	IsFailing bool `protobuf:"varint,3,opt,name=is_failing,json=isFailing,proto3" json:"is_failing,omitempty"`
+	// The further share of one worker that would drain the store's waiting rows in time.
+	Backlog       float64 `protobuf:"fixed64,4,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1689,6 +1709,13 @@ func (x *StoreLoad) GetIsFailing() bool {
 		return x.IsFailing
 	}
 	return false
+}
+
+func (x *StoreLoad) GetBacklog() float64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
 }
 
 type AssignmentResponse struct {
@@ -3633,7 +3660,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroupJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xff\x02\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroupJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xc4\x03\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -3644,13 +3671,19 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"is_leaving\x18\x05 \x01(\bR\tisLeaving\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12,\n" +
 	"\x05usage\x18\a \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
-	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\x123\n" +
-	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddressesJ\x06\b\xbe\x01\x10\xbf\x01\"W\n" +
+	"\x12repeated_row_count\x18\b \x01(\x04R\x10repeatedRowCount\x12\x1e\n" +
+	"\n" +
+	"throughput\x18\t \x01(\x01R\n" +
+	"throughput\x12#\n" +
+	"\ris_backlogged\x18\n" +
+	" \x01(\bR\fisBacklogged\x123\n" +
+	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddressesJ\x06\b\xbe\x01\x10\xbf\x01\"q\n" +
 	"\tStoreLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
-	"is_failing\x18\x03 \x01(\bR\tisFailing\"\xc9\x01\n" +
+	"is_failing\x18\x03 \x01(\bR\tisFailing\x12\x18\n" +
+	"\abacklog\x18\x04 \x01(\x01R\abacklog\"\xc9\x01\n" +
 	"\x12AssignmentResponse\x12$\n" +
 	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12-\n" +
 	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +

@@ -472,6 +472,8 @@ func (m *AssignmentRequest) CloneVT() *AssignmentRequest {
 	r.DirectoryVersion = m.DirectoryVersion
 	r.Usage = m.Usage.CloneVT()
 	r.RepeatedRowCount = m.RepeatedRowCount
+	r.Throughput = m.Throughput
+	r.IsBacklogged = m.IsBacklogged
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreLoad, len(rhs))
 		for k, v := range rhs {
@@ -503,6 +505,7 @@ func (m *StoreLoad) CloneVT() *StoreLoad {
 	r.NodeId = m.NodeId
 	r.Load = m.Load
 	r.IsFailing = m.IsFailing
+	r.Backlog = m.Backlog
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1892,6 +1895,12 @@ func (this *AssignmentRequest) EqualVT(that *AssignmentRequest) bool {
 	if this.RepeatedRowCount != that.RepeatedRowCount {
 		return false
 	}
+	if this.Throughput != that.Throughput {
+		return false
+	}
+	if this.IsBacklogged != that.IsBacklogged {
+		return false
+	}
 	if len(this.UnreachableAddresses) != len(that.UnreachableAddresses) {
 		return false
 	}
@@ -1924,6 +1933,9 @@ func (this *StoreLoad) EqualVT(that *StoreLoad) bool {
 		return false
 	}
 	if this.IsFailing != that.IsFailing {
+		return false
+	}
+	if this.Backlog != that.Backlog {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4336,6 +4348,22 @@ func (m *AssignmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xb2
 		}
 	}
+	if m.IsBacklogged {
+		i--
+		if m.IsBacklogged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Throughput != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Throughput))))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.RepeatedRowCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RepeatedRowCount))
 		i--
@@ -4430,6 +4458,12 @@ func (m *StoreLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Backlog != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Backlog))))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.IsFailing {
 		i--
@@ -6765,6 +6799,12 @@ func (m *AssignmentRequest) SizeVT() (n int) {
 	if m.RepeatedRowCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RepeatedRowCount))
 	}
+	if m.Throughput != 0 {
+		n += 9
+	}
+	if m.IsBacklogged {
+		n += 2
+	}
 	if len(m.UnreachableAddresses) > 0 {
 		for _, s := range m.UnreachableAddresses {
 			l = len(s)
@@ -6789,6 +6829,9 @@ func (m *StoreLoad) SizeVT() (n int) {
 	}
 	if m.IsFailing {
 		n += 2
+	}
+	if m.Backlog != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11300,6 +11343,37 @@ func (m *AssignmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Throughput", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Throughput = float64(math.Float64frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBacklogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBacklogged = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableAddresses", wireType)
@@ -11424,6 +11498,17 @@ func (m *StoreLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFailing = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Backlog = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19653,6 +19738,37 @@ func (m *AssignmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Throughput", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Throughput = float64(math.Float64frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBacklogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBacklogged = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableAddresses", wireType)
@@ -19781,6 +19897,17 @@ func (m *StoreLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsFailing = bool(v != 0)
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Backlog", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Backlog = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -20,6 +21,21 @@ const (
 	maxFailingWorkers = 2
 )
 
+// load is a demand for workers, in shares of one.
+type load struct {
+	// sustained is for the rows that are claimed. backlog is for those that wait; it is not
+	// smoothed, so that it activates no worker after its end.
+	sustained, backlog float64
+}
+
+func (l load) getTotal() float64 { return l.sustained + l.backlog }
+
+func (l load) addLoad(other load) load {
+	return load{l.sustained + other.sustained, l.backlog + other.backlog}
+}
+
+func (l load) scaleBy(factor float64) load { return load{l.sustained * factor, l.backlog * factor} }
+
 func smoothLoad(previous, reported float64) float64 {
 	if reported > previous {
 		return previous + loadRiseWeight*(reported-previous)
@@ -27,17 +43,17 @@ func smoothLoad(previous, reported float64) float64 {
 	return previous + loadFallWeight*(reported-previous)
 }
 
-func (w *worker) sumLoads() (total float64) {
-	for _, load := range w.loads {
-		total += load
+func (w *worker) sumLoads() (total load) {
+	for _, storeLoad := range w.loads {
+		total = total.addLoad(storeLoad)
 	}
 	return total
 }
 
 // takeStore moves a store to taker, if source has it.
 func (p *pool) takeStore(taker, source *worker, nodeID uint64) {
-	if load, isAssigned := source.loads[nodeID]; isAssigned {
-		taker.loads[nodeID] += load
+	if moved, isAssigned := source.loads[nodeID]; isAssigned {
+		taker.loads[nodeID] = taker.loads[nodeID].addLoad(moved)
 		if delete(source.loads, nodeID); len(source.loads) == 0 {
 			p.deactivateWorker(source)
 		}
@@ -45,7 +61,7 @@ func (p *pool) takeStore(taker, source *worker, nodeID uint64) {
 }
 
 // rebalance gives caller the stores that it should take from nobody or from others.
-func (p *pool) rebalance(caller *worker, stores Stores) {
+func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 	isStandby := len(caller.loads) == 0
 	// Failures must not activate workers, whose new connections would cause more.
 	if !isStandby || len(p.active) < maxFailingWorkers {
@@ -54,29 +70,58 @@ func (p *pool) rebalance(caller *worker, stores Stores) {
 	if isStandby = len(caller.loads) == 0; isStandby && p.warm[caller.id] == nil && len(p.warm) > 0 {
 		return
 	}
-	var heaviest, lightest *worker
-	callerLoad, heaviestLoad, lightestLoad := caller.sumLoads(), 0.0, math.Inf(1)
-	for _, other := range p.active {
-		if other == caller {
-			continue
-		}
-		load := other.sumLoads()
-		if load > heaviestLoad {
-			heaviest, heaviestLoad = other, load
-		}
-		if load < lightestLoad && !other.hasLiveFailure(stores) {
-			lightest, lightestLoad = other, load
-		}
-	}
+	availableCount := p.countAvailableForBacklog()
 	switch {
-	case heaviestLoad > 1 && (isStandby || p.countStandby() == 0 && heaviestLoad > 2*callerLoad):
-		partCount := min(math.Ceil(heaviestLoad/targetLoad), float64(max(p.countStandby(), 1)+1))
-		p.relieveWorker(caller, heaviest, (heaviestLoad-callerLoad)/partCount)
-	case !isStandby && callerLoad+lightestLoad < mergeLoad && !caller.hasLiveFailure(stores):
-		for nodeID := range lightest.loads {
-			p.takeStore(caller, lightest, nodeID)
+	// Stores would move back and forth between workers that both have a backlog.
+	case !caller.isBacklogged && p.relieveHeaviest(caller, load.getTotal, availableCount),
+		p.relieveHeaviest(caller, func(l load) float64 { return l.sustained }, p.countStandby()):
+		if isStandby {
+			p.backoff.recordActivation(now)
+		}
+	case !isStandby && p.backoff.allowsMerge(now) && p.mergeLightest(caller, stores):
+		p.backoff.mergeTime = now
+	}
+}
+
+// relieveHeaviest reports whether caller is to relieve the worker with the highest load by measure, and
+// moves a part of that load. An active caller does so only if availableCount, the number of workers that may
+// be activated, is zero.
+func (p *pool) relieveHeaviest(caller *worker, measure func(load) float64, availableCount int) bool {
+	if isStandby := len(caller.loads) == 0; isStandby != (availableCount > 0) {
+		return false
+	}
+	var heaviest *worker
+	callerLoad := measure(caller.sumLoads())
+	heaviestLoad := max(1, 2*callerLoad)
+	for _, other := range p.active {
+		if otherLoad := measure(other.sumLoads()); otherLoad > heaviestLoad {
+			heaviest, heaviestLoad = other, otherLoad
 		}
 	}
+	if heaviest == nil {
+		return false
+	}
+	partCount := min(math.Ceil(heaviestLoad/targetLoad), float64(max(availableCount, 1)+1))
+	p.relieveWorker(caller, heaviest, measure, (heaviestLoad-callerLoad)/partCount)
+	return true
+}
+
+// mergeLightest reports whether it has given caller all stores of another worker.
+func (p *pool) mergeLightest(caller *worker, stores Stores) bool {
+	var lightest *worker
+	lightestLoad := mergeLoad - caller.sumLoads().getTotal()
+	for _, other := range p.active {
+		if otherLoad := other.sumLoads().getTotal(); other != caller && otherLoad < lightestLoad && !other.hasLiveFailure(stores) {
+			lightest, lightestLoad = other, otherLoad
+		}
+	}
+	if lightest == nil || caller.hasLiveFailure(stores) {
+		return false
+	}
+	for nodeID := range lightest.loads {
+		p.takeStore(caller, lightest, nodeID)
+	}
+	return true
 }
 
 func (w *worker) hasLiveFailure(stores Stores) bool {
@@ -112,23 +157,24 @@ func (p *pool) takeUnservedStores(caller *worker, stores Stores) {
 	clear(p.orphanLoads)
 }
 
-// relieveWorker moves about amount of load from source to taker. A standby taker
+// relieveWorker moves about amount of load, by measure, from source to taker. A standby taker
 // shares source's busiest store if the others are too few.
-func (p *pool) relieveWorker(taker, source *worker, amount float64) {
+func (p *pool) relieveWorker(taker, source *worker, measure func(load) float64, amount float64) {
 	isStandby := len(taker.loads) == 0
 	nodeIDs := slices.SortedFunc(maps.Keys(source.loads), func(first, second uint64) int {
-		return cmp.Or(cmp.Compare(source.loads[second], source.loads[first]), cmp.Compare(first, second))
+		return cmp.Or(cmp.Compare(measure(source.loads[second]), measure(source.loads[first])), cmp.Compare(first, second))
 	})
 	remaining := amount
 	for _, nodeID := range nodeIDs[1:] {
 		// A store is taken if that brings the total nearer to amount.
-		if load := source.loads[nodeID]; load > 0 && load < 2*remaining {
-			remaining -= load
+		if storeLoad := measure(source.loads[nodeID]); storeLoad > 0 && storeLoad < 2*remaining {
+			remaining -= storeLoad
 			p.takeStore(taker, source, nodeID)
 		}
 	}
 	if busiest := nodeIDs[0]; isStandby && remaining > amount/2 {
-		share := min(remaining, source.loads[busiest]/2)
-		source.loads[busiest], taker.loads[busiest] = source.loads[busiest]-share, share
+		shared := source.loads[busiest]
+		fraction := min(remaining/measure(shared), 0.5)
+		source.loads[busiest], taker.loads[busiest] = shared.scaleBy(1-fraction), shared.scaleBy(fraction)
 	}
 }

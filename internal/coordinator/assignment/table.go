@@ -7,8 +7,8 @@
 //
 // A caller learns of its new stores before their previous worker learns of the loss.
 // So a change leaves no store unserved, unless its worker could not commit. All
-// state is soft, and no safety property depends on it. journal/fan-out.md has
-// the alternatives.
+// state is soft, and no safety property depends on it. journal/fan-out.md and
+// journal/worker-scaling.md have the alternatives.
 package assignment
 
 import (
@@ -58,9 +58,10 @@ type pool struct {
 	// stores and a shard map, so they are activated before any other.
 	warm map[uint64]*worker
 	// orphanLoads has the last load of the stores whose worker is gone.
-	orphanLoads map[uint64]float64
+	orphanLoads map[uint64]load
 	// expiredCutOff has the workers that expired while cut off or excluded.
 	expiredCutOff map[uint64]*worker
+	backoff       mergeBackoff
 }
 
 type worker struct {
@@ -69,8 +70,11 @@ type worker struct {
 	// expiry is when the worker counts as gone.
 	expiry time.Time
 	// loads has the load of each assigned store, and failing those that the worker cannot serve.
-	loads   map[uint64]float64
+	loads   map[uint64]load
 	failing map[uint64]bool
+	// throughput and isBacklogged are from its last report.
+	throughput   float64
+	isBacklogged bool
 	// cutOffTime is zero unless the worker has been cut off since then. It is given no
 	// store before exclusionEnd, if another worker can serve.
 	cutOffTime, exclusionEnd time.Time
@@ -83,7 +87,7 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 	p := t.getPool(request.Observer)
 	p.removeExpired(p.active, now)
 	p.removeExpired(p.warm, now)
-	caller := p.recordReport(request)
+	caller := p.recordReport(request, now)
 	if request.IsLeaving {
 		p.removeWorker(caller)
 		return nil, 0
@@ -93,7 +97,7 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 		maps.Copy(p.orphanLoads, caller.loads)
 		clear(caller.loads)
 	} else {
-		p.rebalance(caller, stores)
+		p.rebalance(caller, stores, now)
 	}
 	if len(caller.loads) > 0 {
 		p.active[caller.id] = caller
@@ -125,7 +129,7 @@ func (t *Table) ListWorkers(now time.Time) (statuses []*pb.WorkerStatus) {
 		p.removeExpired(p.workers, now)
 		for _, w := range p.workers {
 			status := w.status.CloneVT()
-			status.StoreCount, status.Load = uint32(len(w.loads)), w.sumLoads()
+			status.StoreCount, status.Load = uint32(len(w.loads)), w.sumLoads().sustained
 			statuses = append(statuses, status)
 		}
 	}
@@ -140,7 +144,7 @@ func (t *Table) getPool(observer string) *pool {
 		t.pools = map[string]*pool{}
 	}
 	if t.pools[observer] == nil {
-		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]float64{}, expiredCutOff: map[uint64]*worker{}}
+		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]load{}, expiredCutOff: map[uint64]*worker{}}
 	}
 	return t.pools[observer]
 }
@@ -169,10 +173,10 @@ func (p *pool) deactivateWorker(w *worker) {
 }
 
 // recordReport returns the calling worker, which is in p.workers but not always in p.active.
-func (p *pool) recordReport(request *pb.AssignmentRequest) *worker {
+func (p *pool) recordReport(request *pb.AssignmentRequest, now time.Time) *worker {
 	w := p.workers[request.WorkerId]
 	if w == nil {
-		w = &worker{id: request.WorkerId, loads: map[uint64]float64{}, failing: map[uint64]bool{}}
+		w = &worker{id: request.WorkerId, loads: map[uint64]load{}, failing: map[uint64]bool{}}
 		p.workers[w.id] = w
 		p.restoreExclusion(w)
 		// A worker keeps its stores through a change of the coordinators' leader.
@@ -180,14 +184,19 @@ func (p *pool) recordReport(request *pb.AssignmentRequest) *worker {
 			for _, other := range p.active {
 				p.takeStore(w, other, store.NodeId)
 			}
-			w.loads[store.NodeId] = store.Load
+			w.loads[store.NodeId] = load{sustained: store.Load}
 		}
 	}
 	w.status = &pb.WorkerStatus{Name: request.WorkerName, Observer: request.Observer, Usage: request.Usage, RepeatedRowCount: request.RepeatedRowCount}
+	w.throughput, w.isBacklogged = request.Throughput, request.IsBacklogged && len(w.loads) > 0
+	if w.isBacklogged {
+		p.backoff.backlogTime = now
+	}
 	clear(w.failing)
 	for _, store := range request.Stores {
 		if previous, isAssigned := w.loads[store.NodeId]; isAssigned {
-			w.loads[store.NodeId] = smoothLoad(previous, store.Load)
+			// Each worker of a store reports all of its backlog.
+			w.loads[store.NodeId] = load{smoothLoad(previous.sustained, store.Load), store.Backlog / float64(p.countWorkers(store.NodeId))}
 			if store.IsFailing {
 				w.failing[store.NodeId] = true
 			}

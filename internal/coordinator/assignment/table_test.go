@@ -23,6 +23,7 @@ type simulatedWorker struct {
 	// failingNodeID is a store that the worker cannot reach, or zero.
 	failingNodeID        uint64
 	unreachableAddresses []string
+	isBacklogged         bool
 }
 
 // simulation runs workers that call the table when it tells them to.
@@ -35,6 +36,8 @@ type simulation struct {
 	// loads has the true load of each store, which its workers share equally.
 	loads     map[uint64]float64
 	callCount int
+	// queues, unless nil, replaces the reported loads by those of workers with a limited throughput.
+	queues *queueModel
 	// activatedIDs has the workers that have ever had a store.
 	activatedIDs map[uint64]bool
 }
@@ -76,9 +79,12 @@ func (s *simulation) listActiveWorkers() []uint64 {
 
 func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint64]int) {
 	worker := s.workers[id]
-	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses}
+	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses, IsBacklogged: worker.isBacklogged}
 	for _, nodeID := range worker.nodeIDs {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: nodeID, Load: s.loads[nodeID] / float64(workerCounts[nodeID]), IsFailing: nodeID == worker.failingNodeID})
+	}
+	if s.queues != nil {
+		s.queues.completeReport(request)
 	}
 	var delay time.Duration
 	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, IsLive: func(uint64) bool { return true }, IsLeader: func(nodeID uint64) bool { return nodeID > 1 }}, s.now)
@@ -99,6 +105,9 @@ func (s *simulation) runFor(duration time.Duration) (minServedCount int) {
 			}
 		}
 		workerCounts = s.countWorkersByStore()
+		if s.queues != nil {
+			s.advanceQueues(ids)
+		}
 		minServedCount = min(minServedCount, len(workerCounts))
 	}
 	return minServedCount

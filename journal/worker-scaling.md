@@ -1,0 +1,58 @@
+# Scaling the workers on demand
+
+## The problem
+
+On 30 stores at 50,000 changes a second, a step from idle took p99 freshness from 1.1 s to between 5 and 24 s. During a zone's outage, the active workers fell from 12 to 5 while the index was 40 s behind. There were three causes:
+
+- A worker's load was the rate of its claimed rows. If its transactions were slow it claimed few, and so looked idle.
+- A worker with four cores ran four transactions, which mostly wait for the stores.
+- A backlog did not enlarge batches: on up to eight stores they had 833 pages of a possible 1,536.
+
+The first was deliberate. On 400 stores, an earlier rule that counted full slots had [activated 306 workers](fan-out.md#what-only-real-machines-showed), whose connections stopped the cluster. So a backlog must count, but needs a bound.
+
+## Reproduction
+
+`observer/scaling_test.go` runs a store, a coordinator and 16 workers in virtual time, with batches of 16 rows, so that a load of 1 is 213 rows a second. `assignment/backlog_test.go` runs the assignment table against a fluid model of 30 stores and 100 workers, with a limit on each worker and on the cluster. `bench step` runs real processes. Its `--link-delay` is a proxy in front of each store, which needs neither privileges nor the kernel's netem.
+
+## Options for the worker
+
+Virtual time, `GOMAXPROCS=4`. The first three columns add 100 ms to each round trip of a worker. A slow worker needs 20 ms a row. Figures are the longest lag or the drain time in seconds, over one run for the first row, ten for the last, and three for the others.
+
+| | Step to 800/s | Step to 100/s, memory for one slot | Drain of 8,000 rows | Step to 200/s, slow workers |
+|---|---|---|---|---|
+| Before | 32.8 | 12.6 | 50.2 | 1.5 |
+| Backlog, occupancy and a window of slots | 0.8 to 1.0 | 1.0 | 2.7 to 2.8 | 1.3 to 1.7 |
+| That without the backlog | 1.4 to 1.5 | 12.6 | 4.6 to 5.0 | 1.4 to 1.5 |
+| That without occupancy | 0.8 to 1.0 | 1.2 to 1.3 | 2.6 to 2.7 | 1.5 to 1.8 |
+| That with four slots instead of the window | 0.9 to 1.0 | 0.9 to 1.0 | 3.9 to 4.2 | 1.5 |
+| That with all 15 slots instead of the window | 0.5 | 1.1 | 1.4 to 1.6 | 3.9 to 4.1 |
+| **That with a burst limit beside the window** | 0.5 to 0.7 | 0.9 to 1.1 | 1.7 to 1.9 | 1.3 to 1.6 |
+
+- **Slots bounded by memory alone** were the first attempt, and made slow workers worse than before: the first one claimed 5 s of work, which no other could then take.
+- **A window** of the full batches that commit in 1.5 s bounds that queue, in a worker or in saturated stores. But it starts small, and so doubled the peak of a step.
+- **The burst limit** opens up to 15 slots at once if the last commit was fast, and `Observe` would finish that many full batches within the same 1.5 s.
+- **Occupancy** counts rows, not slots, since at any light load a small batch keeps a single slot busy. It stops at 0.9, so that one slow commit during an election activates nobody.
+
+A steady 80 rows a second take one worker and 61 batches in 60 rounds, before and after. The gain of larger batches was not measured alone.
+
+## Options for the coordinator
+
+In the fluid model, each with one rule removed. A backlog is in seconds of one worker at load 1.
+
+| Rule | Case | Without it | With it |
+|---|---|---|---|
+| Waiting rows count | A step to load 5, on workers that process 0.5 | A backlog of 71 within 15 s | At most 5.2 |
+| | The drain after an outage of 35 s | Misses its deadline by a backlog of 190 | At the limit of the cluster after 1 s |
+| Throughput bounds the activations | Load 10 on stores that process 3 | All 100 workers | At most 15 |
+| No merge while any worker is backlogged | All slots stall for 40 s | 8 workers become 1 | 8 stay |
+| The delay of merges backs off | Load 0.5 on workers that process 0.3, from 50 to 100 s | 5 merges and activations | None |
+
+The bound has no state: 4 workers, plus 3 for each load of 1 that is processed. While workers are the limit, each further one raises the throughput and so the bound. Once the stores are, neither grows. A search that doubles the workers whenever throughput has risen was not built: a cluster that recovers by itself would pass that test many times.
+
+The backlog is not smoothed like the load, which halves in 9 s and would go on activating workers after the drain.
+
+## Limits
+
+- Workers that process under a third of load 1, for a cause outside `Observe`, reach only 4 / (1 − 3 × that load) in number.
+- The coordinator learns that workers are slower than they report only by a merge that fails. It tries after 5, 20 and 80 s, and then every 320 s. With the slow workers above, each attempt cost up to 1.4 s of lag, and the number then stayed at 5; before, it changed 15 times in 30 s. An overload so slight that it takes over 10 s to activate a worker does not back off.
+- The bound allows about 34 workers for stores that are saturated at 100,000 changes a second on up to 64 stores, and 47 on more. Nothing here has run on separate machines.

@@ -1,0 +1,71 @@
+package observer
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/workerclient"
+)
+
+const (
+	// Another worker is activated above batchesPerWorker batches in a round. With two, a
+	// worker's batches are at least half full.
+	batchesPerWorker = 2
+	// failureMemory is how long a store counts as failing. It exceeds the delay with
+	// which a store offers failed rows again.
+	failureMemory = 3 * time.Second
+	// drainTime is the time within which waiting rows are to be processed.
+	drainTime = time.Second
+	// maxOccupancyLoad is the load of a worker whose slots all hold full batches. It prevents a
+	// merge, but activates another worker only if rows wait too.
+	maxOccupancyLoad = 0.9
+	// A worker whose slots are all busy reports saturatedLoad, if the cause is its observer's
+	// own code. Unlike a backlog, that activates workers whatever their throughput.
+	// stallTimeout is for calls of Observe that do not return at all.
+	stallTimeout  = 10 * time.Second
+	saturatedLoad = 2
+)
+
+func (g *gatherer) setSlotWaitStart(startTime time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.slotWaitStart = startTime
+}
+
+// recordBatch is called as a batch releases the slot that it acquired at startTime.
+func (g *gatherer) recordBatch(startTime time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	duration := time.Since(startTime)
+	g.batchDuration = (3*cmp.Or(g.batchDuration, duration) + duration) / 4
+}
+
+// measureDemand returns the fields of the same names of workerclient.WorkerReport. One worker's share
+// is batchesPerWorker batches of the target size in each round, or what its slots complete if that is less.
+func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad, throughput float64, isBacklogged bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	periodSeconds, slotLimit := g.client.GetSchedule().GetPeriod().Seconds(), g.slots.getLimit()
+	fullRate := float64(batchesPerWorker*g.getTargetBatchRows()) / periodSeconds
+	maxRate := min(fullRate, float64(slotLimit*g.maxBatchRows)/g.batchDuration.Seconds())
+	totalRate, remainingCount := g.sumSources(now)
+	slotWait := now.Sub(cmp.Or(g.slotWaitStart, now))
+	isStalled := slotWait > stallTimeout && int(g.observingCount.Load()) >= slotLimit
+	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || isStalled || slotWait > 0 && remainingCount > 0 && g.isObserverBound.Load()
+	var totalWaitingCount float64
+	for _, s := range g.sources {
+		rate := s.getRate(now)
+		load := max(rate/fullRate, rate/max(maxRate, totalRate/maxOccupancyLoad))
+		if isSaturated {
+			load = max(load, saturatedLoad/float64(len(g.sources)))
+		}
+		// The rows of the next round are no backlog.
+		waitingCount := max(float64(s.remainingCount)-rate*periodSeconds, 0)
+		totalWaitingCount += waitingCount
+		stores = append(stores, workerclient.StoreLoad{
+			StoreID: s.storeID, Load: load, Backlog: waitingCount / drainTime.Seconds() / maxRate,
+			IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory,
+		})
+	}
+	return stores, totalRate / fullRate, totalWaitingCount >= float64(g.getTargetBatchRows()) || slotWait > drainTime
+}
