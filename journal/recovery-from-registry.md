@@ -39,5 +39,5 @@ The plan of `recover-shards` took an old shard for current if the shard map had 
 ## Cost
 
 - A store learns of lost writes only if it is a registered holder. Of three stores on old copies, one may have no `LOST_WRITES`. It waits, and follows once the others accept the loss.
-- The first start after the upgrade waits for stores that are down.
+- The first start after the upgrade waits for stores that are down. With real processes and directories of e3957db, two of three stores waited and named the third. After one start of all three, two served without the other.
 - The registry is trusted. If it is silently rolled back, a holder of the commit is rolled back too, and the other holder is down, that commit is lost unless a store's heartbeat exposes the coordinators. Four or six coordinators exclude the first condition for one member.

@@ -20,4 +20,6 @@ Three coordinators, three stores and nine shards with one writer each, in virtua
 
 So the failed transfers predate the registration of every commit. The slower commits are its price: two fsyncs in a row.
 
+A transfer at such fsyncs can still exceed a client's 5 s timeout. Before these changes, `TestShortFaultRun` also missed a progress timeout twice on that machine. The slower commits are the likely cause, which was not shown.
+
 **Tests:** `TestLeaderWithSlowSyncsAppendsNothingUntilItsTargetHasWon`, `TestDeposedLeaderWithSlowSyncsDoesNotCompeteWithItsTarget`, `TestRegistrarMergesRequestsAndOverlapsSlowCall`.
