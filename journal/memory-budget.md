@@ -33,3 +33,27 @@ The cause showed in an idle store, at 8% in two runs and 58% in a third: 256 MiB
 ## Workers
 
 With two batches of the largest pages a worker reached 96 to 112% in five runs, since a committed transaction keeps its buffer until its rows are unlocked. With one batch it reached 82 to 101% in nine. Those buffers have no bound of their own, only the 4 s timeout of the unlocking.
+
+## A saturated store with 512 MiB
+
+**Problem.** Its resident memory reached 692 MiB. The first guess, that the collector's ballast becomes resident, was wrong. At the peaks, heap profiles had 490 to 530 MB in use without the ballast, against the collector's soft limit of 403 MiB:
+
+| Use | MB | Its share |
+|---|---|---|
+| Writes: the request, two selections of its rows, the command, its copy with a checksum, Raft's copy and the log's buffer | About 190 | 32 MiB, which counts one copy |
+| Memtables and cached indexes | About 150 | 256 MiB |
+| Commit caches and lock tables of the leaders | About 70 | None |
+| Notifications and their checkpoints | About 35 | 64 MiB |
+
+**Runs.** One store, `bench burst --rate 20000` for 35 or 50 s without its checks, on a shared machine. Each figure is one run, and each row adds to the one above.
+
+| Change | Peak RSS, MiB | Store CPU, µs a change | KB written a change |
+|---|---|---|---|
+| None | 599, 641 | 537, 527 | 14.5, 15.1 |
+| 8 MiB of writes in progress instead of 32 | 515 | 409 | Ended before its collections |
+| `Batch.Select` allocates its result once | 544 | 471 | 14.1 |
+| The engine gets 160 MiB instead of 256 | **458, 483** | 427, 414 | 15.7, 15.9 |
+
+Appends to batches were 14% of all allocated bytes, but the gain of `Select` is within the noise. The smaller memtables cost 5 to 9% more disk writes, and only budgets under 704 MiB have them. The limits at 4 GiB are unchanged, and those between were not measured.
+
+**What remains.** Commit caches and lock tables have no share, so a small store that leads many busy shards can still exceed its budget. A smaller cache would send more conflict checks to the disk.

@@ -17,6 +17,14 @@ import (
 // memory budget. The last one may exceed it, so that any size is admitted.
 const maxWriteBytes = 256 << 20
 
+// getWriteLimit reduces maxWriteBytes with the square of a smaller budget, down to 8 MiB. A write is in
+// memory about six times, from its request to its log record, and what has no share takes a
+// quarter of the least budget. journal/memory-budget.md has the profile.
+func (c *Controller) getWriteLimit() int64 {
+	const minWriteBytes = 8 << 20
+	return max(c.MemoryBudget.Scale(c.MemoryBudget.Scale(maxWriteBytes)), minWriteBytes)
+}
+
 // Class orders writes by how long they are admitted while the disks fill.
 type Class int
 
@@ -100,7 +108,7 @@ type Reservation struct {
 // RetryDelay, once others have released their reservations, and any other failure for the client.
 func (c *Controller) Admit(request Request) (Reservation, error) {
 	reservation, err := Reservation{controller: c, memoryBytes: request.ByteCount}, error(pb.ErrPending)
-	if c.writeBytes.Add(request.ByteCount)-request.ByteCount < c.MemoryBudget.Scale(maxWriteBytes) {
+	if c.writeBytes.Add(request.ByteCount)-request.ByteCount < c.getWriteLimit() {
 		err = c.checkLimits(&request)
 	}
 	if err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -108,6 +109,20 @@ func TestWriteMemoryIsReservedUntilRelease(t *testing.T) {
 	reservation.Release()
 	require.Equal(t, "admitted", c.describeAdmission(Request{Class: Normal, ByteCount: 1}))
 	require.Zero(t, c.GetWriteBytes())
+}
+
+func TestSmallBudgetAdmitsLessThanItsProportionOfWrites(t *testing.T) {
+	t.Parallel()
+	for budget, expectedBytes := range map[memory.Budget]int64{512 << 20: 8 << 20, 2 << 30: 64 << 20, 4 << 30: 256 << 20, 64 << 30: 256 << 20} {
+		c := newTestController(ampleMebibyteCount)
+		c.MemoryBudget = budget
+		var err error
+		for err == nil {
+			_, err = c.Admit(Request{Class: Normal, ByteCount: 1 << 20})
+		}
+		require.ErrorIs(t, err, pb.ErrPending)
+		require.Equal(t, expectedBytes, c.GetWriteBytes(), "budget %s", budget)
+	}
 }
 
 // Failure: small writes, and those of the other leaders, take the space before a heartbeat reports it.

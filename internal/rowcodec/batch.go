@@ -180,15 +180,26 @@ func (c *batchCursor) advance() bool {
 	return true
 }
 
-// Select returns a batch of the rows for which isSelected, which is called in row
-// order, returns true.
-func (b Batch) Select(isSelected func(row []byte) bool) (selected Batch) {
+// Select returns a batch of the rows for which isSelected, which is called once for each row in
+// order, returns true. It measures them first, since a growing slice allocates five times its size.
+func (b Batch) Select(isSelected func(row []byte) bool) Batch {
+	// The three lengths of a row rarely take more.
+	const usualFramingBytes = 6
 	var previousRow []byte
+	selections, byteCount := make([]bool, 0, 64), 0
 	for row, mutations := range b.All() {
-		if isSelected(row) {
+		if selections = append(selections, isSelected(row)); selections[len(selections)-1] {
+			byteCount += usualFramingBytes + len(row) - crbytes.CommonPrefix(previousRow, row) + len(mutations)
+			previousRow = append(previousRow[:0], row...)
+		}
+	}
+	selected, previousRow := slices.Grow(Batch(nil), byteCount), previousRow[:0]
+	for row, mutations := range b.All() {
+		if selections[0] {
 			selected = selected.Append(previousRow, row, mutations)
 			previousRow = append(previousRow[:0], row...)
 		}
+		selections = selections[1:]
 	}
 	return selected
 }

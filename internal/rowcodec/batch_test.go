@@ -100,3 +100,12 @@ func FuzzValidatedBatch(f *testing.F) {
 		require.True(t, bytes.Equal(below, withoutRest))
 	})
 }
+
+func TestSelectAllocatesItsResultOnce(t *testing.T) {
+	var batch rowcodec.Batch
+	for row := range byte(60) {
+		batch = batch.Append(nil, []byte{row}, rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Value: make([]byte, 4096)}))
+	}
+	// The other allocations hold row keys.
+	require.LessOrEqual(t, testing.AllocsPerRun(100, func() { batch.Select(func([]byte) bool { return true }) }), 6.0)
+}

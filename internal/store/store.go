@@ -40,8 +40,8 @@ type Config struct {
 	// FailureDomain groups the stores that can fail together. By default each
 	// store is its own.
 	FailureDomain string
-	// MemoryBytes is for the engine's memtables, indexes and filters. The default is half
-	// of Node.MemoryBudget.
+	// MemoryBytes is for the engine's memtables, indexes and filters. The default is at most
+	// half of Node.MemoryBudget.
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a partition of a shard splits. The default
 	// is 2 GiB, or less on a small disk.
@@ -91,7 +91,7 @@ type store struct {
 
 // Run runs a store until ctx ends, when it returns nil, or until it fails.
 func Run(ctx context.Context, config Config) error {
-	config.MemoryBytes = cmp.Or(config.MemoryBytes, config.Node.MemoryBudget.GetBytes()/2)
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, storage.GetDefaultMemoryBytes(config.Node.MemoryBudget))
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
 	config.Node.DefersRaftLog, config.Node.HeadroomBytes = true, diskspace.StoreHeadroomBytes
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {

@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/lsm/transfer"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -33,6 +34,16 @@ const (
 	catalogDirectoryName = "catalog"
 	runDirectoryName     = "runs"
 )
+
+// minOtherMemoryBytes is what a saturated store needs beside its engine: for the binary, the slack of
+// Go's collector, writes in progress, locks and commit caches.
+const minOtherMemoryBytes = 352 << 20
+
+// GetDefaultMemoryBytes returns the engine's share of a store's budget.
+func GetDefaultMemoryBytes(budget memory.Budget) int64 {
+	budgetBytes := max(budget.GetBytes(), memory.MinStoreBudget.GetBytes())
+	return min(budgetBytes/2, budgetBytes-minOtherMemoryBytes)
+}
 
 // Config has the dependencies of an Engine.
 type Config struct {
