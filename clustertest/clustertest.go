@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/coordinator"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/store"
 	"github.com/cutwater/cutwater/internal/tunnel"
@@ -42,6 +43,8 @@ type Options struct {
 	SplitLoad                               float64
 	MaxBacklog                              int
 	Clock                                   func() time.Time
+	// StoreBudgetBytes is the --memory of the stores, from which their limits derive.
+	StoreBudgetBytes int64
 
 	// Network, if not nil, replaces the loopback sockets. Each node is the host of its
 	// name, and clients are the host "client". A network serves one cluster.
@@ -203,6 +206,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 }
 
 func (c *Cluster) runStore(ctx context.Context, config node.Config) error {
+	config.MemoryBudget = memory.Budget(c.options.StoreBudgetBytes)
 	return store.Run(ctx, store.Config{
 		Node: config, Coordinators: c.Coordinators(), MemoryBytes: cmp.Or(c.options.MemoryBytes, 64<<20),
 		SplitBytes: c.options.SplitBytes, MaxBacklog: c.options.MaxBacklog,

@@ -106,7 +106,7 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 				rows.Limit = max(rows.Limit/2, 1)
 				return err
 			})
-			if isSinglePage || !errors.Is(err, client.ErrTooLargeForDisk) {
+			if isTooLarge := errors.Is(err, client.ErrTooLarge) || errors.Is(err, client.ErrTooLargeForDisk); isSinglePage || !isTooLarge {
 				return err
 			}
 		}

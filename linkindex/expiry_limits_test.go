@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -34,5 +35,26 @@ func TestExpiryShortensStepThatIsTooLargeForTheDisk(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, result.ExpiredURLs, pageCount/2)
 		require.Equal(t, result.ExpiredURLs[pageCount/2-1], result.LastURL)
+	})
+}
+
+func TestExpiryShortensStepThatExceedsNotificationMemory(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const pageCount = 1400
+		f := openFixture(t, clustertest.Start(t, clustertest.Options{Network: &memnet.Network{}, StoreBudgetBytes: 64 << 20}))
+		f.startWorker()
+		var changes []*crawl.Change
+		for index := range pageCount {
+			changes = append(changes, parseChange(t, formatSiteURL(fmt.Sprint(index, strings.Repeat("a", 4000))), 1, `"links":[]`))
+		}
+		for batch := range slices.Chunk(changes, 250) {
+			f.indexChanges(batch...)
+		}
+
+		result, err := f.index.ExpirePages(t.Context(), Expiry{NotSeenSince: time.Unix(5, 0), PageLimit: pageCount, RunID: "run"})
+		require.NoError(t, err)
+		require.Less(t, result.ScannedCount, pageCount)
+		require.Len(t, result.ExpiredURLs, result.ScannedCount)
+		require.Equal(t, result.ExpiredURLs[result.ScannedCount-1], result.LastURL)
 	})
 }
