@@ -160,6 +160,29 @@ func TestBlockDigestDetectsFlippedBitInPlainInput(t *testing.T) {
 	require.Equal(t, []string{"invalid_warc", "live"}, listResponseOutcomes(readFromFileAndPipe(t, []byte(damaged+formatIdentifiedRecord(1)))))
 }
 
+func TestPayloadDigestDetectsFlippedBitInPlainInput(t *testing.T) {
+	digestField := formatPayloadDigest(pagePayload)
+	for name, intact := range map[string]string{
+		"response": formatResponse(0, digestField, pageBlock, 0),
+		"resource": formatResponse(0, digestField+"WARC-Type: resource\r\nContent-Type: text/html\r\n", pagePayload, 0),
+	} {
+		file := []byte(strings.Replace(intact, "/target", "/targeu", 1) + intact)
+		require.Equal(t, []string{"invalid_warc", "live"}, listResponseOutcomes(readFromFileAndPipe(t, file)), name)
+		require.Equal(t, []string{"live", "live"}, listResponseOutcomes(readWithOverrides(t, file, Overrides{IgnoresDigests: true})), name)
+		require.Equal(t, []string{"live", "live"}, listResponseOutcomes(readAll(t, compressGzip(t, file))), name)
+	}
+}
+
+func TestPayloadDigestOfDecodedOrTruncatedBodyRejectsNoPage(t *testing.T) {
+	digestField := formatPayloadDigest("the downloaded bytes")
+	for name, record := range map[string]string{
+		"decoded":   formatResponse(0, digestField, pageHeader+"X-Crawler-Content-Encoding: gzip\r\n\r\n"+pagePayload, 0),
+		"truncated": formatResponse(0, digestField+"WARC-Truncated: length\r\n", pageBlock, 0),
+	} {
+		require.Equal(t, []string{"/0"}, listPaths(readAll(t, []byte(record))), name)
+	}
+}
+
 func TestIncompleteLookaheadForgesNoPage(t *testing.T) {
 	const head = "start"
 	formatForgery := func(rest string) string {

@@ -56,6 +56,22 @@ func TestFlippedBitInPlainInputHasBytesOfIntactFile(t *testing.T) {
 	}
 }
 
+func TestFlippedBitInHTTPHeaderHasBytesOfEditedRecord(t *testing.T) {
+	digestFields := formatBlockDigest(pageBlock) + formatPayloadDigest(pagePayload)
+	damaged := []byte(formatResponse(0, digestFields, pageBlock, 0))
+	damaged[bytes.Index(damaged, []byte("text/html"))+len("text/htm")] ^= 1
+	require.Equal(t, formatResponse(0, digestFields, strings.Replace(pageBlock, "text/html", "text/htmm", 1), 0), string(damaged))
+	require.Equal(t, []string{"deleted"}, listResponseOutcomes(readAll(t, damaged)))
+}
+
+func TestZeroedLastRecordHasBytesOfPaddedFile(t *testing.T) {
+	first, last := formatDigestedRecord(0), formatDigestedRecord(1)
+	damaged := []byte(first + last)
+	clear(damaged[len(first):])
+	require.Equal(t, first+strings.Repeat("\x00", len(last)), string(damaged))
+	require.Equal(t, []string{"live"}, listResponseOutcomes(readAll(t, damaged)))
+}
+
 func TestInputWithoutPOSTRecordHasBytesOfCrawlOfGETs(t *testing.T) {
 	formatCrawl := func(description string, lostIndex int) string {
 		return strings.Join(slices.Delete(formatFetches(strings.Fields(description)), lostIndex, lostIndex+1), "")

@@ -30,7 +30,7 @@ func TestShortBodyOfOriginalCostsNoOtherRevisit(t *testing.T) {
 	revisit := formatRevisit(digestField, htmlHeader)
 	for missingBytes := 150; missingBytes < 550; missingBytes++ {
 		shortBlock := fmt.Sprintf("HTTP/1.1 200 OK\r\nContent-Type: text/html\r\nContent-Length: %d\r\n\r\nx", 1+missingBytes)
-		outcomes, err := readOutcomes(t, compressMembers(t, formatOriginal("WARC-Record-ID: "+shortID+"WARC-Payload-Digest: sha1:X\r\n", shortBlock),
+		outcomes, err := readFileOutcomes(t, compressMembers(t, formatOriginal("WARC-Record-ID: "+shortID+"WARC-Payload-Digest: sha1:X\r\n", shortBlock),
 			formatOriginal("", htmlHeader+pageBody), formatRevisit("WARC-Refers-To: "+shortID, htmlHeader), revisit, revisit))
 		require.NoError(t, err, "missingBytes %d", missingBytes)
 		require.Equal(t, []string{"incomplete_fetch", resolvedPage, resolvedPage}, []string{outcomes[3], outcomes[4], outcomes[5]}, "missingBytes %d", missingBytes)
@@ -39,7 +39,7 @@ func TestShortBodyOfOriginalCostsNoOtherRevisit(t *testing.T) {
 
 func TestWrongBlockDigestCostsNoLaterOriginalOfStream(t *testing.T) {
 	wrongDigests := fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256(nil)) + otherDigestField
-	outcomes, err := readOutcomes(t, compressMembers(t, formatRevisit(digestField, htmlHeader),
+	outcomes, err := readFileOutcomes(t, compressMembers(t, formatRevisit(digestField, htmlHeader),
 		formatOriginal(wrongDigests, htmlHeader+"other"), formatOriginal("", htmlHeader+pageBody)))
 	require.NoError(t, err)
 	require.Equal(t, resolvedPage, outcomes[1])
@@ -47,7 +47,7 @@ func TestWrongBlockDigestCostsNoLaterOriginalOfStream(t *testing.T) {
 
 func TestRevisitWhoseHTTPHeaderResemblesRecordHeaderIsResolved(t *testing.T) {
 	header := strings.Replace(htmlHeader, "\r\n", "\r\nServer: WARC/1.1\r\n"+sameURLField+"Content-Length: 99\r\n", 1)
-	outcomes, err := readOutcomes(t, compressMembers(t, formatRevisit(digestField, header), formatOriginal("", htmlHeader+pageBody)))
+	outcomes, err := readFileOutcomes(t, compressMembers(t, formatRevisit(digestField, header), formatOriginal("", htmlHeader+pageBody)))
 	require.NoError(t, err)
 	require.Equal(t, resolvedPage, outcomes[1])
 }

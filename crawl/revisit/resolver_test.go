@@ -52,11 +52,17 @@ func formatWAT(recordType, path, day, metadata string) string {
 		`"Payload-Metadata":{"HTTP-Response-Metadata":{%s}}}}`, recordType, path, day, metadata))
 }
 
-// readOutcomes returns a description of each record of text, by its position.
+// readOutcomes compresses text, since a checksum lets records with different payloads share digestField.
 func readOutcomes(t *testing.T, text string) (map[int64]string, error) {
 	t.Helper()
+	return readFileOutcomes(t, compressMembers(t, text))
+}
+
+// readFileOutcomes returns a description of each record of content, by its position.
+func readFileOutcomes(t *testing.T, content string) (map[int64]string, error) {
+	t.Helper()
 	outcomes := map[int64]string{}
-	return outcomes, ReadStream(t.Context(), strings.NewReader(text), nil, input.Overrides{}, func(record input.Record) error {
+	return outcomes, ReadStream(t.Context(), strings.NewReader(content), nil, input.Overrides{}, func(record input.Record) error {
 		outcome := record.SkipReason
 		if change := record.Change; change != nil {
 			outcome = []string{"", "deleted ", "redirect ", "live "}[change.Kind] + change.URL + change.FetchedAt.Format(" 01-02 ") + change.RedirectTo
@@ -74,10 +80,6 @@ func readOutcomes(t *testing.T, text string) (map[int64]string, error) {
 }
 
 func TestRevisitsResolveInEitherOrder(t *testing.T) {
-	var compressed bytes.Buffer
-	writer := gzip.NewWriter(&compressed)
-	_, err := writer.Write([]byte(pageBody))
-	require.NoError(t, errors.Join(err, writer.Close()))
 	addField := func(field string) string { return strings.Replace(htmlHeader, "\r\n", "\r\n"+field+"\r\n", 1) }
 	page := formatOriginal("WARC-Record-ID: <urn:page>\r\n", addField(`ETag: "1"`)+pageBody)
 	redirect := formatOriginal(otherDigestField, "HTTP/1.1 302 Found\r\nLocation: /login\r\n\r\n")
@@ -96,7 +98,7 @@ func TestRevisitsResolveInEitherOrder(t *testing.T) {
 		"no HTTP header, of a 404":   {formatRevisit(digestField, ""), []string{formatOriginal("", "HTTP/1.1 404\r\nContent-Type: text/plain\r\n\r\nno")}, "deleted /new/ 01-03 "},
 		"304 with an entity tag":     {formatRevisit(notModifiedField+sameURLField+otherDigestField+"WARC-Etag: \"1\"\r\n", notModified), []string{page, redirect}, "live /old/ 01-03 /old/link"},
 		"own robots header":          {formatRevisit(digestField, addField("X-Robots-Tag: nofollow")), []string{page}, resolvedPage + " nofollow"},
-		"compressed original":        {byDigest, []string{formatOriginal("", addField("Content-Encoding: gzip")+compressed.String())}, resolvedPage},
+		"compressed original":        {byDigest, []string{formatOriginal("", addField("Content-Encoding: gzip")+compressMembers(t, pageBody))}, resolvedPage},
 		"original with status 404":   {byDigest, []string{formatOriginal("", "HTTP/1.1 404\r\n\r\n"+pageBody)}, resolvedPage},
 		"resource original":          {byDigest, []string{formatOriginal("WARC-Type: resource\r\nContent-Type: text/html\r\n", pageBody)}, resolvedPage},
 		"truncated original":         {byDigest, []string{formatOriginal("WARC-Truncated: length\r\n", htmlHeader+pageBody)}, resolvedPage + " truncated"},

@@ -160,5 +160,18 @@ func (r *Record) hasDigestMismatch() bool {
 // IsCorrupt reports whether the record has a digest mismatch, and no checksum shows that it was
 // written that way.
 func (r *Record) IsCorrupt() bool {
-	return r.lacksChecksum && r.blockLength <= maxBlockBytes && r.hasDigestMismatch()
+	return r.lacksChecksum && r.blockLength <= maxBlockBytes && (r.hasDigestMismatch() || r.hasPayloadMismatch())
+}
+
+// hasPayloadMismatch reports whether the record matches no digest, although its payload digest must
+// be that of the stored bytes. A writer may digest a body before it truncates or decompresses it.
+func (r *Record) hasPayloadMismatch() bool {
+	if r.compareDigests() == digestMatches || r.newVerifier(payloadDigestField) == nil || r.hasPartialPayload() {
+		return false
+	}
+	if r.getType() != typeResponse {
+		return r.getType() == typeResource
+	}
+	response, err := parseResponse(r.block)
+	return err == nil && !response.wasCompressed()
 }
