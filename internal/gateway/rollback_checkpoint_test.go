@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestQueryWithTokenNeedsNoCoordinator(t *testing.T) {
@@ -145,6 +146,20 @@ func TestCheckpointAboveUndecidedTransactionDoesNotSurviveRollback(t *testing.T)
 		rollBack()
 		f.requireRejected("GET /v1/scan?table=%s&snapshot=%s", lockedKey.Table, checkpoint)
 		f.requireAccepted("GET /v1/scan?table=%s&snapshot=%s", lockedKey.Table, keptCheckpoint)
+	})
+}
+
+func TestFeedKeepsPositionAcrossPowerFailureDespiteUnrelatedLock(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		ctx, stopWriter := context.WithCancel(t.Context())
+		holdUndecidedLock(ctx, t, f.cluster, lockedKey)
+		checkpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now"), "checkpoint")
+		rebootAllNodes := f.copyRunningCluster()
+		stopWriter()
+		rebootAllNodes()
+		response := f.serveRequest("GET /v1/changes?until=now&since="+checkpoint.String(), nil, nil)
+		knownbug.ExpectFailure(t, "delayed-checkpoint-lost-at-power-failure", func(t require.TestingT) { require.NotContains(t, response, `"error"`) })
 	})
 }
 

@@ -26,6 +26,9 @@ func (l *Leader) ServeWrite(c Call) {
 	} else if err == nil {
 		c.AdmittedRestore, err = l.AdmitCall(c)
 	}
+	if err == nil {
+		operation, err = l.restrictToTimeline(c, operation)
+	}
 	if err != nil {
 		c.Stream.Respond(c, nil, err)
 		return
@@ -56,6 +59,32 @@ func (l *Leader) newOperation(c *Call) (concurrency.Operation, error) {
 	default:
 		return concurrency.NewResolve(c.Start, c.End, c.GetResolve()), nil
 	}
+}
+
+// restrictToTimeline keeps a client from committing a transaction of an earlier timeline: a rollback
+// may have lost locks, or a decision, that it saw acknowledged.
+func (l *Leader) restrictToTimeline(c Call, operation concurrency.Operation) (concurrency.Operation, error) {
+	decide, resolve := c.GetDecide(), c.GetResolve()
+	if decide.GetAction() != pb.DecideRequest_COMMIT && resolve.GetCommitTimestamp() == 0 {
+		return operation, nil
+	}
+	// A restarted store learns the timeline with its first timestamp.
+	if l.set.Router.GetTimeline().ID == (routing.TimelineID{}) {
+		if err := l.waitForSignal(c, l.hasStable); err != nil {
+			return nil, err
+		}
+	}
+	startTimestamp := max(decide.GetStartTimestamp(), resolve.GetStartTimestamp())
+	if startTimestamp > l.set.Router.GetTimeline().StartTimestamp {
+		return operation, nil
+	}
+	if decide == nil {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "transaction %d began in an earlier timeline, so only its primary row resolves its locks", startTimestamp)
+	}
+	// The response to a rollback still reports an earlier commit.
+	rollback := decide.CloneVT()
+	rollback.Action = pb.DecideRequest_ROLL_BACK
+	return concurrency.NewDecide(c.Start, rollback), nil
 }
 
 func (c Call) getPriority(change concurrency.Change) commit.Priority {

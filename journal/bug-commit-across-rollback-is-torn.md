@@ -1,0 +1,16 @@
+# A commit that spanned a rollback of all nodes was torn
+
+**How it showed.** All nodes reboot on disks that were copied during a transaction of two rows, while its client keeps running and retries. Afterwards one row had the new value, and the other did not.
+
+| The copy has | The client retries | Result |
+|---|---|---|
+| Only the primary lock | The commit of the primary | Only the primary row was written. |
+| Both locks, but no decision | The commit of the secondary | Only the secondary row was written, since the primary lock expired. |
+
+**Cause.** The client compared timelines once, at its commit timestamp. The stores then relied on what it had seen acknowledged. The loss of commits since the copy is beyond the fault model, but the stores know that a timeline has begun.
+
+**Fix.** A leader executes the commit of a transaction that started in an earlier timeline as a rollback, which still reports a stored commit. It refuses the commit of that transaction's secondaries, and resolves them through the primary row, as for a dead client. Every lock in a copy has a start timestamp at or below the copy's ceiling, where the new timeline starts. After a power failure, a transaction that was about to commit now gets a conflict and is retried.
+
+The first version of the fix still failed 2 of 200 runs: commits did not wait for the oracle, so a restarted store could serve one before it knew any timeline. They now wait for that first timestamp, and the test delays it.
+
+**Test.** `TestCommitThatSpansRollbackIsAtomic`, whose first two schedules failed before the fix.
