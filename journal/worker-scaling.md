@@ -35,6 +35,21 @@ Virtual time, `GOMAXPROCS=4`. The first three columns add 100 ms to each round t
 
 A steady 80 rows a second take one worker and 61 batches in 60 rounds, before and after. The gain of larger batches was not measured alone.
 
+## Real processes on a busy machine
+
+Three stores on 32 shared cores, at a load average of 8 to 180, built without PGO. All runs had `--query-rate 100 --gc-retention 10s`, and passed `verify` and the page checksum. Figures in the same position have the same seed. The steady pairs ran at the same time, and the others alternately.
+
+| `bench` | Figure | Before | After |
+|---|---|---|---|
+| `step --link-delay 40ms --node-cores 4 --workers 8 --duration 12s --preload 30000` | Peak p99 freshness, s | 18.6, 13.0, 10.3 | 17.6, 2.9, 2.5 |
+| `--saturate --node-cores 2 --workers 12 --duration 15s` | Changes a second | 15,181, 12,351, 16,997 | 16,289, 15,853, 21,844 |
+| | Changes per CPU-second | 1,954, 1,914, 2,240 | 2,168, 2,088, 2,391 |
+| `--rate 5000 --node-cores 4 --workers 8 --duration 15s --preload 30000` | Changes per CPU-second | 1,605, 1,419, 1,600, 1,393, 1,251, 1,414 | 1,575, 1,415, 1,574, 1,387, 1,238, 1,399 |
+
+With that link delay, even 300 changes a second have a peak of 1.3 s. The step that took 17.6 s ran at a load average of 167; its cause was not examined.
+
+The steady load cost 0.3 to 1.9% more in each of six pairs, on one active worker. It made 2% more commits on average, probably because a few slow commits used to fill the four slots, and so joined rounds.
+
 ## Options for the coordinator
 
 In the fluid model, each with one rule removed. A backlog is in seconds of one worker at load 1.
@@ -55,4 +70,4 @@ The backlog is not smoothed like the load, which halves in 9 s and would go on a
 
 - Workers that process under a third of load 1, for a cause outside `Observe`, reach only 4 / (1 − 3 × that load) in number.
 - The coordinator learns that workers are slower than they report only by a merge that fails. It tries after 5, 20 and 80 s, and then every 320 s. With the slow workers above, each attempt cost up to 1.4 s of lag, and the number then stayed at 5; before, it changed 15 times in 30 s. An overload so slight that it takes over 10 s to activate a worker does not back off.
-- The bound allows about 34 workers for stores that are saturated at 100,000 changes a second on up to 64 stores, and 47 on more. Nothing here has run on separate machines.
+- The bound allows 33 workers for stores that are saturated at 100,000 changes a second on up to 64 stores, and 47 on more. Nothing here has run on separate machines.
