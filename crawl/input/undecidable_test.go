@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Each test in this file builds one input from two histories that require different results.
@@ -97,4 +99,17 @@ func TestForgeryWithCrawlersIDHasBytesOfRestartedCrawl(t *testing.T) {
 	restarted := slices.Concat(formatKilledDownload(head, len(head)), record)
 	require.Equal(t, restarted, forged)
 	require.Equal(t, []string{"invalid_warc", "live"}, listResponseOutcomes(readAll(t, restarted)))
+	outcomes := listResponseOutcomes(readAll(t, forged))
+	knownbug.ExpectFailure(t, "damaged-warc-commits-wrong-page", func(t require.TestingT) {
+		require.NotContains(t, outcomes, "live")
+	})
+}
+
+func TestResponseToPOSTBeforeUnreadableRequestIsNotCommitted(t *testing.T) {
+	records := formatFetches([]string{"-/a", "POST/a"})
+	overwritten := bytes.Repeat([]byte{0xFF}, len(compressGzip(t, []byte(records[1]))))
+	paths := listPaths(readAll(t, slices.Concat(compressGzip(t, []byte(records[0])), overwritten)))
+	knownbug.ExpectFailure(t, "damaged-warc-commits-wrong-page", func(t require.TestingT) {
+		require.Empty(t, paths)
+	})
 }
