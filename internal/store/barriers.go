@@ -103,13 +103,13 @@ func listStoreNodeIDs(barriers *pb.Barriers) (nodeIDs []uint64) {
 	return nodeIDs
 }
 
-// mergeBarriers forgets a store only once it is lost, and a drain never, since the directory of a
-// rebuilt group starts empty.
+// mergeBarriers forgets a store only once it is lost, and a drain or the version of its name never, since
+// the directory of a rebuilt group starts empty.
 func mergeBarriers(stored *pb.Barriers, timestampLimit uint64, directory map[uint64]*pb.StoreRecord) *pb.Barriers {
 	next := &pb.Barriers{TimestampLimit: max(stored.GetTimestampLimit(), timestampLimit), FencedNodeIds: slices.Clone(stored.GetFencedNodeIds())}
-	wasDraining := map[uint64]bool{}
+	storedRecords := map[uint64]*pb.StoreRecord{}
 	for _, record := range stored.GetStores() {
-		wasDraining[record.NodeId] = record.IsDraining
+		storedRecords[record.NodeId] = record
 	}
 	next.Stores = slices.DeleteFunc(slices.Clone(stored.GetStores()), func(record *pb.StoreRecord) bool { return directory[record.NodeId] != nil })
 	for nodeID, record := range directory {
@@ -117,7 +117,11 @@ func mergeBarriers(stored *pb.Barriers, timestampLimit uint64, directory map[uin
 			next.FencedNodeIds = append(next.FencedNodeIds, nodeID)
 		} else if !record.IsLost {
 			record = record.CloneVT()
-			record.IsDraining = record.IsDraining || wasDraining[nodeID]
+			previous := storedRecords[nodeID]
+			record.IsDraining = record.IsDraining || previous.GetIsDraining()
+			if record.Name == previous.GetName() {
+				record.NameVersion = max(record.NameVersion, previous.GetNameVersion())
+			}
 			record.HasNoPendingMove, next.Stores = false, append(next.Stores, record)
 		}
 	}

@@ -386,6 +386,7 @@ type StoreRecord struct {
 	// Every move that AdmitMove has admitted to the store has added its learner, or never will.
 	HasNoPendingMove bool `protobuf:"varint,120,opt,name=has_no_pending_move,json=hasNoPendingMove,proto3" json:"has_no_pending_move,omitempty"`
 	// Exceeds that of each store that had the name when this one joined, or last returned as a lost one.
+	// A rename to the name of a store that is not lost takes the version of that store.
 	NameVersion   uint64 `protobuf:"varint,300,opt,name=name_version,json=nameVersion,proto3" json:"name_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -24,6 +24,9 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 	stores := m.term.State.GetDirectory().GetStores()
 	known := metadata.FindStore(stores, store.NodeId)
 	store.HasNoPendingMove, store.NameVersion = isEmpty, known.GetNameVersion()
+	if known != nil && known.Name != store.Name {
+		store.NameVersion = computeVersionAfterRename(store, stores)
+	}
 	if !isEmpty && !known.GetIsLost() && m.hasRunningReplacement(store, stores) {
 		// The next heartbeat is that of a lost store, as it would be without the rebuild.
 		lost := cmp.Or(known, store).CloneVT()
@@ -71,6 +74,21 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 		}
 	}
 	return m.term.Propose(command)
+}
+
+// computeVersionAfterRename returns the NameVersion with which store replaces the lost stores that
+// have its new name, and neither replaces another one nor is replaced by it.
+func computeVersionAfterRename(store *pb.StoreRecord, stores []*pb.StoreRecord) (version uint64) {
+	for _, other := range stores {
+		switch {
+		case !hasDuplicateName(store, other):
+		case other.IsLost:
+			version = max(version, other.NameVersion+1)
+		default:
+			return other.NameVersion
+		}
+	}
+	return version
 }
 
 // hasRunningReplacement reports whether a finished rebuild has lost the fact that one of stores

@@ -46,17 +46,24 @@ func (m *Manager) RestoreDirectory(request *pb.HeartbeatRequest, getOracleTimest
 // to or changes in the directory of an unfinished rebuild. Any store may have registered before.
 func mergeRememberedStores(directory, remembered []*pb.StoreRecord, senderNodeID uint64) (changed []*pb.StoreRecord) {
 	for _, store := range remembered {
-		switch known := metadata.FindStore(directory, store.NodeId).CloneVT(); {
-		case known == nil:
+		known := metadata.FindStore(directory, store.NodeId)
+		if known == nil {
 			store = store.CloneVT()
 			// Until the rebuild ends, exactly the stores that registered empty have HasNoPendingMove.
 			store.IsLost = store.NodeId != senderNodeID && slices.ContainsFunc(directory, func(other *pb.StoreRecord) bool {
 				return other.HasNoPendingMove && !other.IsLost && hasDuplicateName(other, store)
 			})
 			changed = append(changed, store)
-		case store.IsDraining && !known.IsDraining, store.NameVersion > known.NameVersion:
-			known.IsDraining, known.NameVersion = known.IsDraining || store.IsDraining, max(known.NameVersion, store.NameVersion)
-			changed = append(changed, known)
+			continue
+		}
+		merged := known.CloneVT()
+		merged.IsDraining = known.IsDraining || store.IsDraining
+		// The sender may have missed a rename.
+		if store.Name == known.Name {
+			merged.NameVersion = max(known.NameVersion, store.NameVersion)
+		}
+		if !merged.EqualVT(known) {
+			changed = append(changed, merged)
 		}
 	}
 	return changed
