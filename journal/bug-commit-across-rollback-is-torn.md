@@ -14,3 +14,7 @@
 The first version of the fix still failed 2 of 200 runs: commits did not wait for the oracle, so a restarted store could serve one before it knew any timeline. They now wait for that first timestamp, and the test delays it.
 
 **Test.** `TestCommitThatSpansRollbackIsAtomic`, whose first two schedules failed before the fix.
+
+**Copies of different instants.** If the coordinators' copy is 2 s older than the store's, and the store has written no barriers in between, the store accepts it. The new timeline then starts below the locks in the store's copy, and both schedules were still torn. So a client's commit and resolve requests name their timeline, and a leader treats an ancestor of its own as earlier, whatever the timestamp. Both cases of `TestCommitIsAtomicIfCopyOfCoordinatorPrecedesThatOfStore` failed before that.
+
+Starting each timeline above the timestamp limit would need no field, but would put the timestamps up to 15 s ahead of the clock after each power failure. It was not built. A timeline that began after the coordinators' copy is no ancestor, so only the timestamp is compared for its transactions.
