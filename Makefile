@@ -38,7 +38,7 @@ CLIENTS_VENV := bin/tools/clients-venv
 OXLINT := bin/tools/oxlint@1.101.0
 LINT_VENV := bin/tools/lint-venv
 # The packages whose goroutines share the most state.
-RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
+RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/admission ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
 # The packages whose tests start processes, or run long workloads.
 SLOW_PACKAGE_PATTERN := /(test/(endtoend|faults|simulation)|internal/(bench|cli|launcher)|crawl/synthetic)$$
 
