@@ -38,6 +38,13 @@ One store with `GOMAXPROCS=8`, `--memory 512MiB --split-bytes 32MiB --gc-retenti
 
 The rate limit is the whole gain in reads. The indexes of this store fit in their cache, so the bypass can gain nothing here, and its row shows the noise. Only `TestBackgroundReadsEvictNoIndex` shows its effect.
 
+The same procedure on an otherwise idle 32-core AMD EPYC VM, in three alternating runs, confirms the reads. It shows no gain in the peak of garbage.
+
+| Commit | Reads a change at 20/s | Reads after the restart | Peak garbage, % |
+|---|---|---|---|
+| Before, a126c36 | 77.1, 80.9, 68.2 | 40,263, 30,582, 44,859 | 43, 50, 40 |
+| All three, 7027631 | 8.3, 5.8, 9.4 | 2,931, 2,872, 3,471 | 44, 43, 40 |
+
 A longer load shows the garbage: `bench burst --rate 20000 --duration 50s --preload 100000`, without its checks, with `--split-bytes 128MiB --gc-retention 15s`. The figures are the store's own estimates, from 1.2 GB of run files on.
 
 | Version | Changes/s | Mean garbage | Samples over 27% | Peak | KB written a change |

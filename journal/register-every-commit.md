@@ -25,3 +25,20 @@ Writing it showed three faults in the rules:
 | With two holders rolled back, the peers' logs end before the position in an upgraded, incomplete record. | An incomplete record still raises the recovery bounds. |
 
 The cost is measured in [cost-of-fixes.md](cost-of-fixes.md), and on slow disks in [slow-fsyncs-and-transfers.md](slow-fsyncs-and-transfers.md).
+
+## Cost on three stores
+
+c51e04d against its parent: medians and ranges of three alternating runs on an otherwise idle 32-core AMD EPYC VM. Every run passed its checks.
+
+| | Before | After |
+|---|---|---|
+| `bench --rate 10000 --duration 20s --gc-retention 5s --seed 1111` | | |
+| Changes per CPU-second | 1,971 (1,746 to 2,039) | 1,847 (1,759 to 1,876) |
+| CPU per change of the coordinators, µs | 17.4 (17.3 to 17.7) | 53.9 (53.7 to 55.3) |
+| Freshness p99, ms | 418 (410 to 555) | 493 (491 to 500) |
+| `bench small-transactions --duration 8s --seed 1113` | | |
+| Transactions per second | 33,443 (32,656 to 34,340) | 27,391 (27,030 to 27,680) |
+| Transactions per CPU-second | 7,196 (7,001 to 7,404) | 5,176 (5,094 to 5,278) |
+| Latency p99, ms | 61 (60 to 62) | 72 (71 to 73) |
+
+The coordinators' further 36 µs are 7% of a change. How that divides between registrations and the reads that confirm leaders has not been profiled.

@@ -46,3 +46,12 @@ Allocations under `internal/store` and goroutines started in the process, for 30
 The goroutines were 6.2, 3.0 and 1.0 in all three. The first version allocated the typed attachment even for an entry that only releases locks, where the nil slice before it had cost nothing.
 
 `BenchmarkMergeMemoryRuns` took 65 to 95 ns a key before the split of `lsm` and 67 to 110 after it, in five alternating runs on a loaded machine. That resolves no difference. The merger's `Advance` compiles to the same number of instructions.
+
+The split alone, fce5d74 against 832c507, in three alternating runs on a 32-core VM with a busy host. Every run passed its checks. Both binaries had the compiler profile of the old function names, and the allocations of the split had not been removed yet.
+
+| Per CPU-second | Before | After |
+|---|---|---|
+| `bench --rate 10000 --duration 30s --seed 1101` | 1,850 (1,460 to 2,026) | 1,806 (1,747 to 1,885) |
+| `bench small-transactions --duration 8s --seed 1103` | 6,164 (5,947 to 6,825) | 5,658 (5,347 to 6,456) |
+
+The ranges overlap. With both splits and a new profile, in ec524a1, the stores took 410 µs a change (376 to 438), against 413 µs (384 to 425) in e3957db.

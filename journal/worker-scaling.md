@@ -50,6 +50,13 @@ With that link delay, even 300 changes a second have a peak of 1.3 s. The step t
 
 The steady load cost 0.3 to 1.9% more in each of six pairs, on one active worker. It made 2% more commits on average, probably because a few slow commits used to fill the four slots, and so joined rounds.
 
+On an otherwise idle 32-core AMD EPYC VM, 5eeba10 alternated three times with its parent. Both scenarios had `--node-cores 4 --workers 8 --duration 12s --preload 30000 --query-rate 100`, and passed their checks. The steady load showed no cost there.
+
+| `bench` | Figure | Before | After |
+|---|---|---|---|
+| `step --link-delay 40ms --gc-retention 10s --seed 1131` | Peak p99 freshness, s | 8.01, 7.21, 7.19 | 1.60, 1.65, 1.73 |
+| `--rate 10000 --gc-retention 5s --seed 1132` | Changes per CPU-second | 2,074, 2,179, 2,089 | 2,283, 2,119, 2,130 |
+
 ## Options for the coordinator
 
 In the fluid model, each with one rule removed. A backlog is in seconds of one worker at load 1.
