@@ -44,3 +44,18 @@ Three stores as real processes, each on a tmpfs, with a retention of 10 s. One r
 - A full follower that lags by more than its headroom cannot be in a quorum. No design can change that, since the entries do not fit.
 - Writes that were admitted in the seconds before another program filled a majority of the disks must fit in the headroom and the truncated log. Otherwise their shard waits for space. A withdrawal covered some of those cases.
 - A store without room for two copies deletes its replica for the snapshot. If a second store is down and the sender then restarts, the shard waits for that store.
+
+## Stalls that remain
+
+`test/replication/disk/exhausted_headroom_test.go` shows each of these in virtual time, in five runs of five. Another program has filled the disk in each, and each ends with added space or the return of the stopped store.
+
+| Scenario | Result |
+|---|---|
+| One follower is full, 68 MiB are written, and another store stops | The shard commits nothing. If the leader stopped, it serves no read either. |
+| A full follower returns with a lag of 24 MiB while another store is down | It catches up with about 30 MiB available, and deletions are rejected. In one run each, a lag of 20 MiB did that too, and 8 MiB did not. |
+| The 68 MiB are deleted, with a retention of 5 s | The follower has not caught up two minutes later |
+| An admitted entry does not fit on either follower | No later entry commits |
+| The disk is filled after a backlog was accepted | Its runs are blocked |
+| The program takes all free space every 50 ms, during 1 MiB of deletions a second | The available space falls from about 80 MiB to 44, and deletions are rejected. With one fill, the ballast stayed above 80 MiB. |
+
+One run on real processes showed the first and the third: queries got 503, and after `expire` had left 3 MiB of runs on its peers, the follower still held 163 MiB and lagged. A full follower spends its headroom on ordinary writes, which the other two stores' quorum still admits, so none is left for the deletions.

@@ -1,0 +1,199 @@
+package disk
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
+	"github.com/cutwater/cutwater/test/limiteddisk"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+const exhaustingMebibyteCount = diskspace.StoreHeadroomBytes>>20 + 4
+
+// commitSafePoint commits the command with which a backup begins. Admission does not reject it.
+func commitSafePoint(f *fixture.Fixture) error {
+	request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.AllocateTimestamp()}}}
+	_, err := f.Router.CallRow(f.NewDeadline(30*time.Second), fixture.EncodeRow(fixture.LeftRow), request)
+	return err
+}
+
+func commitIncompressibleMebibytes(f *fixture.Fixture, mebibyteCount int) {
+	value := fixture.NewIncompressibleValue(1 << 20)
+	for index := range mebibyteCount {
+		f.SetCell(fmt.Sprint("large", index), value)
+	}
+}
+
+// exhaustFollowerHeadroom fills the disk of the second store, and commits more than its headroom.
+func exhaustFollowerHeadroom(f *fixture.Fixture) []*limiteddisk.Disk {
+	disks := attachMinimumDisks(f)
+	setFreeBytes(disks, 1<<30)
+	f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+	disks[1].SetFreeBytes(0)
+	commitIncompressibleMebibytes(f, exhaustingMebibyteCount)
+	return disks
+}
+
+// Failure: the only quorum includes a follower that cannot store the committed entries.
+func TestShardCommitsIfLagOfFullFollowerExceedsHeadroom(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		disks := exhaustFollowerHeadroom(f)
+		f.StoreNodes[2].Stop()
+		errorWhileFull := commitSafePoint(f)
+
+		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// Failure: both followers drop the entry, so no later one commits, although it would fit. The
+// available space is the remainder of a headroom, of which 256 KiB are for appends.
+func TestShardCommitsAfterAdmittedEntryExceedsHeadroomOfBothFollowers(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.EnableBalancer()
+		require.Error(t, f.CommitWhileFollowersFill(fixture.NewIncompressibleValue(512<<10), 2<<20+256<<10))
+		errorWhileFull := commitSafePoint(f)
+
+		setAvailableMebibytes(f, 300, 300, 300)
+		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
+		knownbug.ExpectFailure(t, "admitted-write-beyond-headroom-stalls-shard", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// Failure: the space for the runs of accepted rows is not preallocated, and they may not use the headroom.
+func TestAcceptedBacklogIsProcessedAfterAnotherProgramFillsDisk(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		disks, derived := attachMinimumDisks(f), []byte(fixture.NewIncompressibleValue(256<<10))
+		o := newWeakObserver(func(transaction client.ReadWriter, key client.Key) { transaction.Set(key, derived) })
+		o.ThrottlesWrites, o.MaxBatchRows = true, 1
+		require.NoError(t, observer.Register(f.Ctx, f.Client, o))
+		for index := range 8 {
+			f.SetCell(newNumberedKey(index).Row, string(derived[:128<<10]))
+		}
+		through := client.Timestamp(f.AllocateTimestamp())
+		setFreeBytes(disks, 0)
+		time.Sleep(5 * time.Second)
+		f.StartTask(func(ctx context.Context) { _ = observer.Run(ctx, f.Client, observer.Options{}, o) })
+		_, errorWhileFull := observer.Wait(f.NewDeadline(30*time.Second), f.Client, o, through)
+
+		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+		_, err := observer.Wait(f.NewDeadline(time.Minute), f.Client, o, through)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "backlog-stalls-on-externally-filled-disk", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// deleteWithRetries repeats the deletion of rows for up to 30 s, and returns its last error.
+func deleteWithRetries(f *fixture.Fixture, rows ...string) error {
+	for deadline := time.Now().Add(30 * time.Second); ; time.Sleep(time.Second) {
+		err := commitMutations(f, f.NewDeadline(10*time.Second), func(transaction client.ReadWriter) {
+			for _, row := range rows {
+				transaction.Delete(newPlainKey(row))
+			}
+		})
+		if err == nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+// Failure: the follower catches up in its headroom, and then has no space for deletions, nor any garbage.
+func TestDeletionCommitsAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{Retention: 5 * time.Second})
+		disks := attachMinimumDisks(f)
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+		f.EnableBalancer()
+		disks[1].SetFreeBytes(0)
+		f.StoreNodes[1].Stop()
+		commitIncompressibleMebibytes(f, 24)
+		f.StoreNodes[2].Stop()
+		f.StoreNodes[1].Start()
+		require.NoError(t, commitSafePoint(f))
+		time.Sleep(20 * time.Second)
+		errorWhileFull := deleteWithRetries(f, fixture.LeftRow)
+
+		f.StoreNodes[2].Start()
+		require.NoError(t, deleteWithRetries(f, fixture.LeftRow))
+		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// Failure: the other program takes a part of the space that the store frees, until the headroom is below the limit for deletions.
+func TestDeletionsCommitWhileAnotherProgramKeepsDiskFull(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const batchRowCount, keyBytes = 512, 2000
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1, Retention: 5 * time.Second})
+		disks := attachMinimumDisks(f)
+		f.EnableBalancer()
+		commitIncompressibleMebibytes(f, 40)
+		time.Sleep(5 * time.Second)
+		stopFilling := f.StartTask(func(ctx context.Context) { rpc.Repeat(ctx, 50*time.Millisecond, func() { setFreeBytes(disks, 0) }) })
+		var errorWhileFull error
+		keys, rows := fixture.NewIncompressibleValue(batchRowCount*keyBytes), make([]string, batchRowCount)
+		deadline := time.Now().Add(160 * time.Second)
+		for batchIndex := 0; errorWhileFull == nil && time.Now().Before(deadline); batchIndex++ {
+			for index := range rows {
+				rows[index] = fmt.Sprint("absent", batchIndex, keys[index*keyBytes:][:keyBytes])
+			}
+			errorWhileFull = deleteWithRetries(f, rows...)
+			time.Sleep(time.Second)
+		}
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+
+		stopFilling()
+		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+		require.NoError(t, deleteWithRetries(f, fixture.LeftRow))
+		knownbug.ExpectFailure(t, "external-writer-shrinks-headroom", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// Failure: a new leader serves no read until an entry of its term commits.
+func TestNewLeaderServesReadsIfLagOfFullFollowerExceedsHeadroom(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		exhaustFollowerHeadroom(f)
+		f.StoreNodes[0].Stop()
+		errorWhileFull := f.ReadWithTimeout(fixture.LeftRow, 30*time.Second)
+
+		f.StoreNodes[0].Start()
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// Failure: the follower has no space for the entries of the deletions, so it keeps the deleted values.
+func TestFollowerWithoutHeadroomCatchesUpAfterDeletions(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{Retention: 5 * time.Second})
+		disks := exhaustFollowerHeadroom(f)
+		f.EnableBalancer()
+		for index := range exhaustingMebibyteCount {
+			require.NoError(t, deleteWithRetries(f, fmt.Sprint("large", index)))
+		}
+		time.Sleep(2 * time.Minute)
+		// Only a follower that has caught up can complete the quorum.
+		f.StoreNodes[2].Stop()
+		errorWhileFull := commitSafePoint(f)
+
+		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
+		knownbug.ExpectFailure(t, "exhausted-follower-keeps-deleted-data", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
