@@ -18,3 +18,5 @@ The first version of the fix still failed 2 of 200 runs: commits did not wait fo
 **Copies of different instants.** If the coordinators' copy is 2 s older than the store's, and the store has written no barriers in between, the store accepts it. The new timeline then starts below the locks in the store's copy, and both schedules were still torn. So a client's commit and resolve requests name their timeline, and a leader treats an ancestor of its own as earlier, whatever the timestamp. Both cases of `TestCommitIsAtomicIfCopyOfCoordinatorPrecedesThatOfStore` failed before that.
 
 Starting each timeline above the timestamp limit would need no field, but would put the timestamps up to 15 s ahead of the clock after each power failure. It was not built. A timeline that began after the coordinators' copy is no ancestor, so only the timestamp is compared for its transactions.
+
+**Open: `commit-torn-in-lost-timeline`.** That case tears both schedules: the coordinators reboot between their copy and the stores'. On real processes, 3 of 3 runs had a torn transaction, and 0 of 3 without that reboot. The test's two cases with `startsTimeline` are marked. A leader cannot tell an unknown ID from that of a later timeline. It could allocate a timestamp, and treat an ID that then still differs from its own as earlier. That is not built.

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -22,21 +23,25 @@ func TestCommitIsAtomicIfCopyOfCoordinatorPrecedesThatOfStore(t *testing.T) {
 	}
 	isCommit := func(m fixture.Message) bool { return m.Request.GetDecide().GetAction() == pb.DecideRequest_COMMIT }
 	isResolve := func(m fixture.Message) bool { return m.Request.GetResolve() != nil }
-	for name, testCase := range map[string]struct{ followsCopy, followsReboot func(fixture.Message) bool }{
-		"lost secondary lock": {isSecondaryPrewrite, isCommit},
-		"lost decision":       {isCommit, isResolve},
+	for name, testCase := range map[string]struct {
+		followsCopy, followsReboot func(fixture.Message) bool
+		// startsTimeline reboots the coordinator between the two copies.
+		startsTimeline bool
+	}{
+		"lost secondary lock":              {isSecondaryPrewrite, isCommit, false},
+		"lost decision":                    {isCommit, isResolve, false},
+		"lost secondary lock and timeline": {isSecondaryPrewrite, isCommit, true},
+		"lost decision and timeline":       {isCommit, isResolve, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 				store, coordinator := f.StoreNodes[0], f.CoordinatorNodes[0]
 				f.SplitShard(fixture.BoundaryRow)
-				f.AdvanceTime(3 * time.Second)
-				// The store refuses a copy that precedes its last barriers, which it writes every 5 s.
-				readBarriers := func() string { return string(fixture.ReadFile(t, store.Disk, fixture.BarriersPath)) }
-				initialBarriers := readBarriers()
-				f.WaitUntil("the store has written its barriers", func() bool { return readBarriers() != initialBarriers })
-				coordinatorDisk := coordinator.CopyDisk()
+				coordinatorDisk := copyCoordinatorAfterBarriers(f)
+				if testCase.startsTimeline {
+					fixture.RestartWithDisk(coordinator, coordinator.CopyDisk())
+				}
 				f.AdvanceTime(2 * time.Second)
 
 				removeCopyFilter, removeRebootFilter := f.AddFilter(testCase.followsCopy), f.AddFilter(testCase.followsReboot)
@@ -55,7 +60,12 @@ func TestCommitIsAtomicIfCopyOfCoordinatorPrecedesThatOfStore(t *testing.T) {
 				fixture.RestartWithDisk(store, storeDisk)
 				removeRebootFilter()
 				f.AdvanceTime(fixture.ElectionDuration)
-				require.Equal(t, []string{"", ""}, []string{f.GetCell(fixture.LeftRow), f.GetCell(fixture.RightRow)})
+				values := []string{f.GetCell(fixture.LeftRow), f.GetCell(fixture.RightRow)}
+				checkValues := func(t require.TestingT) { require.Equal(t, []string{"", ""}, values) }
+				if testCase.startsTimeline {
+					knownbug.ExpectFailure(t, "commit-torn-in-lost-timeline", checkValues)
+				}
+				checkValues(t)
 			})
 		})
 	}
