@@ -59,3 +59,11 @@ Three stores as real processes, each on a tmpfs, with a retention of 10 s. One r
 | The program takes all free space every 50 ms, during 1 MiB of deletions a second | The available space falls from about 80 MiB to 44, and deletions are rejected. With one fill, the ballast stayed above 80 MiB. |
 
 One run on real processes showed the first and the third: queries got 503, and after `expire` had left 3 MiB of runs on its peers, the follower still held 163 MiB and lagged. A full follower spends its headroom on ordinary writes, which the other two stores' quorum still admits, so none is left for the deletions.
+
+`external-writer-shrinks-headroom` is the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
+
+These gaps in the tests are open:
+
+- A flush that waits for space holds `storage.Shard.catalogMutex`, on which `planJob` then blocks. That stops virtual time, and hung a throwaway test twice; the committed tests did not hang in 137 runs. The mutex should be a `queue.LongMutex`.
+- No test frees sparse garbage on a disk without a ballast, as `TestGarbageIsFreedFromFileThatExceedsFreeSpace` tried to.
+- The pruning property test accepts any `ErrNoSpace`, and the test of one full and one stopped follower no longer enables the balancer.

@@ -12,6 +12,6 @@ This is the known issue `old-coordinator-copy-hides-commits`.
 
 **Cause.** A store writes the coordinators' position only with its barriers, every 5 s, so after a crash it accepts any copy from after that write. The oracle then starts at the copy's ceiling or the clock, and both can be below timestamps that the stores hold.
 
-**Fix.** None yet. A new timeline could start above the stores' timestamp limits, as a rebuild does. That puts the timestamps up to 15 s ahead of the clock after each power failure.
+**Fix.** None yet. A new timeline could start above the stores' timestamp limits, as a rebuild does. That puts the timestamps up to 15 s ahead of the clock after each power failure. A one-line experiment that started each timeline near the limit removed the bug in 5 of 5 runs, and turned `commit-torn-in-lost-timeline` into a refusal in the one run that was inspected. It had no other test.
 
 **Test.** `TestCounterHasAllCommitsAfterRollbackOfCoordinator`, whose case with a clock step is marked.
