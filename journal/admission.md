@@ -67,3 +67,11 @@ These gaps in the tests are open:
 - A flush that waits for space holds `storage.Shard.catalogMutex`, on which `planJob` then blocks. That stops virtual time, and hung a throwaway test twice; the committed tests did not hang in 137 runs. The mutex should be a `queue.LongMutex`.
 - No test frees sparse garbage on a disk without a ballast, as `TestGarbageIsFreedFromFileThatExceedsFreeSpace` tried to.
 - The pruning property test accepts any `ErrNoSpace`, and the test of one full and one stopped follower no longer enables the balancer.
+
+## Open without a test
+
+- `admission/disk_reservations.go` keeps one backlog sum for all observers. So a `ThrottlesWrites` observer without a worker gets writes to other such observers' columns rejected, in 3 of 3 runs in virtual time. It should keep one sum for each observer.
+- Indexing can stall if observers write more than eight times their backlog.
+- With full disks and a second store down, a restart of a snapshot's sender can stall its shard.
+
+The fault `full_disk/one_store` is also weaker than it was: it leaves about 64 MiB available instead of 20, and its simulated free space never falls.
