@@ -16,6 +16,7 @@ from functools import partial
 from pathlib import Path
 
 from harness import cpu
+from harness.clickhouse import ClickHouse
 from harness.cutwater import CUTWATER, Cutwater
 from harness.java import JavaPeer
 from harness.postgresql import PostgreSQL
@@ -27,6 +28,8 @@ SYSTEMS: dict[str, tuple[int, Callable[..., System]]] = {
     "postgresql-in-place": (3, partial(PostgreSQL, use_deltas=False)),
     "postgresql-deltas": (3, partial(PostgreSQL, use_deltas=True)),
     "cutwater-1": (1, partial(Cutwater, replica_count=1)),
+    "clickhouse-small": (1, partial(ClickHouse, layout="small-blocks")),
+    "clickhouse-large": (1, partial(ClickHouse, layout="large-blocks")),
     "flink": (1, partial(JavaPeer, module="flink")),
     "fluo": (1, partial(JavaPeer, module="fluo")),
 }
@@ -40,6 +43,8 @@ class Figures:
     deferred_cpu_seconds: float
     changes_per_second: float
     changes_per_cpu_second: float
+    # One copy, without its log.
+    data_bytes: int | None
 
 
 @dataclass
@@ -66,19 +71,19 @@ def measure_system(system: System, input_path: Path, change_count: int) -> Figur
         idle_cpu_seconds = cpu.wait_until_quiet()
         system.flush_buffers()
         end_cpu = cpu.read_cpu_seconds() - idle_cpu_seconds
+        data_bytes = system.measure_data_bytes()
         system.export_views(export_directory)
     finally:
         system.stop_processes()
     system.run_command(BUILD_DIRECTORY / "bin/check", input_path, export_directory, env={**os.environ, "GOGC": "200"})
     cpu_seconds = end_cpu - start_cpu
-    return Figures(
-        load_seconds, cpu_seconds, end_cpu - loaded_cpu, change_count / load_seconds, change_count / cpu_seconds
-    )
+    rates = change_count / load_seconds, change_count / cpu_seconds
+    return Figures(load_seconds, cpu_seconds, end_cpu - loaded_cpu, *rates, data_bytes)
 
 
-def run_system(name: str, input_path: Path, change_count: int, log_path: Path, batch_size: int) -> Result:
+def run_system(name: str, input_path: Path, change_count: int, log_path: Path, batch_sizes: dict[str, int]) -> Result:
     copy_count, create_system = SYSTEMS[name]
-    if name.startswith("postgresql"):
+    if batch_size := batch_sizes.get(name.partition("-")[0]):
         create_system = partial(create_system, batch_size=batch_size)
     result = Result(name, copy_count, change_count)
     directory = input_path.parent / name
@@ -100,9 +105,10 @@ def format_row(result: Result, file_change_count: int) -> str:
     if not (figures := result.figures):
         return f"{row}  FAILED"
     note = ", prefix only" if result.change_count < file_change_count else ""
+    size = f"{figures.data_bytes / 1e6:,.0f}" if figures.data_bytes else "-"
     return (
         f"{row}{figures.changes_per_second:>11,.0f}{figures.changes_per_cpu_second:>15,.0f}"
-        f"{figures.cpu_seconds:>8.1f}{figures.deferred_cpu_seconds:>10.1f}  passed{note}"
+        f"{figures.cpu_seconds:>8.1f}{figures.deferred_cpu_seconds:>10.1f}{size:>9}  passed{note}"
     )
 
 
@@ -113,6 +119,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--systems", nargs="+", choices=SYSTEMS, default=list(SYSTEMS), help="in the order to run")
     parser.add_argument("--fluo-changes", type=int, default=50_000, help="length of the prefix that Fluo reads")
     parser.add_argument("--postgresql-batch-size", type=int, default=10_000, help="changes in a transaction")
+    parser.add_argument("--clickhouse-batch-size", type=int, default=50_000, help="changes in an insert")
     parser.add_argument("--work-dir", type=Path, default=tempfile.gettempdir(), help="parent of the temporary data")
     parser.add_argument(
         "--output", type=Path, default=ROOT_DIRECTORY / "results/peers.json", help="JSON file; logs go beside it"
@@ -129,6 +136,7 @@ def main() -> int:
     arguments = parse_arguments()
     cpu.adopt_orphans()
     arguments.output.parent.mkdir(parents=True, exist_ok=True)
+    batch_sizes = {"postgresql": arguments.postgresql_batch_size, "clickhouse": arguments.clickhouse_batch_size}
     results: list[Result] = []
     with tempfile.TemporaryDirectory(prefix="cutwater-peers-", dir=arguments.work_dir) as work_directory:
         os.chmod(work_directory, 0o755)  # PostgreSQL may run as another user.
@@ -144,12 +152,12 @@ def main() -> int:
                 with input_path.open("rb") as input_file, path.open("wb") as prefix_file:
                     prefix_file.writelines(itertools.islice(input_file, change_count))
             log_path = arguments.output.with_suffix(f".{name}.log")
-            results.append(run_system(name, path, change_count, log_path, arguments.postgresql_batch_size))
+            results.append(run_system(name, path, change_count, log_path, batch_sizes))
 
     report = {"seed": arguments.seed, "change_count": arguments.changes, "core_count": CORE_COUNT}
     arguments.output.write_text(json.dumps({**report, "results": list(map(asdict, results))}, indent=2) + "\n")
     print(f"seed {arguments.seed}, {CORE_COUNT} cores")
-    print("system              copies   changes  changes/s  changes/CPU-s   CPU-s  deferred  check")
+    print("system              copies   changes  changes/s  changes/CPU-s   CPU-s  deferred  data MB  check")
     for result in results:
         print(format_row(result, arguments.changes))
     return 0 if all(result.figures for result in results) else 1

@@ -6,7 +6,7 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
-from .system import BUILD_DIRECTORY, System, find_free_ports
+from .system import BUILD_DIRECTORY, System, find_free_ports, sum_file_bytes
 
 CUTWATER = BUILD_DIRECTORY / "bin/cutwater"
 # As in `cutwater bench`: short, so that the collection of old versions falls inside the measurement.
@@ -45,15 +45,18 @@ class Cutwater(System):
             return json.load(response)
 
     def wait_for_retention(self) -> None:
-        snapshot = int(self.get_response("/v1/wait", "POST")["snapshot"])
+        timestamp = int(self.get_response("/v1/wait", "POST")["snapshot"].partition(".")[0])
         # Polling costs the cluster CPU time, so it starts once the safe point can have passed.
         time.sleep(GC_RETENTION_SECONDS)
-        self.wait_until(lambda: int(self.get_response("/v1/status")["cluster"]["safe_point"]) >= snapshot)
+        self.wait_until(lambda: int(self.get_response("/v1/status")["cluster"]["safe_point"]) >= timestamp)
 
     def flush_buffers(self) -> None:
         with self.log_path.open("a") as log:
             print("events:", self.get_response("/v1/status")["cluster"]["events"], file=log)
         self.stop_processes()
+
+    def measure_data_bytes(self) -> int:
+        return sum_file_bytes(self.directory, "cluster/store-*/data/runs/*") // self.replica_count
 
     def export_views(self, output_directory: Path) -> None:
         self.start_servers()

@@ -1,10 +1,10 @@
-"""Flink and Fluo, each in a JVM that executes one command per line of its stdin."""
+"""Flink and Fluo, each in a JVM."""
 
 import os
-import subprocess
 from pathlib import Path
 
-from .system import BUILD_DIRECTORY, ROOT_DIRECTORY, System
+from .embedded import EmbeddedPeer
+from .system import BUILD_DIRECTORY, ROOT_DIRECTORY, SUFFIX_LIST_PATH
 
 JAVA8_HOME = Path(os.environ.get("JAVA8_HOME") or BUILD_DIRECTORY / "java8")
 JAVA_COMMANDS = {
@@ -13,22 +13,15 @@ JAVA_COMMANDS = {
 }
 
 
-class JavaPeer(System):
+class JavaPeer(EmbeddedPeer):
     def __init__(self, directory: Path, log_path: Path, module: str) -> None:
         super().__init__(directory, log_path)
         self.module = module
 
-    def send_command(self, command: str) -> None:
-        process = self.processes[0]
-        assert process.stdin and process.stdout
-        print(command, file=process.stdin, flush=True)
-        if (reply := process.stdout.readline()) != "done\n":
-            raise RuntimeError(f"command {command!r}: expected the reply 'done', got {reply!r}")
-
-    def start_servers(self) -> None:
+    def format_command_line(self) -> list[object]:
         target_directory = ROOT_DIRECTORY / "java" / self.module / "target"
         jars = [*target_directory.glob("*.jar"), *sorted(target_directory.glob("dependency/*.jar"))]
-        self.start_process(
+        return [
             *JAVA_COMMANDS[self.module],
             "-XX:+UseParallelGC",
             "-XX:+UseTransparentHugePages",
@@ -37,17 +30,5 @@ class JavaPeer(System):
             os.pathsep.join(map(str, jars)),
             f"peers.{self.module}.{self.module.title()}Peer",
             self.directory,
-            BUILD_DIRECTORY / "public_suffix_list.dat",
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-        )
-        self.send_command("start")
-
-    def load_changes(self, input_path: Path) -> None:
-        self.send_command(f"load {input_path}")
-
-    def flush_buffers(self) -> None:
-        self.send_command("flush")
-
-    def export_views(self, output_directory: Path) -> None:
-        self.send_command(f"export {output_directory}")
+            SUFFIX_LIST_PATH,
+        ]

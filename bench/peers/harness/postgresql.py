@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 from typing import Any
 
-from .system import BUILD_DIRECTORY, CORE_COUNT, ROOT_DIRECTORY, System, find_free_ports
+from .system import BUILD_DIRECTORY, CORE_COUNT, ROOT_DIRECTORY, System, find_free_ports, sum_file_bytes
 
 SERVER_NAMES = ("primary", "standby1", "standby2")
 LOADER = BUILD_DIRECTORY / "bin/postgresql"
@@ -69,6 +69,9 @@ class PostgreSQL(System):
         self.wait_for_standbys()
         # A clean shutdown makes a checkpoint on the primary and a restartpoint on each standby.
         self.stop_processes()
+
+    def measure_data_bytes(self) -> int:
+        return sum_file_bytes(self.directory, "primary/base/*/*")
 
     def export_views(self, output_directory: Path) -> None:
         # Reading a standby checks the replication too.

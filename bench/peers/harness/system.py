@@ -12,6 +12,7 @@ from typing import Any
 
 ROOT_DIRECTORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = ROOT_DIRECTORY / "build"
+SUFFIX_LIST_PATH = BUILD_DIRECTORY / "public_suffix_list.dat"
 CORE_COUNT = len(os.sched_getaffinity(0))
 START_TIMEOUT_SECONDS = 60
 STOP_TIMEOUT_SECONDS = 120
@@ -39,6 +40,10 @@ class System(ABC):
     @abstractmethod
     def flush_buffers(self) -> None:
         """Writes out the buffered data that only a timer or more input would flush."""
+
+    def measure_data_bytes(self) -> int | None:
+        """Returns the size of one copy of the data without its log, after flush_buffers, or None if unknown."""
+        return None
 
     @abstractmethod
     def export_views(self, output_directory: Path) -> None:
@@ -74,6 +79,10 @@ class System(ABC):
             except subprocess.TimeoutExpired:
                 process.kill()
                 process.wait()
+
+
+def sum_file_bytes(directory: Path, pattern: str) -> int:
+    return sum(path.stat().st_size for path in directory.glob(pattern) if path.is_file())
 
 
 def find_free_ports(port_count: int) -> int:
