@@ -2,9 +2,11 @@ package lsm
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 
 	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
@@ -21,14 +23,35 @@ func (t *Tree) Flush(ctx context.Context, mark Mark, lower, upper []byte, commit
 	return t.InstallFlush(mark, flushed, commit)
 }
 
-// WriteFlush is the first half of Flush, and does not change the tree.
-func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (table.Runs, error) {
-	writer := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, t.GetPartitions(), lower)
-	if err := t.getFrozenView(mark).Visit(IteratorOptions{}, writer.AddEntry); err != nil {
+// WriteFlush is the first half of Flush, and does not change the tree. It fails with
+// table.ErrWrongContent unless the file decodes to the entries that were added.
+func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (_ table.Runs, err error) {
+	writer, it := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, t.GetPartitions(), lower), t.getFrozenView(mark).NewIterator(IteratorOptions{})
+	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
+		err = writer.AddEntry(it.GetKey(), it.GetValue())
+	}
+	expected := t.GetFrozenDigest(mark) - it.merger.SkippedDigest
+	if err = cmp.Or(err, it.Close()); err != nil {
 		writer.Abort()
 		return nil, err
 	}
-	return writer.FinishFlush(upper)
+	flushed, err := writer.FinishFlush(upper)
+	if err != nil {
+		return nil, err
+	}
+	if err := flushed.CheckDigest(ctx, expected); err != nil {
+		flushed.Release()
+		return nil, err
+	}
+	return flushed, nil
+}
+
+// GetFrozenDigest covers the unflushed entries up to mark, each as often as it was added.
+func (t *Tree) GetFrozenDigest(mark Mark) (digest kv.Digest) {
+	for _, frozen := range t.getFrozenView(mark).memtables {
+		digest += frozen.Digest
+	}
+	return digest
 }
 
 // getFrozenView returns the unflushed entries up to mark. It is not closed.

@@ -15,6 +15,8 @@ type View struct {
 	Partitions Partitions
 	// Visited, if not nil, counts the entries that Visit passes.
 	Visited *kv.Usage
+	// Balance, if not nil, gets those entries as inputs.
+	Balance *kv.Balance
 	// LocalIndexes, if not nil, keeps the reads of the view out of the index cache.
 	LocalIndexes *table.LocalIndexes
 
@@ -34,15 +36,35 @@ type Visitor func(key, value []byte) error
 func (v *View) Visit(options IteratorOptions, visit Visitor) (err error) {
 	it := v.NewIterator(options)
 	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
-		if v.Visited != nil {
-			v.Visited.Record(it.GetKey(), it.GetValue())
-		}
-		err = visit(it.GetKey(), it.GetValue())
+		err = v.VisitEntry(it, visit)
 	}
-	if readError := it.Close(); readError != nil {
+	if readError := v.EndVisit(it); readError != nil {
 		return readError
 	}
 	return err
+}
+
+// VisitEntry is one step of Visit, for the current entry of an iterator of v.
+func (v *View) VisitEntry(it *Iterator, visit Visitor) error {
+	key, value := it.GetKey(), it.GetValue()
+	if v.Visited != nil {
+		v.Visited.Record(key, value)
+	}
+	if v.Balance == nil {
+		return visit(key, value)
+	}
+	v.Balance.BeginInput(key, value)
+	err := visit(key, value)
+	v.Balance.EndInput()
+	return err
+}
+
+// EndVisit closes the iterator of VisitEntry.
+func (v *View) EndVisit(it *Iterator) error {
+	if v.Balance != nil {
+		v.Balance.Removed += it.merger.SkippedDigest
+	}
+	return it.Close()
 }
 
 // NewRunView returns the keys of runs in span. It uses their references, and is not closed.

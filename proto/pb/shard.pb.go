@@ -1007,8 +1007,10 @@ type Run struct {
 	UncollectedByteCount int64 `protobuf:"varint,7,opt,name=uncollected_byte_count,json=uncollectedByteCount,proto3" json:"uncollected_byte_count,omitempty"`
 	// If not empty, the run is the first of a partition, which starts at this key.
 	PartitionLower []byte `protobuf:"bytes,8,opt,name=partition_lower,json=partitionLower,proto3" json:"partition_lower,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The kv.Digest of the entries, or zero if that is unknown.
+	Digest        uint64 `protobuf:"fixed64,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Run) Reset() {
@@ -1095,6 +1097,13 @@ func (x *Run) GetPartitionLower() []byte {
 		return x.PartitionLower
 	}
 	return nil
+}
+
+func (x *Run) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
 }
 
 // Tombstone bars destroyed replicas of a shard from returning to a store.
@@ -2768,7 +2777,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05locks\x18\x02 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x12+\n" +
 	"\x11notification_keys\x18\x03 \x03(\fR\x10notificationKeys\",\n" +
 	"\aRunList\x12!\n" +
-	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\"\xa1\x02\n" +
+	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\"\xb9\x02\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
 	"fileNumber\x12\x14\n" +
@@ -2779,7 +2788,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"byte_count\x18\x05 \x01(\x03R\tbyteCount\x122\n" +
 	"\x15uncollected_key_count\x18\x06 \x01(\x03R\x13uncollectedKeyCount\x124\n" +
 	"\x16uncollected_byte_count\x18\a \x01(\x03R\x14uncollectedByteCount\x12'\n" +
-	"\x0fpartition_lower\x18\b \x01(\fR\x0epartitionLower\"\x88\x01\n" +
+	"\x0fpartition_lower\x18\b \x01(\fR\x0epartitionLower\x12\x16\n" +
+	"\x06digest\x18\x14 \x01(\x06R\x06digest\"\x88\x01\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +

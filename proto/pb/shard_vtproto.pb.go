@@ -339,6 +339,7 @@ func (m *Run) CloneVT() *Run {
 	r.ByteCount = m.ByteCount
 	r.UncollectedKeyCount = m.UncollectedKeyCount
 	r.UncollectedByteCount = m.UncollectedByteCount
+	r.Digest = m.Digest
 	if rhs := m.Lower; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1474,6 +1475,9 @@ func (this *Run) EqualVT(that *Run) bool {
 		return false
 	}
 	if string(this.PartitionLower) != string(that.PartitionLower) {
+		return false
+	}
+	if this.Digest != that.Digest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3297,6 +3301,14 @@ func (m *Run) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa1
 	}
 	if len(m.PartitionLower) > 0 {
 		i -= len(m.PartitionLower)
@@ -5201,6 +5213,9 @@ func (m *Run) SizeVT() (n int) {
 	l = len(m.PartitionLower)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Digest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8190,6 +8205,16 @@ func (m *Run) UnmarshalVT(dAtA []byte) error {
 				m.PartitionLower = []byte{}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14103,6 +14128,16 @@ func (m *Run) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.PartitionLower = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 20:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -57,6 +57,7 @@ type task struct {
 
 	// boundaries are the ascending keys at which the partition is to be split.
 	boundaries [][]byte
+	balance    kv.Balance
 }
 
 // KeepAll is the Filter of a merge.
@@ -82,8 +83,10 @@ func (c *Compaction) Write(ctx context.Context) (droppedCount int64, err error) 
 		}
 		droppedCount += t.inputs.Summarize().Total.KeyCount
 	}
-	err = c.finishFile()
-	return droppedCount - c.outputs.Summarize().Total.KeyCount, err
+	if err = c.finishFile(); err != nil {
+		return 0, err
+	}
+	return droppedCount - c.outputs.Summarize().Total.KeyCount, c.checkOutputs(ctx)
 }
 
 func (c *Compaction) findSplitBoundaries(t *task) error {
@@ -101,6 +104,7 @@ func (c *Compaction) findSplitBoundaries(t *task) error {
 func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
 	span := t.inputs.GetSpan()
 	view := lsm.NewRunView(&c.tree.Directory.Options.Schema, t.inputs, span, c.localIndexes)
+	view.Balance = &t.balance
 	if err := c.startRun(ctx); err != nil {
 		return err
 	}
@@ -111,7 +115,7 @@ func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
 	if c.pruner != nil {
 		filter = c.pruner.filterView
 	}
-	if err := filter(view, c.writer.Add); err != nil {
+	if err := filter(view, func(key, value []byte) error { return c.addOutput(t, key, value) }); err != nil {
 		return err
 	}
 	if c.writer.EndRun(span.Lower, span.Upper); len(c.writer.Descriptors) > runCount {
@@ -143,7 +147,7 @@ func (c *Compaction) collectView(ctx context.Context, t *task, view *lsm.View, s
 		if runBytes += len(key) + len(value); runBytes >= partBytes && lastRow == nil && len(t.boundaries)+1 < partCount {
 			lastRow = bytes.Clone(key[:options.Schema.GetRowLength(key)])
 		}
-		return c.writer.Add(key, value)
+		return c.addOutput(t, key, value)
 	})
 	if err == nil {
 		c.writer.EndRun(span.Lower, span.Upper)

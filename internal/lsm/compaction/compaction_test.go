@@ -68,7 +68,7 @@ func TestViewKeepsFilesThatCompactionReplaced(t *testing.T) {
 	lsmtest.AddKeys(tree, keys...)
 	f.FlushTree(tree)
 	view := tree.OpenView()
-	f.CollectAll(tree, compaction.Collector{Timestamp: 1, Filter: func(*lsm.View, lsm.Visitor) error { return nil }})
+	f.CollectAll(tree, lsmtest.NewDroppingCollector(1))
 	actual, err := lsmtest.ReadAllKeys(t, view, lsm.IteratorOptions{})
 	require.NoError(t, err)
 	require.Equal(t, keys, actual)

@@ -52,13 +52,12 @@ func (p *pruner) filterView(view *lsm.View, emit lsm.Visitor) error {
 	// advanceThrough passes the entries up to liveKey, or all of them if that is nil.
 	advanceThrough := func(liveKey []byte) error {
 		for ; it.IsValid() && (liveKey == nil || bytes.Compare(it.GetKey(), liveKey) <= 0); it.Next() {
-			if view.Visited != nil {
-				view.Visited.Record(it.GetKey(), it.GetValue())
+			visit := emit
+			if !bytes.Equal(it.GetKey(), liveKey) && p.collector.IsPrunable(it.GetKey()) {
+				visit = func(_, _ []byte) error { return nil }
 			}
-			if bytes.Equal(it.GetKey(), liveKey) || !p.collector.IsPrunable(it.GetKey()) {
-				if err := emit(it.GetKey(), it.GetValue()); err != nil {
-					return err
-				}
+			if err := view.VisitEntry(it, visit); err != nil {
+				return err
 			}
 		}
 		return nil
@@ -68,7 +67,7 @@ func (p *pruner) filterView(view *lsm.View, emit lsm.Visitor) error {
 	if err == nil {
 		err = advanceThrough(nil)
 	}
-	return cmp.Or(it.Close(), err)
+	return cmp.Or(view.EndVisit(it), err)
 }
 
 // pruningCandidate is the part of a file that one tree uses.

@@ -69,6 +69,8 @@ type Merger struct {
 	nodes []orderCode
 
 	KeepsDuplicates bool
+	// SkippedDigest covers the duplicates that Advance has skipped.
+	SkippedDigest Digest
 
 	// Key and Value are valid while HasEntry is set, until the merger moves.
 	HasEntry   bool
@@ -174,6 +176,7 @@ func (m *Merger) Advance() {
 			m.setWinner(winner)
 			return
 		}
+		m.SkippedDigest.AddEntry(m.Key, m.inputs[winner.getInputIndex()].Value)
 	}
 }
 

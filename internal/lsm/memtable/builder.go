@@ -79,6 +79,7 @@ func (b *Builder) extendSequence(schema *kv.Schema, key []byte, sharedLength int
 	timestamp, isDeletion := schema.Describe(key)
 	b.timestamps.Extend(kv.NewTimestampRange(timestamp, timestamp))
 	b.lastChunkTimestamps.Extend(kv.NewTimestampRange(timestamp, timestamp))
+	b.Digest.AddEntry(key, value)
 	b.Summary.Total.Record(key, value)
 	b.Summary.RecordUncollected(key, value, isDeletion)
 }

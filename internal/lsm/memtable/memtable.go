@@ -70,6 +70,8 @@ type Table struct {
 	// runs are in descending order of length.
 	runs    []*sortedRun
 	Summary kv.Summary
+	// Digest counts an entry as often as it was added.
+	Digest kv.Digest
 	// HeapBytes is the memory that the memtable holds.
 	HeapBytes int64
 }

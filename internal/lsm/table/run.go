@@ -14,6 +14,8 @@ type RunDescriptor struct {
 	FileNumber   uint64
 	Lower, Upper []byte
 	Summary      kv.Summary
+	// Digest is zero if it is unknown, as after a split.
+	Digest kv.Digest
 }
 
 // Run is an immutable sorted run on disk.
@@ -87,8 +89,17 @@ func (r Runs) Join(above Runs) Runs {
 		if index < 0 {
 			joined = append(joined, run)
 		} else {
-			joined[index] = &Run{RunDescriptor{run.FileNumber, joined[index].Lower, run.Upper, joined[index].Summary.Add(run.Summary)}, run.File}
+			joined[index] = joined[index].extendRange(run)
 		}
+	}
+	return joined
+}
+
+// extendRange returns the keys of r and of above, which follows it in the same file.
+func (r *Run) extendRange(above *Run) *Run {
+	joined := &Run{RunDescriptor{r.FileNumber, r.Lower, above.Upper, r.Summary.Add(above.Summary), 0}, r.File}
+	if r.Digest != 0 && above.Digest != 0 {
+		joined.Digest = r.Digest + above.Digest
 	}
 	return joined
 }
@@ -125,7 +136,7 @@ func (r *Run) restrictRange(lower, upper []byte, usage kv.Usage) *Run {
 	}
 	uncollected, total := r.Summary.Uncollected, r.Summary.Total
 	summary := kv.Summary{Total: usage, Uncollected: kv.Usage{KeyCount: scale(uncollected.KeyCount, usage.KeyCount, total.KeyCount), ByteCount: scale(uncollected.ByteCount, usage.ByteCount, total.ByteCount)}}
-	return &Run{RunDescriptor{r.FileNumber, lower, upper, summary}, r.File}
+	return &Run{RunDescriptor{r.FileNumber, lower, upper, summary, 0}, r.File}
 }
 
 // CountDiskBytes returns the runs' share of their files.

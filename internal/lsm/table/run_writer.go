@@ -30,16 +30,22 @@ func (w *RunWriter) EndRun(lower, upper []byte) {
 		if invariants.Enabled {
 			w.checkRunBounds(lower, upper)
 		}
-		w.Descriptors, w.Ended = append(w.Descriptors, RunDescriptor{w.number, lower, upper, added}), written
+		w.Descriptors, w.Ended = append(w.Descriptors, RunDescriptor{w.number, lower, upper, added, 0}), written
 	}
 }
 
 // FinishRuns makes the file durable, and returns the ended runs, which the caller must release.
+// Their digests are of what it then reads from the file.
 func (w *RunWriter) FinishRuns() (Runs, error) {
 	wholeFile, err := w.Finish(nil, nil)
 	if err != nil {
 		return nil, err
 	}
 	defer wholeFile.Release()
+	for index, descriptor := range w.Descriptors {
+		if w.Descriptors[index].Digest, err = (&Run{descriptor, wholeFile[0].File}).readDigest(w.ctx); err != nil {
+			return nil, err
+		}
+	}
 	return w.directory.OpenRuns(w.Descriptors)
 }

@@ -173,7 +173,7 @@ func EncodeRuns(partitions lsm.Partitions) *pb.RunList {
 			total, uncollected := run.Summary.Total, run.Summary.Uncollected
 			stored := &pb.Run{
 				FileNumber: run.FileNumber, KeyCount: total.KeyCount, ByteCount: total.ByteCount,
-				UncollectedKeyCount: uncollected.KeyCount, UncollectedByteCount: uncollected.ByteCount,
+				UncollectedKeyCount: uncollected.KeyCount, UncollectedByteCount: uncollected.ByteCount, Digest: uint64(run.Digest),
 			}
 			if index == 0 {
 				stored.PartitionLower = partition.Lower
@@ -199,7 +199,7 @@ func DecodeRuns(list *pb.RunList) (partitions []lsm.PartitionDescriptor) {
 			lower, upper = run.Lower, run.Upper
 		}
 		last := &partitions[len(partitions)-1]
-		last.Runs = append(last.Runs, table.RunDescriptor{FileNumber: run.FileNumber, Lower: lower, Upper: upper, Summary: kv.Summary{
+		last.Runs = append(last.Runs, table.RunDescriptor{FileNumber: run.FileNumber, Lower: lower, Upper: upper, Digest: kv.Digest(run.Digest), Summary: kv.Summary{
 			Total:       kv.Usage{KeyCount: run.KeyCount, ByteCount: run.ByteCount},
 			Uncollected: kv.Usage{KeyCount: run.UncollectedKeyCount, ByteCount: run.UncollectedByteCount},
 		}})

@@ -2,13 +2,13 @@ package storage
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -34,7 +34,7 @@ type Shard struct {
 
 	// catalogMutex is held to change the shard's runs or records. Its holder must not
 	// wait for the source to apply.
-	catalogMutex sync.Mutex
+	catalogMutex queue.LongMutex
 	storedState  atomic.Pointer[pb.ShardState]
 	// rangeContext ends when the replica stops or its range changes.
 	rangeContext context.Context
