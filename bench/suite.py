@@ -17,7 +17,7 @@ LATENCY = f"{CRAWL} freshness_p50_ms freshness_p999_ms count_query_p99_ms count_
 COST = (
     f"{LATENCY} link_changes_per_s cpu_store_us_per_change cpu_gateway_us_per_change cpu_worker_us_per_change"
     " cpu_coordinator_us_per_change disk_bytes_per_change network_bytes_per_change peak_memory_mib verify_s"
-    " peak_data_bytes_per_page peak_older_data_bytes_per_page peak_log_mib peak_run_files disk_read_bytes_per_change"
+    " settled_data_bytes_per_page peak_data_bytes_per_page peak_older_data_bytes_per_page peak_log_mib peak_run_files disk_read_bytes_per_change"
 )
 PEAK = "changes_per_s acknowledged_per_s link_changes_per_s changes_per_cpu_s acknowledged_per_cpu_s indexed_percent"
 KILL = "commit_resume_s freshness_recovery_s"

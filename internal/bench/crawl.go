@@ -43,6 +43,8 @@ type crawlRun struct {
 	elapsed, drainTime time.Duration
 	// endIndex is the length of the prefix of the stream that the index has afterwards.
 	endIndex int64
+	// finalPageCount is the number of live pages after that prefix.
+	finalPageCount int64
 	// unsentCount counts the scheduled changes that no sender took in time.
 	unsentCount int64
 	// firstCounts and firstUsage are the nodes' own counters at the
@@ -117,7 +119,7 @@ func (r *crawlRun) settleAndReport(ctx context.Context, meter *usageMeter, endWi
 	meter.addMetrics(r.report, first, last, changeCount, r.elapsed)
 	r.report.addMetric("acknowledged_per_cpu_s", "Changes per CPU-second, overtaken ones included", float64(r.endIndex-firstIndex)/(last.sumCPUTime()-first.sumCPUTime()).Seconds(), "")
 	addDiskTrafficMetrics(r.report, r.firstUsage, r.counters.getUsage(), changeCount)
-	addDiskSpaceMetrics(r.report, r.Cluster.Retention)
+	addDiskSpaceMetrics(r.report, r.Cluster.Retention, settled.disks, r.finalPageCount)
 	return nil
 }
 

@@ -35,28 +35,32 @@ func summarizeDisks(status *admin.Status, flushedBytes int64) DiskSample {
 	return sample
 }
 
-// addLivePageCounts fills in that field of the timeline.
-func (r *crawlRun) addLivePageCounts(ctx context.Context) error {
+// addLivePageCounts fills in that field of the timeline, and finalPageCount.
+func (r *crawlRun) addLivePageCounts(ctx context.Context) (err error) {
 	var pageCount atomic.Int64
 	var countedEnd int64
-	for index := range r.report.Timeline {
-		entry := &r.report.Timeline[index]
-		end := r.load.firstIndex + entry.AcknowledgedCount
+	countPages := func(end int64) (int64, error) {
 		err := forEachIndex(ctx, countedEnd, end, func(changeIndex int64) {
 			if delta := r.generator.GetLivePageDelta(changeIndex); delta != 0 {
 				pageCount.Add(int64(delta))
 			}
 		})
-		if err != nil {
+		countedEnd = end
+		return pageCount.Load(), err
+	}
+	for index := range r.report.Timeline {
+		entry := &r.report.Timeline[index]
+		if entry.LivePageCount, err = countPages(r.load.firstIndex + entry.AcknowledgedCount); err != nil {
 			return err
 		}
-		entry.LivePageCount, countedEnd = pageCount.Load(), end
 	}
-	return nil
+	r.finalPageCount, err = countPages(r.endIndex)
+	return err
 }
 
-// addDiskSpaceMetrics reports the peaks of the report's timeline.
-func addDiskSpaceMetrics(report *Report, retention time.Duration) {
+// addDiskSpaceMetrics reports the peaks of the report's timeline and of settlingDisks, which are the
+// samples after it, and the last of those as the settled size.
+func addDiskSpaceMetrics(report *Report, retention time.Duration, settlingDisks []DiskSample, finalPageCount int64) {
 	var peak DiskSample
 	var dataPerPage, olderDataPerPage, logPerPage float64
 	// earlier is the last sample at least retention before the present one, or else the first.
@@ -79,6 +83,16 @@ func addDiskSpaceMetrics(report *Report, retention time.Duration) {
 	}
 	if earlier == nil {
 		return
+	}
+	var settledDataPerPage float64
+	for _, disk := range settlingDisks {
+		if disk.ReplicasPerShard > 0 && finalPageCount > 0 {
+			settledDataPerPage = float64(disk.DataBytes) / float64(finalPageCount) / disk.ReplicasPerShard
+			peak.DataBytes, dataPerPage = max(peak.DataBytes, disk.DataBytes), max(dataPerPage, settledDataPerPage)
+		}
+	}
+	if settledDataPerPage > 0 {
+		report.addMetric("settled_data_bytes_per_page", "Settled data per live page and replica", settledDataPerPage, "bytes")
 	}
 	report.addMetric("peak_data_mib", "Peak data on disk, all stores", float64(peak.DataBytes)/(1<<20), "MiB")
 	report.addMetric("peak_data_bytes_per_page", "Peak data per live page and replica", dataPerPage, "bytes")

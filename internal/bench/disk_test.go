@@ -16,8 +16,14 @@ func TestPeakDiskIsPerLivePageAndReplica(t *testing.T) {
 	}
 	report := newReport(Options{})
 	report.Timeline = []TimelineEntry{newEntry(0, 100, 0), newEntry(10, 3000, 0), {}, newEntry(20, 9000, 5400), newEntry(30, 7200, 5400), newEntry(40, 6000, 5400)}
-	addDiskSpaceMetrics(report, 2*time.Second)
+	addDiskSpaceMetrics(report, 2*time.Second, nil, 40)
 	require.Subset(t, report.Metrics, map[string]float64{
 		"peak_data_bytes_per_page": 150, "peak_older_data_bytes_per_page": 120, "peak_log_bytes_per_page": 20, "peak_run_files": 9,
 	})
+	require.NotContains(t, report.Metrics, "settled_data_bytes_per_page")
+
+	settled := newReport(Options{})
+	settled.Timeline = report.Timeline
+	addDiskSpaceMetrics(settled, 2*time.Second, []DiskSample{{DataBytes: 24_000, ReplicasPerShard: 3}, {DataBytes: 4500, ReplicasPerShard: 3}}, 50)
+	require.Subset(t, settled.Metrics, map[string]float64{"peak_data_bytes_per_page": 160, "settled_data_bytes_per_page": 30})
 }

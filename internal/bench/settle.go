@@ -4,14 +4,17 @@ import (
 	"context"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
 	// A cluster is quiet once it writes less than quietBytesPerSecond for every three
-	// stores for one second: no flush, compaction or garbage collection is running.
+	// stores in each of quietSecondCount seconds: no flush, compaction or garbage collection is
+	// running, and the stores have measured their files since the last one.
 	quietBytesPerSecond = 4 << 20
+	quietSecondCount    = 3
 	maxCompactionTime   = 5 * time.Minute
 )
 
@@ -22,30 +25,39 @@ type settling struct {
 	// compactionTime is the part of totalTime for which the nodes kept writing after the
 	// wait for the safe point.
 	totalTime, compactionTime time.Duration
+	// disks has a sample for each second of the wait.
+	disks []DiskSample
+}
+
+func (s *settling) recordDisks(status *api.StatusResponse) {
+	if status != nil {
+		s.disks = append(s.disks, summarizeDisks(status.Cluster, 0))
+	}
 }
 
 // waitUntilSettled waits until the safe point has passed all writes so far, and the
 // collections and compactions that are then due have run.
 func (s *session) waitUntilSettled(ctx context.Context) (result settling, err error) {
 	startTime := time.Now()
-	hasPassed, err := s.waitForSafePoint(ctx)
+	hasPassed, err := s.waitForSafePoint(ctx, result.recordDisks)
 	if err != nil {
 		return result, err
 	}
-	result.compactionTime, err = s.waitUntilQuiet(ctx)
+	result.compactionTime, err = s.waitUntilQuiet(ctx, result.recordDisks)
 	result.isComplete, result.totalTime = hasPassed && result.compactionTime < maxCompactionTime, time.Since(startTime)
 	return result, err
 }
 
 // waitForSafePoint gives up on a cluster whose retention is longer than the options say.
-func (s *session) waitForSafePoint(ctx context.Context) (hasPassed bool, err error) {
+func (s *session) waitForSafePoint(ctx context.Context, onStatus func(*api.StatusResponse)) (hasPassed bool, err error) {
 	indexed, err := s.waitForSnapshot(ctx)
 	if err != nil {
 		return false, err
 	}
 	timeout := 2*s.Cluster.Retention + timing.PinTTL
 	for deadline := time.Now().Add(timeout); time.Now().Before(deadline); {
-		if status := s.readStatus(ctx); status != nil && status.Cluster.SafePoint >= indexed {
+		status := s.readStatus(ctx)
+		if onStatus(status); status != nil && status.Cluster.SafePoint >= indexed {
 			return true, nil
 		}
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
@@ -57,19 +69,22 @@ func (s *session) waitForSafePoint(ctx context.Context) (hasPassed bool, err err
 }
 
 // waitUntilQuiet returns how long the nodes kept writing, at most about maxCompactionTime.
-func (s *session) waitUntilQuiet(ctx context.Context) (time.Duration, error) {
+func (s *session) waitUntilQuiet(ctx context.Context, onStatus func(*api.StatusResponse)) (time.Duration, error) {
 	s.readStatus(ctx)
 	startTime, previous := time.Now(), s.counters.getUsage()
-	for {
-		elapsed := time.Since(startTime).Round(time.Second)
+	var writingTime time.Duration
+	for quietCount := 0; quietCount < quietSecondCount && writingTime < maxCompactionTime; {
 		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
 			return 0, err
 		}
-		s.readStatus(ctx)
+		if onStatus(s.readStatus(ctx)); s.sharesProcess {
+			break
+		}
 		current := s.counters.getUsage()
-		if current.sumDiskTraffic().WrittenBytes-previous.sumDiskTraffic().WrittenBytes < quietBytesPerSecond*max(current.countProcesses(launcher.RoleStore)/3, 1) || elapsed >= maxCompactionTime || s.sharesProcess {
-			return elapsed, nil
+		if quietCount++; current.sumDiskTraffic().WrittenBytes-previous.sumDiskTraffic().WrittenBytes >= quietBytesPerSecond*max(current.countProcesses(launcher.RoleStore)/3, 1) {
+			quietCount, writingTime = 0, time.Since(startTime).Round(time.Second)
 		}
 		previous = current
 	}
+	return writingTime, nil
 }
