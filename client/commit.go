@@ -138,7 +138,7 @@ func (c *commit) sendAction(ctx context.Context, action pb.DecideRequest_Action)
 		request.CommitTimestamp = c.commitTimestamp
 	}
 	response, err := c.client.router.CallRow(ctx, c.primaryRow, &pb.Request{
-		IsPaced: c.options.IsPaced, TimelineId: c.timeline.state.ID[:], Body: &pb.Request_Decide{Decide: request},
+		IsPaced: c.options.IsPaced, Body: &pb.Request_Decide{Decide: request},
 	})
 	return response.GetDecide(), err
 }
@@ -191,7 +191,7 @@ func (c *commit) rollBack(ctx context.Context) {
 func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64) {
 	body := &pb.Request_Resolve{Resolve: &pb.ResolveRequest{StartTimestamp: c.startTimestamp, CommitTimestamp: commitTimestamp}}
 	call := routing.RowsCall{Rows: c.rows, Build: func(int, int) *pb.Request {
-		return &pb.Request{IsPaced: c.options.IsPaced, TimelineId: c.timeline.state.ID[:], Body: body}
+		return &pb.Request{IsPaced: c.options.IsPaced, Body: body}
 	}}
 	// A store ignores the primary row here, so it is left out only where that
 	// can save a request.

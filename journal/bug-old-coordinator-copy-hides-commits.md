@@ -1,7 +1,5 @@
 # An old copy of the coordinators allocates timestamps below stored commits
 
-This is the known issue `old-coordinator-copy-hides-commits`.
-
 **How it showed.** All nodes reboot, the stores on their current directories and the coordinators on copies that are 2 to 3 s old. The clock is behind the last timestamps: it was stepped back, or a failover has just put them up to 1 s ahead. No node refuses. A new transaction misses acknowledged commits until the clock has passed them. An add in that time is acknowledged, but commits below a stored rollup, and is never counted.
 
 | Run | Old copies | Current directories |
@@ -12,6 +10,15 @@ This is the known issue `old-coordinator-copy-hides-commits`.
 
 **Cause.** A store writes the coordinators' position only with its barriers, every 5 s, so after a crash it accepts any copy from after that write. The oracle then starts at the copy's ceiling or the clock, and both can be below timestamps that the stores hold.
 
-**Fix.** None yet. A new timeline could start above the stores' timestamp limits, as a rebuild does. That puts the timestamps up to 15 s ahead of the clock after each power failure. A one-line experiment that started each timeline near the limit removed the bug in 5 of 5 runs, and turned `commit-torn-in-lost-timeline` into a refusal in the one run that was inspected. It had no other test.
+**Fix.** The group commits each timestamp limit before it asks the stores for it. A store writes that limit together with a position that covers its commit, and serves nothing before a heartbeat has checked the position. A copy that a store accepts therefore has that store's limit, and a timeline that may follow a rollback starts above it.
 
-**Test.** `TestCounterHasAllCommitsAfterRollbackOfCoordinator`, whose case with a clock step is marked.
+| Rejected | Reason |
+|---|---|
+| Start above the limit that the stores had reported to the copy | A store can have written a later one, and still accept the copy. |
+| Collect the limits of a majority of every shard, as a rebuild does | After a power failure, one unavailable shard would stop all others. |
+
+**Cost.** After such a start, timestamps are 10 to 15 s ahead of the clock, and the first waits for a majority of some shard to raise the limit. The requested limit is 10 to 15 s above the clock, but only 0.2 to 0.4 s above timestamps that are ahead of it. With one window for both, each reboot would have added 15 s.
+
+**Limit.** A store can hold timestamps above its own limit, if another shard's stores raised it: its barriers are then 10 s late, or the clock has just jumped. A copy from before that raise is refused only once one of those other stores reports.
+
+**Tests.** `TestCounterHasAllCommitsAfterRollbackOfCoordinator`, `TestRepeatedRebootsNeitherAccumulateLeadNorDelayWork`.

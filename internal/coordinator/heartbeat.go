@@ -65,13 +65,15 @@ func (l *leader) buildHeartbeatResponse(request *pb.HeartbeatRequest) *pb.Heartb
 	state, nodeID := l.term.State, request.Store.GetNodeId()
 	response := &pb.HeartbeatResponse{
 		ClusterId: l.generation.GetStoreClusterID(), Generation: state.GetRebuild().GetGeneration(), Term: l.term.Number,
-		Directory: state.GetNewerDirectory(request.DirectoryVersion), CoordinatorPosition: state.GetPosition(), CoordinatorGroup: state.DescribeGroup(),
+		Directory: state.GetNewerDirectory(request.DirectoryVersion), CoordinatorGroup: state.DescribeGroup(),
 		RebuildAttempts: l.rebuilder.ExchangeAttempts(request.Barriers.GetRebuildAttempts()), DiskQuota: l.balancer.GetDiskQuota(),
 	}
 	l.balancer.AddSlowStores(response, nodeID)
 	if l.rebuilder.IsComplete() {
-		response.TimestampLimit = l.oracle.GetRequestedLimit()
+		response.TimestampLimit = l.oracle.RenewRequestedLimit()
 	}
+	// The position is read later, so it covers the commit of that limit.
+	response.CoordinatorPosition = state.GetPosition()
 	for _, row := range request.LeaderlessRows {
 		response.CurrentShards = append(response.CurrentShards, state.ListShards(row, 1)...)
 	}

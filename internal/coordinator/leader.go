@@ -50,7 +50,7 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 	l.balancer = balancer.New(term, l.stores, placement.Config{ReplicaCount: c.config.ReplicaCount, SplitLoad: c.config.SplitLoad, MergeDelay: c.config.MergeDelay})
 
 	c.tasks.Go(l.generation.Run)
-	c.tasks.Go(l.oracle.FollowStoredLimits)
+	c.tasks.Go(l.oracle.RunLimitCommits)
 	c.tasks.Go(func() {
 		if l.rebuilder.Finish(l.oracle.Advance) == nil {
 			c.tasks.Go(l.collector.Run)

@@ -93,7 +93,7 @@ func (e *exchange) finish(response *pb.Response, err error) {
 
 // send does not wait for the result.
 func (c *storeClient) send(request *pb.Request, e *exchange) {
-	request = &pb.Request{Id: math.MaxUint64, Start: request.Start, End: request.End, IsPaced: request.IsPaced, TimelineId: request.TimelineId, Body: request.Body}
+	request = &pb.Request{Id: math.MaxUint64, Start: request.Start, End: request.End, IsPaced: request.IsPaced, Body: request.Body}
 	// The size allows for the longest ID.
 	byteCount := request.SizeVT()
 	c.mutex.Lock()

@@ -61,14 +61,7 @@ func (t *Timeline) FindAncestor(id TimelineID) *pb.Timeline {
 	return nil
 }
 
-// IsLaterThan reports whether t began after timestamp was allocated in the timeline with encodedID, which may be
-// empty. The timestamps that a rollback of the coordinators has lost exceed StartTimestamp.
-func (t *Timeline) IsLaterThan(encodedID []byte, timestamp uint64) bool {
-	id := decodeTimelineID(encodedID)
-	return timestamp <= t.StartTimestamp || (id != t.ID && t.FindAncestor(id) != nil)
-}
-
-// InheritTimestamp lowers a timestamp of the router's previous timeline to one that t has allocated.
+// InheritTimestamp lowers a timestamp of the router's previous timeline to one that precedes those of t.
 func (t *Timeline) InheritTimestamp(previous *Timeline, timestamp uint64) uint64 {
 	if previous.lineage == nil {
 		return timestamp

@@ -2931,6 +2931,8 @@ type CoordinatorState struct {
 	LastTermCommands []*TermCommand `protobuf:"bytes,270,rep,name=last_term_commands,json=lastTermCommands,proto3" json:"last_term_commands,omitempty"`
 	// The greatest Barriers.timestamp_limit that a majority of some shard has reported.
 	TimestampLimit uint64 `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	// No HeartbeatResponse.timestamp_limit has exceeded it.
+	RequestedTimestampLimit uint64 `protobuf:"varint,122,opt,name=requested_timestamp_limit,json=requestedTimestampLimit,proto3" json:"requested_timestamp_limit,omitempty"`
 	// For each row, the newest descriptor that was reported or registered. One that later
 	// descriptors have replaced in part has the remaining range.
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
@@ -3091,6 +3093,13 @@ func (x *CoordinatorState) GetLastTermCommands() []*TermCommand {
 func (x *CoordinatorState) GetTimestampLimit() uint64 {
 	if x != nil {
 		return x.TimestampLimit
+	}
+	return 0
+}
+
+func (x *CoordinatorState) GetRequestedTimestampLimit() uint64 {
+	if x != nil {
+		return x.RequestedTimestampLimit
 	}
 	return 0
 }
@@ -3278,6 +3287,7 @@ type CoordinatorCommand struct {
 	CompletesShardCommits    bool     `protobuf:"varint,211,opt,name=completes_shard_commits,json=completesShardCommits,proto3" json:"completes_shard_commits,omitempty"`
 	Rebuild                  *Rebuild `protobuf:"bytes,41,opt,name=rebuild,proto3" json:"rebuild,omitempty"`
 	TimestampLimit           uint64   `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	RequestedTimestampLimit  uint64   `protobuf:"varint,122,opt,name=requested_timestamp_limit,json=requestedTimestampLimit,proto3" json:"requested_timestamp_limit,omitempty"`
 	HistoryStartTimestamp    uint64   `protobuf:"varint,42,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
 	ImportedRestoreTimestamp uint64   `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
 	// Is appended to CoordinatorState.timelines.
@@ -3384,6 +3394,13 @@ func (x *CoordinatorCommand) GetRebuild() *Rebuild {
 func (x *CoordinatorCommand) GetTimestampLimit() uint64 {
 	if x != nil {
 		return x.TimestampLimit
+	}
+	return 0
+}
+
+func (x *CoordinatorCommand) GetRequestedTimestampLimit() uint64 {
+	if x != nil {
+		return x.RequestedTimestampLimit
 	}
 	return 0
 }
@@ -3781,7 +3798,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x9e\t\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xda\t\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -3803,7 +3820,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ttimelines\x18\xf3\x01 \x03(\v2\x12.cutwater.TimelineR\ttimelines\x12;\n" +
 	"\rlegacy_epochs\x18\xf0\x01 \x03(\v2\x15.cutwater.LegacyEpochR\flegacyEpochs\x12D\n" +
 	"\x12last_term_commands\x18\x8e\x02 \x03(\v2\x15.cutwater.TermCommandR\x10lastTermCommands\x12'\n" +
-	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12G\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12:\n" +
+	"\x19requested_timestamp_limit\x18z \x01(\x04R\x17requestedTimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
@@ -3829,7 +3847,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xd8\a\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x94\b\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -3840,7 +3858,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\acommits\x18\xd2\x01 \x01(\v2 .cutwater.RegisterCommitsRequestR\acommits\x127\n" +
 	"\x17completes_shard_commits\x18\xd3\x01 \x01(\bR\x15completesShardCommits\x12+\n" +
 	"\arebuild\x18) \x01(\v2\x11.cutwater.RebuildR\arebuild\x12'\n" +
-	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x126\n" +
+	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12:\n" +
+	"\x19requested_timestamp_limit\x18z \x01(\x04R\x17requestedTimestampLimit\x126\n" +
 	"\x17history_start_timestamp\x18* \x01(\x04R\x15historyStartTimestamp\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x126\n" +
 	"\fnew_timeline\x18\xf3\x01 \x01(\v2\x12.cutwater.TimelineR\vnewTimeline\x125\n" +

@@ -959,6 +959,7 @@ func (m *CoordinatorState) CloneVT() *CoordinatorState {
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
 	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.TimestampLimit = m.TimestampLimit
+	r.RequestedTimestampLimit = m.RequestedTimestampLimit
 	r.Collector = m.Collector.CloneVT()
 	if rhs := m.FounderNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1095,6 +1096,7 @@ func (m *CoordinatorCommand) CloneVT() *CoordinatorCommand {
 	r.CompletesShardCommits = m.CompletesShardCommits
 	r.Rebuild = m.Rebuild.CloneVT()
 	r.TimestampLimit = m.TimestampLimit
+	r.RequestedTimestampLimit = m.RequestedTimestampLimit
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
 	r.ImportedRestoreTimestamp = m.ImportedRestoreTimestamp
 	r.NewTimeline = m.NewTimeline.CloneVT()
@@ -2619,6 +2621,9 @@ func (this *CoordinatorState) EqualVT(that *CoordinatorState) bool {
 	if this.TimestampLimit != that.TimestampLimit {
 		return false
 	}
+	if this.RequestedTimestampLimit != that.RequestedTimestampLimit {
+		return false
+	}
 	if len(this.RegisteredShards) != len(that.RegisteredShards) {
 		return false
 	}
@@ -2877,6 +2882,9 @@ func (this *CoordinatorCommand) EqualVT(that *CoordinatorCommand) bool {
 		return false
 	}
 	if this.TimestampLimit != that.TimestampLimit {
+		return false
+	}
+	if this.RequestedTimestampLimit != that.RequestedTimestampLimit {
 		return false
 	}
 	if len(this.RegisteredShards) != len(that.RegisteredShards) {
@@ -5754,6 +5762,13 @@ func (m *CoordinatorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if m.RequestedTimestampLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedTimestampLimit))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.TimestampLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLimit))
 		i--
@@ -6158,6 +6173,13 @@ func (m *CoordinatorCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x92
 		}
+	}
+	if m.RequestedTimestampLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedTimestampLimit))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.TimestampLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLimit))
@@ -7307,6 +7329,9 @@ func (m *CoordinatorState) SizeVT() (n int) {
 	if m.TimestampLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
 	}
+	if m.RequestedTimestampLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedTimestampLimit))
+	}
 	if len(m.RegisteredShards) > 0 {
 		for _, e := range m.RegisteredShards {
 			l = e.SizeVT()
@@ -7461,6 +7486,9 @@ func (m *CoordinatorCommand) SizeVT() (n int) {
 	}
 	if m.TimestampLimit != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
+	}
+	if m.RequestedTimestampLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestedTimestampLimit))
 	}
 	if len(m.RegisteredShards) > 0 {
 		for _, e := range m.RegisteredShards {
@@ -14606,6 +14634,25 @@ func (m *CoordinatorState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedTimestampLimit", wireType)
+			}
+			m.RequestedTimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedTimestampLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredShards", wireType)
@@ -15555,6 +15602,25 @@ func (m *CoordinatorCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimestampLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedTimestampLimit", wireType)
+			}
+			m.RequestedTimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedTimestampLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23057,6 +23123,25 @@ func (m *CoordinatorState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedTimestampLimit", wireType)
+			}
+			m.RequestedTimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedTimestampLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 130:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RegisteredShards", wireType)
@@ -24006,6 +24091,25 @@ func (m *CoordinatorCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TimestampLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestedTimestampLimit", wireType)
+			}
+			m.RequestedTimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequestedTimestampLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -448,8 +448,6 @@ type Request struct {
 	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	// The store may hold the request's writes until its next tick: see package pacing.
 	IsPaced bool `protobuf:"varint,90,opt,name=is_paced,json=isPaced,proto3" json:"is_paced,omitempty"`
-	// For a client's decide or resolve: the Timeline.id under which its transaction began.
-	TimelineId []byte `protobuf:"bytes,131,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Read
@@ -548,13 +546,6 @@ func (x *Request) GetIsPaced() bool {
 		return x.IsPaced
 	}
 	return false
-}
-
-func (x *Request) GetTimelineId() []byte {
-	if x != nil {
-		return x.TimelineId
-	}
-	return nil
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -4299,14 +4290,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
 	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\x12\x1f\n" +
 	"\vtimeline_id\x18\r \x01(\fR\n" +
-	"timelineId\"\xf6\x10\n" +
+	"timelineId\"\xd4\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x19\n" +
-	"\bis_paced\x18Z \x01(\bR\aisPaced\x12 \n" +
-	"\vtimeline_id\x18\x83\x01 \x01(\fR\n" +
-	"timelineId\x12+\n" +
+	"\bis_paced\x18Z \x01(\bR\aisPaced\x12+\n" +
 	"\x04read\x18\x04 \x01(\v2\x15.cutwater.ReadRequestH\x00R\x04read\x127\n" +
 	"\bprewrite\x18\x05 \x01(\v2\x19.cutwater.PrewriteRequestH\x00R\bprewrite\x12P\n" +
 	"\x11conditional_write\x18_ \x01(\v2!.cutwater.ConditionalWriteRequestH\x00R\x10conditionalWrite\x121\n" +

@@ -93,11 +93,6 @@ func (m *Request) CloneVT() *Request {
 		copy(tmpBytes, rhs)
 		r.End = tmpBytes
 	}
-	if rhs := m.TimelineId; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.TimelineId = tmpBytes
-	}
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRequest_Body }).CloneVT()
 	}
@@ -1665,9 +1660,6 @@ func (this *Request) EqualVT(that *Request) bool {
 		return false
 	}
 	if this.IsPaced != that.IsPaced {
-		return false
-	}
-	if string(this.TimelineId) != string(that.TimelineId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4238,15 +4230,6 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if len(m.TimelineId) > 0 {
-		i -= len(m.TimelineId)
-		copy(dAtA[i:], m.TimelineId)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimelineId)))
-		i--
-		dAtA[i] = 0x8
-		i--
-		dAtA[i] = 0x9a
 	}
 	if m.IsPaced {
 		i--
@@ -7977,10 +7960,6 @@ func (m *Request) SizeVT() (n int) {
 	if m.IsPaced {
 		n += 3
 	}
-	l = len(m.TimelineId)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11339,40 +11318,6 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Body = &Request_FetchResponse{FetchResponse: v}
-		case 131:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TimelineId = append(m.TimelineId[:0], dAtA[iNdEx:postIndex]...)
-			if m.TimelineId == nil {
-				m.TimelineId = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20315,37 +20260,6 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Body = &Request_FetchResponse{FetchResponse: v}
-		case 131:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.TimelineId = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

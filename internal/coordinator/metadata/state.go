@@ -80,6 +80,7 @@ func (s *State) applyCommand(command *pb.CoordinatorCommand) {
 	applyTimelines(state, command)
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
+	state.RequestedTimestampLimit = max(state.RequestedTimestampLimit, command.RequestedTimestampLimit)
 	state.HistoryStartTimestamp = max(state.HistoryStartTimestamp, command.HistoryStartTimestamp)
 	state.ImportedRestoreTimestamp = max(state.ImportedRestoreTimestamp, command.ImportedRestoreTimestamp)
 	if command.Collector != nil {

@@ -15,6 +15,13 @@ func (s *State) GetTimestampLimit() uint64 {
 	return s.stored.TimestampLimit
 }
 
+// GetRequestedTimestampLimit returns the greatest limit that a store has reported, or may have been asked to store.
+func (s *State) GetRequestedTimestampLimit() uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return max(s.stored.RequestedTimestampLimit, s.stored.TimestampLimit)
+}
+
 // GetTimestampCeiling returns a timestamp that no allocation has exceeded.
 func (s *State) GetTimestampCeiling() uint64 {
 	s.mutex.RLock()

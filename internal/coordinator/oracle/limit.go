@@ -15,13 +15,20 @@ import (
 // the oracle allocates nothing above a timestamp that a majority of some shard's voters has
 // on disk. A rebuild hears from a majority of every shard, and starts above all their limits.
 // Those stores then stop a former group that reaches them, so its limit rises no further.
+//
+// The limit also orders timelines. The group commits each limit before it requests it, and a store
+// writes it together with the group's position. So a copy of the group that a store accepts
+// has that store's limit, and its new timeline starts above it.
 
 const (
 	timestampsPerSecond = uint64(time.Second/time.Millisecond) << pb.TimestampCounterBits
 	// The stores are asked for a limit of at least limitWindow ahead, in steps of limitStep.
-	// Each step costs every store one small file write. A rebuilt oracle can be the sum ahead.
+	// Each step costs every store one small file write. A new timeline can be the sum ahead.
 	limitWindow = 10 * timestampsPerSecond
 	limitStep   = 5 * timestampsPerSecond
+	// minLimitWindow is the window and the step above timestamps that are ahead of the clock. Those only
+	// count, and need little room. Twice its value, which a new timeline adds, is less than a reboot takes.
+	minLimitWindow = timestampsPerSecond / 5
 	// limitReserve is how far below the limit the timestamps stop following the clock. It
 	// leaves room for the ceiling, and for allocations while no store raises the limit.
 	limitReserve = 2 * ceilingWindow
@@ -29,10 +36,24 @@ const (
 
 var errTimestampLimit = status.Error(codes.Unavailable, "the oracle is waiting for a majority of any shard's stores to raise its timestamp limit")
 
-// GetRequestedLimit returns the value of pb.HeartbeatResponse.TimestampLimit after any rebuild.
-func (o *Oracle) GetRequestedLimit() uint64 {
-	timestamp := max(o.GetLastTimestamp(), o.term.GetClockMilliseconds()<<pb.TimestampCounterBits)
-	return timestamp - timestamp%limitStep + limitStep + limitWindow
+// RenewRequestedLimit returns the value of pb.HeartbeatResponse.TimestampLimit after any rebuild.
+// It waits for a commit only if the timestamps or the clock have reached the previous value.
+func (o *Oracle) RenewRequestedLimit() uint64 {
+	if requested := o.term.State.GetRequestedTimestampLimit(); requested <= max(o.GetLastTimestamp(), o.getClockTimestamp()) {
+		o.commitLimits()
+	} else if requested < o.computeRequestedLimit() {
+		queue.Signal(o.limitSignal)
+	}
+	return o.term.State.GetRequestedTimestampLimit()
+}
+
+func (o *Oracle) computeRequestedLimit() uint64 {
+	now, last := o.getClockTimestamp(), o.GetLastTimestamp()
+	return max(now-now%limitStep+limitStep+limitWindow, last-last%minLimitWindow+2*minLimitWindow)
+}
+
+func (o *Oracle) getClockTimestamp() uint64 {
+	return o.term.GetClockMilliseconds() << pb.TimestampCounterBits
 }
 
 // RecordStoredLimit takes the limit of a heartbeat that the directory.Tracker has recorded.
@@ -42,17 +63,22 @@ func (o *Oracle) RecordStoredLimit(limit uint64) {
 	}
 }
 
-// FollowStoredLimits commits each higher limit that the stores report, until the term ends.
-func (o *Oracle) FollowStoredLimits() {
+// RunLimitCommits commits each higher limit that is due or that the stores report, until the term ends.
+func (o *Oracle) RunLimitCommits() {
 	for {
 		select {
 		case <-o.limitSignal:
+			o.commitLimits()
 		case <-o.term.Context.Done():
 			return
 		}
-		if limit := o.computeStoredLimit(); limit > o.term.State.GetTimestampLimit() {
-			_ = o.term.Propose(&pb.CoordinatorCommand{TimestampLimit: limit}) // An error ends the term.
-		}
+	}
+}
+
+func (o *Oracle) commitLimits() {
+	state, command := o.term.State, &pb.CoordinatorCommand{TimestampLimit: o.computeStoredLimit(), RequestedTimestampLimit: o.computeRequestedLimit()}
+	if command.TimestampLimit > state.GetTimestampLimit() || command.RequestedTimestampLimit > state.GetRequestedTimestampLimit() {
+		_ = o.term.Propose(command) // An error ends the term.
 	}
 }
 

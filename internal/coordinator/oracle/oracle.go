@@ -28,7 +28,7 @@ type Oracle struct {
 	term             *leadership.Term
 	stores           *directory.Tracker
 	waitUntilServing func() error
-	// limitSignal is signalled when a store reports a timestamp limit above the committed one.
+	// limitSignal is signalled when commitLimits may have a higher limit to commit.
 	limitSignal chan struct{}
 	isRaising   atomic.Bool
 	relays      relayPlanner
@@ -52,7 +52,11 @@ type Oracle struct {
 func New(term *leadership.Term, stores *directory.Tracker, waitUntilServing func() error, mayFollowRollback bool) *Oracle {
 	ceiling := term.State.GetTimestampCeiling()
 	o := &Oracle{term: term, stores: stores, waitUntilServing: waitUntilServing, limitSignal: make(chan struct{}, 1), initialCeiling: ceiling, last: ceiling, ceiling: ceiling}
-	o.mayFollowRollback.Store(mayFollowRollback)
+	if mayFollowRollback {
+		// The lost entries may have had higher ceilings.
+		o.last = max(ceiling, term.State.GetRequestedTimestampLimit())
+		o.mayFollowRollback.Store(true)
+	}
 	return o
 }
 
@@ -77,7 +81,7 @@ func (o *Oracle) Allocate(count uint64) (uint64, error) {
 func (o *Oracle) reserveRange(count uint64) (uint64, error) {
 	for {
 		limit := o.term.State.GetTimestampLimit()
-		now := min(o.term.GetClockMilliseconds()<<pb.TimestampCounterBits, max(limit, limitReserve)-limitReserve)
+		now := min(o.getClockTimestamp(), max(limit, limitReserve)-limitReserve)
 		o.mutex.Lock()
 		target := now
 		if o.isCommitSlow {

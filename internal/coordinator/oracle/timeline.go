@@ -28,7 +28,7 @@ func (o *Oracle) ensureTimeline() error {
 	var timelineID routing.TimelineID
 	_, _ = rand.Read(timelineID[:]) // It never fails.
 	timeline := &pb.Timeline{Id: timelineID[:], StartTimestamp: o.GetLastTimestamp()}
-	if err := o.term.Propose(&pb.CoordinatorCommand{NewTimeline: timeline}); err != nil {
+	if err := o.term.Propose(&pb.CoordinatorCommand{NewTimeline: timeline, TimestampCeiling: timeline.StartTimestamp}); err != nil {
 		return err
 	}
 	o.mayFollowRollback.Store(false)

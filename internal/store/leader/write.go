@@ -75,7 +75,7 @@ func (l *Leader) restrictToTimeline(c Call, operation concurrency.Operation) (co
 		}
 	}
 	startTimestamp := max(decide.GetStartTimestamp(), resolve.GetStartTimestamp())
-	if !l.set.Router.GetTimeline().IsLaterThan(c.TimelineId, startTimestamp) {
+	if startTimestamp > l.set.Router.GetTimeline().StartTimestamp {
 		return operation, nil
 	}
 	if decide == nil {

@@ -51,6 +51,7 @@ func TestTimestampsFollowClockAgainAfterSlowCommit(t *testing.T) {
 		getClock := func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 1, StoreCount: 1, Clock: getClock})
 		fault := f.AttachDiskFaults(f.CoordinatorNodes)[f.CoordinatorNodes[0]]
+		f.WaitUntil("the clock has reached the timeline of the restart", func() bool { return !pb.GetTimestampTime(f.AllocateTimestamp()).After(getClock()) })
 		// measureAdvance returns by how much the timestamps advance in duration.
 		measureAdvance := func(duration time.Duration) time.Duration {
 			first, err := f.Client.AllocateTimestamp(f.Ctx)

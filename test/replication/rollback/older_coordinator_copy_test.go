@@ -12,7 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -51,12 +50,7 @@ func TestCounterHasAllCommitsAfterRollbackOfCoordinator(t *testing.T) {
 				sumAfterReboot := incrementCounter(f, 100)
 				clockOffset.Store(0)
 				f.AdvanceTime(20 * time.Second)
-				sums := []int64{sumAfterReboot, incrementCounter(f, 0)}
-				checkSums := func(t require.TestingT) { require.Equal(t, []int64{1300, 1300}, sums) }
-				if clockStep != 0 {
-					knownbug.ExpectFailure(t, "old-coordinator-copy-hides-commits", checkSums)
-				}
-				checkSums(t)
+				require.Equal(t, []int64{1300, 1300}, []int64{sumAfterReboot, incrementCounter(f, 0)})
 			})
 		})
 	}

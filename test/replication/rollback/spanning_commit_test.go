@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -59,13 +58,14 @@ func TestCommitIsAtomicIfCopyOfCoordinatorPrecedesThatOfStore(t *testing.T) {
 				fixture.RestartWithDisk(coordinator, coordinatorDisk)
 				fixture.RestartWithDisk(store, storeDisk)
 				removeRebootFilter()
+				if testCase.startsTimeline {
+					// The lost timeline allocated nothing before the store had written its limit and position.
+					require.ErrorContains(t, f.WaitForExit(coordinator), "which the coordinators have forgotten; rebuild them")
+					return
+				}
 				f.AdvanceTime(fixture.ElectionDuration)
 				values := []string{f.GetCell(fixture.LeftRow), f.GetCell(fixture.RightRow)}
-				checkValues := func(t require.TestingT) { require.Equal(t, []string{"", ""}, values) }
-				if testCase.startsTimeline {
-					knownbug.ExpectFailure(t, "commit-torn-in-lost-timeline", checkValues)
-				}
-				checkValues(t)
+				require.Equal(t, []string{"", ""}, values)
 			})
 		})
 	}
