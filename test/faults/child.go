@@ -77,7 +77,8 @@ type conditions struct {
 	StallPoint  network.StallPoint
 	// BytesPerSecond limits the process's link, unless it is zero.
 	BytesPerSecond int64
-	// AvailableBytes, unless nil, is the free space of a node's disk.
+	// AvailableBytes, unless nil, is the free space plus the ballast of a node's disk, when it is set
+	// and at each start.
 	AvailableBytes *int64
 	// MaxBacklog applies from a store's next start.
 	MaxBacklog int
@@ -90,7 +91,7 @@ type child struct {
 	injector                *network.Injector
 	staller                 network.Staller
 	clockOffset, maxBacklog atomic.Int64
-	availableBytes          atomic.Pointer[int64]
+	disk                    *limitedDisk
 }
 
 // runChildIfRequested does not return in a process that the harness started.
@@ -124,12 +125,15 @@ func (c *child) receiveConditions(decoder *json.Decoder) {
 	c.injector.SetBandwidth(next.BytesPerSecond)
 	c.staller.SetPoint(next.StallPoint)
 	c.clockOffset.Store(int64(next.ClockOffset))
-	c.availableBytes.Store(next.AvailableBytes)
 	c.maxBacklog.Store(int64(next.MaxBacklog))
+	if err := c.disk.setLimit(next.AvailableBytes); err != nil {
+		c.logger.Error("the disk limit was not applied", "error", err)
+		os.Exit(1)
+	}
 }
 
 func (c *child) runRole(ctx context.Context) error {
-	c.injector = network.NewInjector(c.Name)
+	c.injector, c.disk = network.NewInjector(c.Name), newLimitedDisk(c.DataDirectory)
 	decoder := json.NewDecoder(os.Stdin)
 	c.receiveConditions(decoder)
 	go func() {
@@ -153,7 +157,7 @@ func (c *child) runNode(ctx context.Context) error {
 		return err
 	}
 	config := node.Config{
-		Name: c.Name, DataDirectory: c.DataDirectory, FS: newLimitedFS(&c.availableBytes), LogRetentionBytes: logRetentionBytes, Logger: c.logger,
+		Name: c.Name, DataDirectory: c.DataDirectory, FS: c.disk.getFS(), LogRetentionBytes: logRetentionBytes, Logger: c.logger,
 		// The gateway of takeBackup is the one peer without a name.
 		Listener: c.injector.WrapListener(listener, gatewayName), ServerOptions: c.injector.GetServerOptions(),
 		DialOptions: []grpc.DialOption{c.injector.GetDialOption(), grpc.WithChainUnaryInterceptor(c.saveEventCounts)},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/test/limiteddisk"
 )
 
-// fullDiskBytes of free space reject new work only. A store of a run has little data, and so a
-// reserve of about 128 MiB, of which it has preallocated half.
-const fullDiskBytes = 36 << 20
+// A store of a run has little data, and so a reserve of about 128 MiB.
+const (
+	// fullDiskBytes reject new work only, and exhaustedDiskBytes all but flushes, appends and elections.
+	fullDiskBytes      = 100 << 20
+	exhaustedDiskBytes = 20 << 20
+	unlimitedDiskBytes = 64 << 30
+)
 
 func listOverloadFaults() []sustainedFault {
 	return []sustainedFault{
@@ -26,28 +32,36 @@ func listOverloadFaults() []sustainedFault {
 	}
 }
 
-// limitedFS reports availableBytes, unless that is nil. At zero, every write fails.
-type limitedFS struct {
-	vfs.FS
-	availableBytes *atomic.Pointer[int64]
+// limitedDisk is the disk of a child process. Its space falls with the writes since setLimit.
+type limitedDisk struct {
+	space *limiteddisk.Disk
+	// limitBytes is the last limit. While it is zero, every write fails.
+	limitBytes atomic.Int64
 }
 
-func newLimitedFS(availableBytes *atomic.Pointer[int64]) vfs.FS {
-	return limitedFS{errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+func newLimitedDisk(dataDirectory string) *limitedDisk {
+	d := &limitedDisk{space: limiteddisk.NewInDirectory(dataDirectory, unlimitedDiskBytes)}
+	d.limitBytes.Store(unlimitedDiskBytes)
+	return d
+}
+
+// setLimit takes conditions.AvailableBytes. A repeated limit has no effect.
+func (d *limitedDisk) setLimit(availableBytes *int64) error {
+	limitBytes := *cmp.Or(availableBytes, new(int64(unlimitedDiskBytes)))
+	if d.limitBytes.Swap(limitBytes) == limitBytes {
+		return nil
+	}
+	return d.space.SetAvailableBytes(limitBytes)
+}
+
+func (d *limitedDisk) getFS() vfs.FS {
+	return errorfs.Wrap(d.space.WrapFS(vfs.Default), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		needsSpace := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt
-		if limit := availableBytes.Load(); needsSpace && limit != nil && *limit == 0 {
+		if needsSpace && d.limitBytes.Load() == 0 {
 			return syscall.ENOSPC
 		}
 		return nil
-	})), availableBytes}
-}
-
-func (f limitedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	usage, err := f.FS.GetDiskUsage(path)
-	if limit := f.availableBytes.Load(); limit != nil {
-		usage.AvailBytes = uint64(*limit)
-	}
-	return usage, err
+	}))
 }
 
 func limitDisks(availableBytes int64, processes ...*process) (removeLimits func()) {
@@ -67,7 +81,7 @@ func (r *run) checkOneFullDisk() error {
 		return err
 	}
 	store := r.cluster.processes[name]
-	defer limitDisks(1, store)()
+	defer limitDisks(exhaustedDiskBytes, store)()
 	return runSteps(
 		func() error { return r.restartStores(store) },
 		r.checkProgress,

@@ -24,8 +24,11 @@ type Disk struct {
 }
 
 // New returns a disk with freeBytes.
-func New(t testing.TB, freeBytes int64) *Disk {
-	return &Disk{ballastPath: filepath.Join(t.TempDir(), ballastFileName), availableBytes: freeBytes}
+func New(t testing.TB, freeBytes int64) *Disk { return NewInDirectory(t.TempDir(), freeBytes) }
+
+// NewInDirectory is New for a node whose ballast is in the real directory ballastDirectory.
+func NewInDirectory(ballastDirectory string, freeBytes int64) *Disk {
+	return &Disk{ballastPath: filepath.Join(ballastDirectory, ballastFileName), availableBytes: freeBytes}
 }
 
 // WrapFS returns fs with the space of d.
@@ -53,6 +56,17 @@ func (d *Disk) SetFreeBytes(byteCount int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.availableBytes = byteCount + d.GetBallastBytes()
+}
+
+// SetAvailableBytes makes byteCount the sum of the free space and the ballast. It deletes a larger
+// ballast, as if the node had used up its headroom.
+func (d *Disk) SetAvailableBytes(byteCount int64) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.availableBytes = byteCount; d.GetBallastBytes() <= byteCount {
+		return nil
+	}
+	return vfs.Default.RemoveAll(d.ballastPath)
 }
 
 // allocateBytes takes up to byteCount of the free space, or frees a negative byteCount. It
