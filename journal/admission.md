@@ -62,11 +62,9 @@ One run on real processes showed the first and the third: queries got 503, and a
 
 `external-writer-shrinks-headroom` is the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
 
-These gaps in the tests are open:
+This gap in the tests is open:
 
 - A flush that waits for space holds `storage.Shard.catalogMutex`, on which `planJob` then blocks. That stops virtual time, and hung a throwaway test twice; the committed tests did not hang in 137 runs. The mutex should be a `queue.LongMutex`.
-- No test frees sparse garbage on a disk without a ballast, as `TestGarbageIsFreedFromFileThatExceedsFreeSpace` tried to.
-- The pruning property test accepts any `ErrNoSpace`, and the test of one full and one stopped follower no longer enables the balancer.
 
 ## Open without a test
 
@@ -74,4 +72,6 @@ These gaps in the tests are open:
 - Indexing can stall if observers write more than eight times their backlog.
 - With full disks and a second store down, a restart of a snapshot's sender can stall its shard.
 
-The fault `full_disk/one_store` is also weaker than it was: it leaves about 64 MiB available instead of 20, and its simulated free space never falls.
+## Tests that were weaker for a time
+
+The redesign left 64 MiB available in the fault `full_disk/one_store`, instead of 20. It has 20 MiB again, and the space of all disk faults now falls with each write; the system passed without a change. `TestGarbageIsFreedFromFileThatExceedsFreeSpace` is back as a known bug: the headroom makes its state rare, but does not remove it.

@@ -27,8 +27,11 @@ func TestPruningChangesNoAnswerAndNoChecksum(t *testing.T) {
 				safePoint = pruned.lastTimestamp - rapid.Uint64Range(0, pruned.lastTimestamp-safePoint).Draw(t, "safe point lag")
 				planned := compaction.PlanPruning(pruned.tree, compaction.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint), IsPrunable: IsPrunable}, nil)
 				count, err := planned.Write(context.Background())
-				// That error reports that no file has garbage to prune.
-				if !errors.Is(err, diskspace.ErrNoSpace) {
+				if errors.Is(err, diskspace.ErrNoSpace) {
+					// The bare error reports that no file has garbage to prune. A rejected write wraps it.
+					require.Same(t, diskspace.ErrNoSpace, err)
+					require.Zero(t, count)
+				} else {
 					require.NoError(t, err)
 					require.NoError(t, planned.Install(commitNothing))
 				}

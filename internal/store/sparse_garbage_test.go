@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // writeSparseGarbage writes one file of 1.5 MB, and deletes each 32nd of its rows. It returns
@@ -44,4 +45,16 @@ func TestGarbageOfFilesThatTwoShardsShareIsFreedOnDiskThatRefusesDeletions(t *te
 	f.setAvailableBytes(20 << 20)
 	f.tasks.Go(f.newScheduler().Run)
 	f.waitUntil("the deleted values are freed", func() bool { return f.measureRunFiles() < maxFileBytes })
+}
+
+// Failure: a file is rewritten only as a whole, and a disk that has lost its ballast has no space for that.
+func TestGarbageIsFreedFromFileThatExceedsFreeSpace(t *testing.T) {
+	f := startFixture(t)
+	collectedBytes := f.writeSparseGarbage()
+	f.setAvailableBytes(5 << 20)
+	f.finishStorageJobs()
+	require.False(t, f.admission.IsAdmitting(admission.Reclaim))
+	knownbug.ExpectFailure(t, "sparse-garbage-stays-on-exhausted-disk", func(t require.TestingT) {
+		require.Less(t, f.getReplica("a").Storage.Tree.GetStatus().DiskBytes, collectedBytes)
+	})
 }

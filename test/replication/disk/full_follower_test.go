@@ -55,7 +55,10 @@ func requireCommitWithFullFollower(f *fixture.Fixture, injectFault func()) {
 func TestShardCommitsIfOneFollowerIsFullAndTheOtherIsDown(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
-		requireCommitWithFullFollower(f, f.StoreNodes[2].Stop)
+		requireCommitWithFullFollower(f, func() {
+			f.EnableBalancer()
+			f.StoreNodes[2].Stop()
+		})
 		f.StoreNodes[2].Start()
 		f.SetCell(fixture.LeftRow, "after")
 		f.Workload.VerifyReplicas()
