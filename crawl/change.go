@@ -8,7 +8,7 @@ import (
 )
 
 // Kind says what a fetch found. Among changes to one URL with the same fetch
-// time, the greater Kind wins. The values are part of the stored format.
+// time and revision, the greater Kind wins. The values are part of the stored format.
 type Kind uint8
 
 // The kinds of page change.
@@ -44,7 +44,12 @@ type Link struct {
 type Change struct {
 	URL       string
 	FetchedAt time.Time
-	Kind      Kind
+	// Revision orders the changes with one FetchedAt, so that a corrected parse of a fetch
+	// replaces the original. It is zero for KindNotModified.
+	Revision int64
+	Kind     Kind
+	// DeletionReason is zero unless Kind is KindDeleted.
+	DeletionReason DeletionReason
 	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.
 	LastSeenAt time.Time
 	// RedirectTo is set only for KindRedirect.

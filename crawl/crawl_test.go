@@ -108,7 +108,11 @@ func TestCompareVersionsOrder(t *testing.T) {
 	second := time.Unix(100, 0)
 	ascending := []Change{
 		{FetchedAt: second.Add(-1), Kind: KindLive, ContentHash: "z"},
+		{FetchedAt: second, Revision: -1, Kind: KindLive},
+		{FetchedAt: second, Kind: KindDeleted, DeletionReason: DeletionExpired},
+		{FetchedAt: second, Kind: KindDeleted, DeletionReason: DeletionNonHTML},
 		{FetchedAt: second, Kind: KindDeleted},
+		{FetchedAt: second, Kind: KindDeleted, DeletionReason: DeletionBlocked},
 		{FetchedAt: second, Kind: KindRedirect, RedirectTo: "a"},
 		{FetchedAt: second, Kind: KindRedirect, RedirectTo: "b"},
 		{FetchedAt: second, Kind: KindLive, OmitsLinks: true, Links: []Link{{"b", "", 0}}},
@@ -125,6 +129,7 @@ func TestCompareVersionsOrder(t *testing.T) {
 		{FetchedAt: second, Kind: KindLive, Links: []Link{{"a", "x", 0}}},
 		{FetchedAt: second, Kind: KindLive, Links: []Link{{"b", "", 0}}},
 		{FetchedAt: second, Kind: KindLive, ContentHash: "a"},
+		{FetchedAt: second, Revision: 1, Kind: KindDeleted},
 		{FetchedAt: second.Add(1), Kind: KindDeleted},
 	}
 	for lowIndex := range ascending {
@@ -138,7 +143,7 @@ func TestCompareVersionsOrder(t *testing.T) {
 
 // A field added to Change must be added to CompareVersions.
 func TestCompareVersionsCoversEveryField(t *testing.T) {
-	require.Equal(t, 12, reflect.TypeFor[Change]().NumField())
+	require.Equal(t, 14, reflect.TypeFor[Change]().NumField())
 	links := rapid.SliceOfN(rapid.Make[Link](), 1, 2)
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := Change{Links: links.Draw(t, "a")}, Change{Links: links.Draw(t, "b")}

@@ -11,15 +11,17 @@ import (
 // two are identical. The order is part of the stored format.
 //
 // The first difference decides, and the greater value wins: FetchedAt at
-// nanosecond precision, Kind, RedirectTo, ContentHash, !OmitsLinks, the number of
-// links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL, Metadata,
-// LastSeenAt, URL. True is greater, and strings compare bytewise.
+// nanosecond precision, Revision, Kind, DeletionReason, RedirectTo, ContentHash, !OmitsLinks,
+// the number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL,
+// Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 func CompareVersions(a, b *Change) int {
 	if order := cmp.Or(
 		cmp.Compare(a.FetchedAt.Unix(), b.FetchedAt.Unix()),
 		cmp.Compare(a.FetchedAt.Nanosecond(), b.FetchedAt.Nanosecond()),
+		cmp.Compare(a.Revision, b.Revision),
 		cmp.Compare(a.Kind, b.Kind),
+		cmp.Compare(a.DeletionReason, b.DeletionReason),
 		strings.Compare(a.RedirectTo, b.RedirectTo),
 		strings.Compare(a.ContentHash, b.ContentHash),
 		compareFlags(!a.OmitsLinks, !b.OmitsLinks),

@@ -227,7 +227,7 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 		if result.ExpiredURLs = append(result.ExpiredURLs, page.URL); e.IsDryRun {
 			continue
 		}
-		row, deletion := schema.EncodeURLKey(page.URL), &crawl.Change{URL: page.URL, FetchedAt: getNextMicrosecond(page.FetchedAt), Kind: crawl.KindDeleted}
+		row, deletion := schema.EncodeURLKey(page.URL), &crawl.Change{URL: page.URL, FetchedAt: getNextMicrosecond(page.FetchedAt), Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionExpired}
 		// A fetch at the cutoff must revive the page.
 		if deletion.FetchedAt.After(e.NotSeenSince) {
 			deletion.FetchedAt = e.NotSeenSince

@@ -48,7 +48,7 @@ func GetRedirectTree(ctx context.Context, reader client.Reader, target string) (
 	if err := schema.ValidateURL(target); err != nil {
 		return nil, err
 	}
-	if isCurrent, err := schema.HasCurrentSchema(ctx, reader); err != nil {
+	if isCurrent, err := schema.IsRedirectViewComplete(ctx, reader); err != nil {
 		return nil, err
 	} else if !isCurrent {
 		return nil, ErrUpgradeIncomplete

@@ -12,10 +12,23 @@ import (
 // as objects. ParseLine returns the same change for that line, with FetchedAt in
 // UTC. change must be in canonical form.
 func AppendLine(buffer []byte, change *crawl.Change) []byte {
+	return appendChange(buffer, change, change.DeletionReason != crawl.DeletionGone)
+}
+
+// AppendExportedLine is AppendLine, except that every deletion states its reason, also the default one.
+func AppendExportedLine(buffer []byte, change *crawl.Change) []byte {
+	return appendChange(buffer, change, true)
+}
+
+func appendChange(buffer []byte, change *crawl.Change, hasDeletionReason bool) []byte {
 	writer := &jx.Writer{Buf: buffer}
 	writeStringAfter(writer, `{"url":`, change.URL)
 	writer.RawStr(`,"fetched_at":"`)
 	writer.Buf = append(change.FetchedAt.UTC().AppendFormat(writer.Buf, time.RFC3339Nano), '"')
+	if change.Revision != 0 {
+		writer.RawStr(`,"revision":`)
+		writer.Int64(change.Revision)
+	}
 	if !change.LastSeenAt.IsZero() {
 		writeStringAfter(writer, `,"last_seen_at":`, change.LastSeenAt.UTC().Format(time.RFC3339Nano))
 	}
@@ -24,6 +37,9 @@ func AppendLine(buffer []byte, change *crawl.Change) []byte {
 		writer.RawStr(`,"not_modified":true`)
 	case crawl.KindDeleted:
 		writer.RawStr(`,"deleted":true`)
+		if hasDeletionReason {
+			writeStringAfter(writer, `,"deletion_reason":`, change.GetDeletionReasonName())
+		}
 	case crawl.KindRedirect:
 		writeStringAfter(writer, `,"redirect_to":`, change.RedirectTo)
 	case crawl.KindLive:

@@ -38,6 +38,17 @@ func TestDeclarations(t *testing.T) {
 		{`"links":[],"metadata":7.0`, crawl.ReasonInvalidField},
 		{`"links":[],"metadata":1.234567890e+19`, crawl.ReasonInvalidField},
 		{`"links":[],"noindex":"yes"`, crawl.ReasonInvalidField},
+		{`"links":[],"revision":-9223372036854775808`, `"revision":-9223372036854775808,"links":[]`},
+		{`"links":[],"revision":2.0`, `"revision":2,"links":[]`},
+		{`"links":[],"revision":0,"deletion_reason":"other"`, `"links":[]`},
+		{`"not_modified":true,"revision":1`, `"not_modified":true`},
+		{`"links":[],"revision":1.5`, crawl.ReasonInvalidField},
+		{`"links":[],"revision":"1"`, crawl.ReasonInvalidField},
+		{`"links":[],"revision":9007199254740993.0`, crawl.ReasonInvalidField},
+		{`"links":[],"revision":9223372036854775808`, crawl.ReasonInvalidField},
+		{`"deleted":true,"deletion_reason":"expired"`, `"deleted":true,"deletion_reason":"expired"`},
+		{`"deleted":true,"deletion_reason":""`, `"deleted":true`},
+		{`"deleted":true,"deletion_reason":"other"`, crawl.ReasonInvalidField},
 	} {
 		change, _, err := ParseLine([]byte(prefix+test.fields+"}"), time.Now())
 		actual := crawl.GetReason(err)

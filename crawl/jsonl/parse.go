@@ -38,6 +38,8 @@ const (
 	fieldNotModified
 	fieldLastSeenAt
 	fieldOmitsLinks
+	fieldRevision
+	fieldDeletionReason
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
@@ -48,6 +50,7 @@ var fieldsByName = map[string]fieldSet{
 	"links": fieldLinks, "html": fieldHTML, "redirect_to": fieldRedirectTo, "deleted": fieldDeleted,
 	"noindex": fieldNoindex, "declared_canonical_url": fieldDeclaredCanonicalURL, "metadata": fieldMetadata,
 	"not_modified": fieldNotModified, "last_seen_at": fieldLastSeenAt, "omits_links": fieldOmitsLinks,
+	"revision": fieldRevision, "deletion_reason": fieldDeletionReason,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -69,6 +72,9 @@ type lineFields struct {
 	html        []byte
 	canonical   string
 	metadata    string
+	revision    int64
+
+	deletionReason string
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
 	hasLinkItem bool
 	// deferredLinks is the value of a "links" field that precedes "url".
@@ -229,6 +235,10 @@ func (p *Parser) decodeField() error {
 		isPresent, err = p.decodeBool("truncated")
 	case fieldOmitsLinks:
 		isPresent, err = p.decodeBool("omits_links")
+	case fieldRevision:
+		p.revision, err = p.decodeInteger("revision", valueType)
+	case fieldDeletionReason:
+		p.deletionReason, err = p.decodeString("deletion_reason")
 	}
 	if isPresent {
 		p.fields |= field
@@ -269,7 +279,7 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	if err != nil {
 		return crawl.Change{}, stats, err
 	}
-	change := crawl.Change{URL: p.url, FetchedAt: fetchedAt, Kind: crawl.KindLive}
+	change := crawl.Change{URL: p.url, FetchedAt: fetchedAt, Revision: p.revision, Kind: crawl.KindLive}
 	if p.fields&(fieldLastSeenAt|fieldDeleted) == fieldLastSeenAt {
 		if change.LastSeenAt, err = p.lastSeenAt.parseFetchTime(now); err != nil {
 			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "last_seen_at" follows the rules of "fetched_at": %w`, err)
@@ -280,10 +290,15 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		if change.LastSeenAt.After(change.FetchedAt) {
 			change.FetchedAt = change.LastSeenAt
 		}
-		change.Kind, change.LastSeenAt = crawl.KindNotModified, time.Time{}
+		change.Kind, change.LastSeenAt, change.Revision = crawl.KindNotModified, time.Time{}, 0
 		return change, stats, nil
 	case fieldDeleted:
-		change.Kind = crawl.KindDeleted
+		reason, isValid := crawl.ParseDeletionReason(cmp.Or(p.deletionReason, "gone"))
+		if !isValid {
+			return crawl.Change{}, stats, crawl.NewRejection(crawl.ReasonInvalidField,
+				`field "deletion_reason" is %.40q, expected "gone", "non_html", "expired" or "blocked"`, p.deletionReason)
+		}
+		change.Kind, change.DeletionReason = crawl.KindDeleted, reason
 		return change, stats, nil
 	case fieldRedirectTo:
 		change.Kind = crawl.KindRedirect

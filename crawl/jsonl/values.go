@@ -8,6 +8,8 @@ import (
 	"strings"
 	"unsafe"
 
+	"github.com/go-faster/jx"
+
 	"github.com/cutwater/cutwater/crawl"
 )
 
@@ -56,6 +58,26 @@ func (p *Parser) decodeBool(fieldName string) (bool, error) {
 	}
 	p.scanner.unread = start
 	return false, p.rejectType(fieldName, "bool")
+}
+
+// decodeInteger also accepts the whole floating-point numbers that pandas writes for an integer
+// column with missing values, unless they may have lost digits.
+func (p *Parser) decodeInteger(fieldName string, valueType jx.Type) (int64, error) {
+	if valueType != jx.Number {
+		return 0, p.rejectType(fieldName, "integer")
+	}
+	number, err := p.scanner.readRaw()
+	if err != nil {
+		return 0, err
+	}
+	if value, err := strconv.ParseInt(string(number), 10, 64); err == nil {
+		return value, nil
+	}
+	if value, err := strconv.ParseFloat(string(number), 64); err == nil && value == math.Trunc(value) && math.Abs(value) < 1<<53 {
+		return int64(value), nil
+	}
+	return 0, crawl.NewRejection(crawl.ReasonInvalidField,
+		"field %q is %.40s, expected a 64-bit integer, or a whole number below 2^53 in floating point", fieldName, number)
 }
 
 // isEmbeddedJSON reports whether text is a JSON value that starts with prefix. Polars and

@@ -103,6 +103,9 @@ func (c *Converter) convertCapture(capture *capture, now time.Time) (Result, err
 	switch {
 	case err != nil:
 		return Result{}, err
+	case kind == crawl.KindDeleted && hasContent(capture.response.status):
+		change.DeletionReason = crawl.DeletionNonHTML
+		return Result{Change: change}, nil
 	case kind == crawl.KindDeleted, kind == crawl.KindNotModified:
 		return Result{Change: change}, nil
 	case kind == crawl.KindRedirect:

@@ -33,6 +33,13 @@ func TestStatuses(t *testing.T) {
 	}
 }
 
+func TestDeletionReasons(t *testing.T) {
+	for status, expected := range map[int]string{200: "non_html", 203: "non_html", 404: "gone", 410: "gone"} {
+		block := fmt.Sprintf("HTTP/1.1 %d\r\nContent-Type: application/pdf\r\n\r\n%%PDF", status)
+		require.Equal(t, expected, convertToChange(t, formatRecord(pageFields, block)).GetDeletionReasonName(), status)
+	}
+}
+
 func TestContentTypes(t *testing.T) {
 	for expected, contentTypes := range map[string][]string{
 		"live /x|К|[]": {

@@ -70,7 +70,7 @@ func (c *capture) getExchange(record *Record, result Result) *Exchange {
 	}
 	if change := result.Change; change != nil {
 		exchange.ChangesPage = change.Kind != crawl.KindNotModified
-		exchange.IsOtherDocument = change.Kind == crawl.KindDeleted && hasContent(c.response.status)
+		exchange.IsOtherDocument = change.DeletionReason == crawl.DeletionNonHTML
 	}
 	// The strings are cloned, so that they do not retain the whole header.
 	cloneURI := func(name string) string { return strings.Clone(c.header.getURI(name)) }

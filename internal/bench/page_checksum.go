@@ -43,7 +43,7 @@ func (s *session) checkStoredPages(ctx context.Context, changes changeStream, ch
 		var mutex sync.Mutex
 		return s.Partition.forEachOwnIndex(groupContext, changeCount, func(index int64) {
 			if !changes.IsSuperseded(index, changeCount) {
-				digest := digestLine(jsonl.AppendLine(make([]byte, 0, 8<<10), new(changes.GetChange(index))))
+				digest := digestLine(jsonl.AppendExportedLine(make([]byte, 0, 8<<10), new(changes.GetChange(index))))
 				mutex.Lock()
 				defer mutex.Unlock()
 				own.Expected.addDigest(digest)

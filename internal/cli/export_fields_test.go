@@ -24,6 +24,8 @@ type exportedPage struct {
 	FetchedAt            time.Time      `json:"fetched_at" parquet:"fetched_at,timestamp(microsecond)"`
 	LastSeenAt           *time.Time     `json:"last_seen_at" parquet:"last_seen_at,optional,timestamp(microsecond)"`
 	Deleted              bool           `json:"deleted" parquet:"deleted"`
+	DeletionReason       string         `json:"deletion_reason" parquet:"deletion_reason,optional"`
+	Revision             int64          `json:"revision" parquet:"revision"`
 	RedirectTo           string         `json:"redirect_to" parquet:"redirect_to,optional"`
 	ContentHash          string         `json:"content_hash" parquet:"content_hash,optional"`
 	Truncated            bool           `json:"truncated" parquet:"truncated"`
@@ -55,6 +57,7 @@ func TestExportsHaveEveryFieldOfPagesOfEverySize(t *testing.T) {
 	fetchedAt := time.Date(2020, 1, 2, 3, 4, 5, 6000, time.UTC)
 	changes := []*crawl.Change{
 		{URL: "https://a.example/deleted", Kind: crawl.KindDeleted},
+		{URL: "https://a.example/pdf", Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionNonHTML, Revision: 7},
 		{URL: "https://a.example/redirect", Kind: crawl.KindRedirect, RedirectTo: "https://b.example/" + strings.Repeat("r", 200)},
 	}
 	for _, linkCount := range []int{0, 1, 40, 3000} {
@@ -82,6 +85,8 @@ func TestExportsHaveEveryFieldOfPagesOfEverySize(t *testing.T) {
 	for _, change := range changes {
 		page := decodeResult[exportedPage](t, gateway.requireSuccess(t, "page", change.URL, "--json"))
 		page.Deleted = change.Kind == crawl.KindDeleted
+		require.Equal(t, change.GetDeletionReasonName(), page.DeletionReason)
+		require.Equal(t, change.Revision, page.Revision)
 		require.Len(t, page.Links, len(change.Links))
 		require.Equal(t, page.Deleted, page.LastSeenAt == nil, change.URL)
 		expectedPages = append(expectedPages, page)

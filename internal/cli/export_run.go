@@ -19,8 +19,8 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// exportCheckpointVersion excludes the segments of releases that omitted last_seen_at or omits_links.
-const exportCheckpointVersion = 2
+// exportCheckpointVersion excludes the segments of releases that omitted last_seen_at, omits_links or deletion_reason.
+const exportCheckpointVersion = 3
 
 // exportCheckpoint is the progress of an export, in its staging directory.
 type exportCheckpoint struct {

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"time"
 
@@ -122,8 +123,14 @@ func printPage(ctx context.Context, connection *connection, pageURL string, opti
 func addPageRows(rows table, page *api.PageResponse) {
 	rows.addRow("url", page.URL)
 	rows.addRow("state", page.State)
+	if page.DeletionReason != "" {
+		rows.addRow("deletion_reason", page.DeletionReason)
+	}
 	if page.State != api.StateAbsent {
 		rows.addRow("fetched_at", page.FetchedAt.UTC().Format(time.RFC3339Nano))
+	}
+	if page.Revision != 0 {
+		rows.addRow("revision", strconv.FormatInt(page.Revision, 10))
 	}
 	if !page.LastSeenAt.IsZero() {
 		rows.addRow("last_seen_at", page.LastSeenAt.UTC().Format(time.RFC3339Nano))

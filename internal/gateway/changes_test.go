@@ -56,7 +56,7 @@ func TestChangeEventFormats(t *testing.T) {
 			`{"type":"count","target":"http://target.com/","count":1,"delta":-1}`,
 			`{"type":"domain","domain":"target.com","pages":0,"outlinks":0,"inlinks":1,"external_inlinks":1,"delta":{"pages":0,"outlinks":0,"inlinks":-1,"external_inlinks":-1}}`,
 		},
-		"&views=pages&domain=b.org": {`{"type":"page","url":"http://b.org/","fetched_at":"1970-01-01T00:00:02Z","deleted":true}`},
+		"&views=pages&domain=b.org": {`{"type":"page","url":"http://b.org/","fetched_at":"1970-01-01T00:00:02Z","deleted":true,"deletion_reason":"gone"}`},
 	} {
 		expected := append([]string{fmt.Sprintf(`{"type":"begin","since":"%s","until":"%s","index_id":"%s"}`, since, until, indexID)}, events...)
 		expected = append(expected, fmt.Sprintf(`{"type":"checkpoint","checkpoint":"%s","index_id":"%s","events":%d}`, until, indexID, len(events)), "")

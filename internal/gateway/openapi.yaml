@@ -1158,6 +1158,8 @@ components:
         metadata: {description: "Opaque, up to 4,096 bytes. A value that is not a string is kept as its JSON text."}
         redirect_to: {type: string}
         deleted: {type: boolean}
+        deletion_reason: {type: string, enum: [gone, non_html, expired, blocked], description: "Why the page is deleted. The default is `gone`."}
+        revision: {type: integer, format: int64, description: "Of two changes with one `fetched_at`, the greater revision wins. The default is 0."}
         truncated: {type: boolean, description: Links past the limit per page were dropped.}
         omits_links: {type: boolean, description: "A block hid further links, so this line loses a tie against the complete one."}
       oneOf:
@@ -1348,6 +1350,8 @@ components:
         declared_canonical_url: {type: string}
         noindex: {type: boolean}
         metadata: {type: string}
+        revision: {type: integer, format: int64}
+        deletion_reason: {type: string, enum: [gone, non_html, expired, blocked]}
         fetched_at: {type: string, format: date-time}
         redirect_to: {type: string}
         content_hash: {type: string}

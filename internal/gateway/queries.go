@@ -251,5 +251,7 @@ func summarizePage(page linkindex.Page) api.PageSummary {
 		DeclaredCanonicalURL: page.Indexed.DeclaredCanonicalURL,
 		Noindex:              page.Indexed.Noindex,
 		Metadata:             page.Indexed.Metadata,
+		Revision:             page.Indexed.Revision,
+		DeletionReason:       page.Indexed.GetDeletionReasonName(),
 	}
 }

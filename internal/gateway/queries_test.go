@@ -49,7 +49,7 @@ func TestQueryResponseFormats(t *testing.T) {
 			"link_count":1,"pending":false,"links":[{"url":"http://target.com/","anchor":"","rel":[]}]}`,
 		"page?url=http://b.org/old": `{"url":"http://b.org/old","state":"redirect","fetched_at":"1970-01-01T00:00:01Z",
 			"redirect_to":"http://b.org/","link_count":0,"pending":false,"links":[]}`,
-		"page?url=http://b.org/gone": `{"url":"http://b.org/gone","state":"deleted","fetched_at":"1970-01-01T00:00:01Z",
+		"page?url=http://b.org/gone": `{"url":"http://b.org/gone","state":"deleted","deletion_reason":"gone","fetched_at":"1970-01-01T00:00:01Z",
 			"link_count":0,"pending":false,"links":[]}`,
 		"page?url=http://target.com/": `{"url":"http://target.com/","state":"absent","link_count":0,"pending":false,"links":[]}`,
 	} {

@@ -29,12 +29,15 @@ COLUMN_TYPES_BY_TABLE = {
         "metadata": "VARCHAR",
         "last_seen_at": "TIMESTAMP WITH TIME ZONE",
         "omits_links": "BOOLEAN",
+        "revision": "BIGINT",
+        "deletion_reason": "VARCHAR",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
 PAGE_DEFAULTS = (
     "REPLACE (coalesce(deleted, false) AS deleted, coalesce(links, []) AS links, coalesce(truncated, false) AS truncated,"
-    " coalesce(noindex, false) AS noindex, coalesce(omits_links, false) AS omits_links)"
+    " coalesce(noindex, false) AS noindex, coalesce(omits_links, false) AS omits_links,"
+    " coalesce(revision, 0) AS revision)"
 )
 EDGE_CASE_CHANGES = [
     {"url": "https://a.example/empty", "fetched_at": "1969-12-31T23:59:59.999999Z", "links": []},
@@ -48,6 +51,7 @@ EDGE_CASE_CHANGES = [
         "declared_canonical_url": "/empty",
         "noindex": True,
         "omits_links": True,
+        "revision": 2,
         "last_seen_at": "2021-01-01T00:00:00Z",
         "metadata": {"language": "中"},
         "links": [

@@ -217,6 +217,8 @@ type PageSummary struct {
 	DeclaredCanonicalURL string `json:"declared_canonical_url,omitempty"`
 	Noindex              bool   `json:"noindex,omitempty"`
 	Metadata             string `json:"metadata,omitempty"`
+	Revision             int64  `json:"revision,omitempty"`
+	DeletionReason       string `json:"deletion_reason,omitempty"`
 	// Pending reports that a newer version is committed and not yet indexed.
 	Pending bool `json:"pending"`
 }

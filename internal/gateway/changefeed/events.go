@@ -32,7 +32,7 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, export.AppendClusterLine, cluster))
 		},
 		OnPage: func(page *crawl.Change) error {
-			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendLine, page))
+			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendExportedLine, page))
 		},
 	}
 }

@@ -57,7 +57,7 @@ func init() {
 	addFiles(api.FileInlinks, linkindex.InlinkScan, appendInlinkLine, newInlinkRecord)
 	addFiles(api.FileClusters, linkindex.ClusterScan, AppendClusterLine, newClusterRecord)
 	addFiles(api.FileDomains, linkindex.DomainScan, appendDomainLine, newDomainRecord)
-	addFiles(api.FilePages, linkindex.PageScan, jsonl.AppendLine, newPageRecord)
+	addFiles(api.FilePages, linkindex.PageScan, jsonl.AppendExportedLine, newPageRecord)
 }
 
 // addFiles registers the JSON Lines file fileName and its Parquet form.

@@ -153,6 +153,8 @@ type pageRecord struct {
 	Metadata             string `parquet:"metadata,optional"`
 	LastSeenAt           *int64 `parquet:"last_seen_at,optional,timestamp(microsecond)"`
 	OmitsLinks           bool   `parquet:"omits_links"`
+	Revision             int64  `parquet:"revision"`
+	DeletionReason       string `parquet:"deletion_reason,optional"`
 }
 
 type linkRecord struct {
@@ -166,6 +168,7 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 		URL: page.URL, FetchedAt: page.FetchedAt.UnixMicro(), Deleted: page.Kind == crawl.KindDeleted, RedirectTo: page.RedirectTo,
 		ContentHash: page.ContentHash, Links: make([]linkRecord, len(page.Links)), Truncated: page.Truncated,
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
+		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(),
 	}
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())

@@ -61,7 +61,9 @@ func (r *pageRewriter) rewritePage(version client.Cell) ([]byte, error) {
 	}
 	if r.MatchesURL(url) {
 		// The original wins the tie, so it can be ingested again once the block is removed.
-		return schema.MarkRewritten(schema.EncodePage(&crawl.Change{URL: url, FetchedAt: r.page.GetChange(url).FetchedAt, Kind: crawl.KindDeleted})), nil
+		return schema.EncodePage(&crawl.Change{
+			URL: url, FetchedAt: r.page.GetChange(url).FetchedAt, Revision: r.page.Revision, Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked,
+		}), nil
 	}
 	needsRewrite := r.page.HasHiddenLinks()
 	for !needsRewrite && r.page.ReadLink() {

@@ -60,6 +60,9 @@ func AdvanceUpgrade(ctx context.Context, cluster *client.Client) (cursors []clie
 				transaction.Set(schema.SchemaVersionKey, []byte(schema.SchemaVersion))
 			}
 			return err
+		case schema.RedirectSchemaVersion:
+			transaction.Set(schema.SchemaVersionKey, []byte(schema.SchemaVersion))
+			return nil
 		default:
 			return newSchemaVersionError(string(version.Value))
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// A version that blocks have rewritten has rewrittenFlag, and its original fetch time.
+// A version that blocks have rewritten has rewrittenFlag, and its original fetch time and revision.
 // It is a tombstone, or a live page whose encoding is followed by that of a page with the
 // hidden links. HiddenLinkTable lists the latter kind, for the sweep of RemoveBlock. A version
 // that was ingested with OmitsLinks has that form too, even if it hides no link.
@@ -16,12 +16,6 @@ import (
 // IsRewritten reports whether version has rewrittenFlag.
 func IsRewritten(version client.Cell) bool {
 	return len(version.Value) >= FixedHeaderBytes && version.Value[1]&rewrittenFlag != 0
-}
-
-// MarkRewritten sets rewrittenFlag in value, an encoded page, and returns value.
-func MarkRewritten(value []byte) []byte {
-	value[1] |= rewrittenFlag
-	return value
 }
 
 // HasHiddenLinks reports whether the version has links that ReadLink omits.

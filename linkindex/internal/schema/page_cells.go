@@ -14,7 +14,7 @@ const (
 	// SummaryBytes holds all that precedes the links of most pages.
 	SummaryBytes = 32 + crawl.MaxContentHashBytes
 	// maxSummaryBytes holds that of any page. None has both a redirect target and a canonical URL.
-	maxSummaryBytes = SummaryBytes + crawl.MaxURLBytes + crawl.MaxMetadataBytes
+	maxSummaryBytes = SummaryBytes + maxExtensionBytes + crawl.MaxURLBytes + crawl.MaxMetadataBytes
 )
 
 // ReadVersions returns the source cell and then the indexed cell of each of rows.

@@ -20,6 +20,7 @@ import (
 //	byte     PageFormat
 //	byte     crawl.Kind, plus the flags below
 //	int64    fetch time in Unix nanoseconds, big-endian
+//	bytes    with extensionFlag: the extension
 //	string   redirect target
 //	string   content hash
 //	string   with canonicalFlag: declared canonical URL, or empty for the page URL
@@ -32,13 +33,15 @@ import (
 //	bytes    with rewrittenFlag, in a live page: an encoded page that has the hidden links,
 //	         and truncatedFlag if the version was ingested with crawl.Change.OmitsLinks
 const (
-	PageFormat       = 1
-	truncatedFlag    = 0x80
-	noindexFlag      = 0x40
-	canonicalFlag    = 0x20
-	metadataFlag     = 0x10
-	rewrittenFlag    = 0x08
-	kindMask         = 0x07
+	PageFormat    = 1
+	truncatedFlag = 0x80
+	noindexFlag   = 0x40
+	canonicalFlag = 0x20
+	metadataFlag  = 0x10
+	rewrittenFlag = 0x08
+	// Without a kind, extensionFlag is crawl.KindNotModified, of which only the time is read.
+	extensionFlag    = 0x04
+	kindMask         = 0x03
 	fetchTimeOffset  = 2
 	FixedHeaderBytes = fetchTimeOffset + 8
 	relBitCount      = 3
@@ -62,12 +65,13 @@ func EncodePageWithHiddenLinks(change *crawl.Change, hiddenLinks []crawl.Link) [
 	*buffer = appendPage((*buffer)[:0], change)
 	if change.OmitsLinks || len(hiddenLinks) > 0 {
 		hidden := &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks}
-		*buffer = MarkRewritten(appendPage(*buffer, hidden))
+		*buffer = appendPage(*buffer, hidden)
+		(*buffer)[1] |= rewrittenFlag
 	}
 	return bytes.Clone(*buffer)
 }
 
-func appendPage(value []byte, change *crawl.Change) []byte {
+func encodeFlags(change *crawl.Change) byte {
 	flags := byte(change.Kind)
 	if change.Truncated {
 		flags |= truncatedFlag
@@ -81,8 +85,21 @@ func appendPage(value []byte, change *crawl.Change) []byte {
 	if change.Metadata != "" {
 		flags |= metadataFlag
 	}
-	value = append(value, PageFormat, flags)
+	if change.DeletionReason == crawl.DeletionBlocked {
+		flags |= rewrittenFlag
+	}
+	if hasExtension(change) {
+		flags |= extensionFlag
+	}
+	return flags
+}
+
+func appendPage(value []byte, change *crawl.Change) []byte {
+	value = append(value, PageFormat, encodeFlags(change))
 	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
+	if hasExtension(change) {
+		value = appendExtension(value, change)
+	}
 	value = appendString(value, change.RedirectTo)
 	value = appendString(value, change.ContentHash)
 	switch change.DeclaredCanonicalURL {
@@ -124,6 +141,9 @@ type PageDecoder struct {
 	metadata    []byte
 	LinkCount   int
 
+	Revision       int64
+	DeletionReason crawl.DeletionReason
+
 	// The link that ReadLink decoded last.
 	Target []byte
 	Anchor []byte
@@ -159,10 +179,16 @@ func (d *PageDecoder) ReadSummary(url string, value []byte) error {
 		return d.Err
 	}
 	d.Kind, d.flags = crawl.Kind(value[1]&kindMask), value[1]
-	if d.Kind < crawl.KindDeleted || d.Kind > crawl.KindLive {
+	if d.Kind < crawl.KindDeleted {
 		d.setError("unknown kind %d", d.Kind)
 	}
 	d.unread = value[FixedHeaderBytes:]
+	if d.flags&extensionFlag != 0 {
+		d.readExtension()
+	}
+	if d.Kind == crawl.KindDeleted && d.flags&rewrittenFlag != 0 {
+		d.DeletionReason = crawl.DeletionBlocked
+	}
 	d.RedirectTo = d.readBytes(d.readUvarint())
 	d.ContentHash = d.readBytes(d.readUvarint())
 	if d.flags&canonicalFlag != 0 {
@@ -271,6 +297,9 @@ func (d *PageDecoder) GetChange(url string) *crawl.Change {
 		OmitsLinks:  d.HasHiddenLinks(),
 		Noindex:     d.flags&noindexFlag != 0,
 		Metadata:    string(d.metadata),
+
+		Revision:       d.Revision,
+		DeletionReason: d.DeletionReason,
 	}
 	if d.flags&canonicalFlag != 0 {
 		change.DeclaredCanonicalURL = cmp.Or(string(d.canonical), url)

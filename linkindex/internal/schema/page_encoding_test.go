@@ -21,7 +21,10 @@ var anyChange = rapid.Custom(func(t *rapid.T) *crawl.Change {
 		FetchedAt: time.Unix(0, rapid.OneOf(rapid.Int64Range(-1, 0), rapid.Int64()).Draw(t, "fetchedAt")).UTC(),
 		Kind:      rapid.SampledFrom([]crawl.Kind{crawl.KindLive, crawl.KindLive, crawl.KindRedirect, crawl.KindDeleted}).Draw(t, "kind"),
 	}
+	change.Revision = rapid.OneOf(rapid.Int64Range(0, 1), rapid.Int64()).Draw(t, "revision")
 	switch change.Kind {
+	case crawl.KindDeleted:
+		change.DeletionReason = crawl.DeletionReason(rapid.IntRange(int(crawl.DeletionExpired), int(crawl.DeletionBlocked)).Draw(t, "deletionReason"))
 	case crawl.KindRedirect:
 		change.RedirectTo = anyURL.Draw(t, "redirectTo")
 	case crawl.KindLive:
@@ -49,6 +52,25 @@ func TestPageEncodingFormat(t *testing.T) {
 		},
 	})
 	require.Equal(t, "\x01\x83\x00\x00\x00\x00\x00\x00\x01\x02"+"\x00"+"\x02hh"+"\x02"+"\x14\x01a\x0aA"+"\x15\x01b\x00", string(value))
+}
+
+func TestDeletionEncodingFormat(t *testing.T) {
+	const fetchTime = "\x00\x00\x00\x00\x00\x00\x00\x07"
+	for expected, change := range map[string]crawl.Change{
+		// The first two are the tombstones of schema versions 1 and 2.
+		"\x01\x01" + fetchTime:              {},
+		"\x01\x09" + fetchTime:              {DeletionReason: crawl.DeletionBlocked},
+		"\x01\x05" + fetchTime + "\x01":     {DeletionReason: crawl.DeletionNonHTML},
+		"\x01\x05" + fetchTime + "\x06\x01": {DeletionReason: crawl.DeletionExpired, Revision: -1},
+		"\x01\x0d" + fetchTime + "\x04\x06": {DeletionReason: crawl.DeletionBlocked, Revision: 3},
+	} {
+		change.URL, change.FetchedAt, change.Kind = pageURL, time.Unix(0, 7), crawl.KindDeleted
+		require.Equal(t, expected+"\x00\x00\x00", string(EncodePage(&change)))
+	}
+	for _, header := range []string{"\x01\x05" + fetchTime + "\x03", "\x01\x05" + fetchTime + "\x08", "\x01\x07" + fetchTime + "\x01"} {
+		_, err := decodePage(pageURL, []byte(header+"\x00\x00\x00"))
+		require.ErrorContains(t, err, "extension flags")
+	}
 }
 
 func TestPageEncodingRoundTrip(t *testing.T) {

@@ -28,6 +28,10 @@ func ValidateChange(change *crawl.Change) error {
 		return fmt.Errorf("unknown kind %d", change.Kind)
 	case change.FetchedAt.Before(time.Unix(0, math.MinInt64)) || change.FetchedAt.After(time.Unix(0, math.MaxInt64)):
 		return fmt.Errorf("fetch time %s does not fit in int64 Unix nanoseconds", change.FetchedAt)
+	case change.Kind == crawl.KindNotModified && change.Revision != 0:
+		return fmt.Errorf("revision is %d, expected 0 in a not-modified record", change.Revision)
+	case !change.DeletionReason.IsValid() || (change.Kind != crawl.KindDeleted && change.DeletionReason != 0):
+		return fmt.Errorf("deletion reason %d is invalid for kind %d", change.DeletionReason, change.Kind)
 	case change.Kind == crawl.KindRedirect && !IsValidURL(change.RedirectTo):
 		return fmt.Errorf("redirect target %.120q is not normalized", change.RedirectTo)
 	case change.Kind != crawl.KindRedirect && change.RedirectTo != "":

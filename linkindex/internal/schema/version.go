@@ -8,7 +8,7 @@ import (
 )
 
 // SchemaVersion covers the tables, the key encodings and the view rules.
-const SchemaVersion = "2"
+const SchemaVersion = "3"
 
 // The stored schema version goes from PreviousSchemaVersion, which has no redirect table,
 // through UpgradingSchemaVersion to SchemaVersion. The observer maintains the table under
@@ -17,6 +17,10 @@ const (
 	PreviousSchemaVersion  = "1"
 	UpgradingSchemaVersion = "1-2"
 )
+
+// RedirectSchemaVersion has the redirect table, and no page with an extension. Its upgrade
+// rewrites no page.
+const RedirectSchemaVersion = "2"
 
 // ErrIncompatibleSchema reports that the cluster holds an index that this
 // version of the package cannot use.
@@ -30,11 +34,16 @@ var (
 
 // IsSupportedSchema reports whether Open accepts an index with the schema version.
 func IsSupportedSchema(version string) bool {
-	return version == SchemaVersion || version == UpgradingSchemaVersion || version == PreviousSchemaVersion
+	return HasRedirectView(version) || version == UpgradingSchemaVersion || version == PreviousSchemaVersion
 }
 
-// HasCurrentSchema reports whether the stored version is SchemaVersion, which ends an upgrade.
-func HasCurrentSchema(ctx context.Context, reader client.Reader) (bool, error) {
+// HasRedirectView reports whether RedirectTable is complete under the schema version.
+func HasRedirectView(version string) bool {
+	return version == SchemaVersion || version == RedirectSchemaVersion
+}
+
+// IsRedirectViewComplete is HasRedirectView for the stored version.
+func IsRedirectViewComplete(ctx context.Context, reader client.Reader) (bool, error) {
 	version, err := reader.Get(ctx, SchemaVersionKey)
-	return string(version.Value) == SchemaVersion, err
+	return HasRedirectView(string(version.Value)), err
 }

@@ -51,8 +51,8 @@ const (
 	totalRedirectRows
 	totalHiddenLinkPages
 	totalHiddenLinkRows
-	// totalCurrentSchemas is 1 if the stored schema version is SchemaVersion.
-	totalCurrentSchemas
+	// totalRedirectViews is 1 if the stored schema version has the redirect view.
+	totalRedirectViews
 	totalCount
 )
 
@@ -134,8 +134,8 @@ func (r *RangeCounter) AddCell(table, row, column, value []byte, isCopy bool) {
 	switch string(table) {
 	case schema.MetadataTable:
 		r.totals[totalMetadataCells]++
-		if string(row) == schema.SchemaVersionKey.Row && string(value) == schema.SchemaVersion {
-			r.totals[totalCurrentSchemas]++
+		if string(row) == schema.SchemaVersionKey.Row && schema.HasRedirectView(string(value)) {
+			r.totals[totalRedirectViews]++
 		}
 	case schema.HiddenLinkTable:
 		r.countRow(totalHiddenLinkRows, column)
@@ -241,7 +241,7 @@ func (t *TotalsChecker) CheckTotals(hasNotifications bool) error {
 		expected, actual := t.totals[equality.expected], t.totals[equality.actual]
 		addProblem(expected != actual, equality.format, expected, actual)
 	}
-	addProblem(t.totals[totalCurrentSchemas] > 0 && t.totals[totalRedirectPages] != t.totals[totalRedirectRows],
+	addProblem(t.totals[totalRedirectViews] > 0 && t.totals[totalRedirectPages] != t.totals[totalRedirectRows],
 		"%d pages are redirects, but the reverse redirects number %d", t.totals[totalRedirectPages], t.totals[totalRedirectRows])
 	addProblem(t.totals[totalMetadataCells] == 0, "table %s is missing", schema.MetadataTable)
 	addProblem(t.totals[totalMalformedPages] > 0, "%d indexed pages are malformed", t.totals[totalMalformedPages])

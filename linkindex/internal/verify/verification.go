@@ -125,7 +125,7 @@ func (x *Verifier) openVerification(ctx context.Context, state State) (*Verifica
 		v.blocks, err = blocklist.ListBlocks(ctx, v.snapshot)
 	}
 	if err == nil {
-		v.hasRedirects, err = schema.HasCurrentSchema(ctx, v.snapshot)
+		v.hasRedirects, err = schema.IsRedirectViewComplete(ctx, v.snapshot)
 	}
 	if err == nil {
 		v.releasePin, err = v.snapshot.Pin(ctx)

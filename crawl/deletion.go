@@ -1,0 +1,39 @@
+package crawl
+
+import "slices"
+
+// DeletionReason says why a page is deleted. Among deletions of one URL with the same
+// fetch time and revision, the greater value wins. The values are part of the stored format.
+type DeletionReason int8
+
+// The reasons for a deletion.
+const (
+	// DeletionExpired means that the page was not fetched or seen for too long.
+	DeletionExpired DeletionReason = iota - 2
+	// DeletionNonHTML means that the URL has a document that is not HTML, such as a PDF.
+	DeletionNonHTML
+	// DeletionGone means that the URL has no document. A deletion that states no reason has this one.
+	DeletionGone
+	// DeletionBlocked means that a block has replaced the page.
+	DeletionBlocked
+)
+
+var deletionReasonNames = []string{"expired", "non_html", "gone", "blocked"}
+
+// IsValid reports whether r is one of the constants.
+func (r DeletionReason) IsValid() bool { return r >= DeletionExpired && r <= DeletionBlocked }
+
+// ParseDeletionReason inverts Change.GetDeletionReasonName.
+func ParseDeletionReason(name string) (_ DeletionReason, isValid bool) {
+	index := slices.Index(deletionReasonNames, name)
+	return DeletionExpired + DeletionReason(index), index >= 0
+}
+
+// GetDeletionReasonName returns the value of the field deletion_reason, which is empty
+// unless c is of KindDeleted.
+func (c *Change) GetDeletionReasonName() string {
+	if c.Kind != KindDeleted {
+		return ""
+	}
+	return deletionReasonNames[c.DeletionReason-DeletionExpired]
+}
