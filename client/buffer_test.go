@@ -49,7 +49,7 @@ func TestWritesSurviveTheMoveToARecycledLargeBuffer(t *testing.T) {
 		}
 		encoded, err := buffer.encode()
 		require.NoError(t, err)
-		actual := encoded.buildBatch(0, rowCount)
+		actual := buildDecodedBatch(t, encoded, 0, rowCount)
 		require.LessOrEqual(t, len(actual), encoded.countBytes(0, rowCount))
 		buffer.release()
 		require.True(t, bytes.Equal(expected, actual))

@@ -114,10 +114,11 @@ func (c *commit) prewrite(ctx context.Context) error {
 			c.primaryRequestCount.Add(1)
 		}
 		request := &pb.PrewriteRequest{
-			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow, Rows: c.buildBatch(low, high),
+			StartTimestamp: c.startTimestamp, FirstStartTimestamp: c.firstStartTimestamp, PrimaryRow: c.primaryRow,
 			UsesDiskReserve: c.options.UsesDiskReserve, DrainedObservers: c.options.DrainedObservers, FreesSpace: c.freesSpace,
 			TransactionBytes: transactionBytes,
 		}
+		request.Rows, request.CompressedRows = c.buildBatch(low, high)
 		return &pb.Request{IsPaced: c.options.IsPaced, Body: &pb.Request_Prewrite{Prewrite: request}}
 	}
 	return c.client.router.CallRows(ctx, call)

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 // encodedRows is the sorted writes of a buffer as one batch. It aliases the buffer,
@@ -106,9 +108,25 @@ func (e *encodedRows) countBytes(low, high int) int {
 	return maxRowFramingBytes + len(e.rows[low]) + int(e.bounds[high-1].end-e.bounds[low].mutationsStart)
 }
 
-// buildBatch returns the batch of rows[low:high], which does not alias the buffer.
-func (e *encodedRows) buildBatch(low, high int) rowcodec.Batch {
+var batchPool = sync.Pool{New: func() any { return new(rowcodec.Batch) }}
+
+// buildBatch returns the batch of rows[low:high] in one of two forms. Neither aliases the buffer.
+func (e *encodedRows) buildBatch(low, high int) (rowcodec.Batch, rowcodec.CompressedBatch) {
+	if byteCount := e.countBytes(low, high); byteCount > rpc.MaxBatchBytes {
+		return e.appendRows(make(rowcodec.Batch, 0, byteCount), low, high), nil
+	}
+	batch := batchPool.Get().(*rowcodec.Batch)
+	defer batchPool.Put(batch)
+	*batch = e.appendRows((*batch)[:0], low, high)
+	if compressed := batch.Compress(); compressed != nil {
+		return nil, compressed
+	}
+	return bytes.Clone(*batch), nil
+}
+
+// appendRows appends rows[low:high] to an empty batch.
+func (e *encodedRows) appendRows(batch rowcodec.Batch, low, high int) rowcodec.Batch {
 	first := e.bounds[low]
-	batch := rowcodec.Batch(nil).Append(nil, e.rows[low], rowcodec.Mutations(e.batch[first.mutationsStart:first.end]))
+	batch = batch.Append(nil, e.rows[low], rowcodec.Mutations(e.batch[first.mutationsStart:first.end]))
 	return append(batch, e.batch[first.end:e.bounds[high-1].end]...)
 }

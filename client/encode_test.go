@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // writeTarget identifies the writes that replace or combine with each other.
@@ -45,6 +46,14 @@ func (m writeModel) listWrites() []modelWrite {
 	})
 }
 
+func buildDecodedBatch(t require.TestingT, encoded *encodedRows, low, high int) rowcodec.Batch {
+	var request pb.PrewriteRequest
+	request.Rows, request.CompressedRows = encoded.buildBatch(low, high)
+	batch, err := rowcodec.DecodeRows(&request)
+	require.NoError(t, err)
+	return batch
+}
+
 // The rows have prefixes around the digit boundaries of the sort, with and without a byte 0. Reads sort
 // the buffer between the writes, and the batch is cut at arbitrary rows, also inside one prefix.
 func TestCutBatchesEqualRowByRowWrites(t *testing.T) {
@@ -76,7 +85,7 @@ func TestCutBatchesEqualRowByRowWrites(t *testing.T) {
 		var actual []modelWrite
 		for low, high := 0, 0; low < len(encoded.bounds); low = high {
 			high = rapid.IntRange(low+1, len(encoded.bounds)).Draw(t, "cut")
-			batch := encoded.buildBatch(low, high)
+			batch := buildDecodedBatch(t, encoded, low, high)
 			require.LessOrEqual(t, len(batch), encoded.countBytes(low, high))
 			span, err := batch.Validate(nil, rowcodec.MaxRow)
 			require.NoError(t, err)

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -16,6 +17,8 @@ type Lock struct {
 	Bound      uint64
 	PrimaryRow []byte
 	Rows       rowcodec.Batch
+	// CompressedRows, if not empty, replaces Rows in the stored form.
+	CompressedRows rowcodec.CompressedBatch
 
 	rowcodec.RowSpan
 }
@@ -23,7 +26,16 @@ type Lock struct {
 // NewLock returns the lock of a record, which must have at least one row.
 func NewLock(record *pb.LockRecord) *Lock {
 	lock := Lock{StartTimestamp: record.StartTimestamp, Bound: record.Bound, PrimaryRow: record.PrimaryRow}
-	return lock.WithRows(record.Rows)
+	return lock.WithRows(mustDecodeRows(record))
+}
+
+// mustDecodeRows is for a record that a leader has decoded, and that checksums have covered since.
+func mustDecodeRows(record *pb.LockRecord) rowcodec.Batch {
+	rows, err := rowcodec.DecodeRows(record)
+	if err != nil {
+		panic(fmt.Sprintf("lock record of transaction %d: %v", record.StartTimestamp, err))
+	}
+	return rows
 }
 
 // WithRows returns a lock of the same transaction, or nil if rows is empty.
@@ -36,7 +48,11 @@ func (l *Lock) WithRows(rows rowcodec.Batch) *Lock {
 
 // GetRecord returns the stored form of the lock.
 func (l *Lock) GetRecord() *pb.LockRecord {
-	return &pb.LockRecord{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, Rows: l.Rows}
+	record := &pb.LockRecord{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, CompressedRows: l.CompressedRows}
+	if len(l.CompressedRows) == 0 {
+		record.Rows = l.Rows
+	}
+	return record
 }
 
 // IsPrimary reports whether this is the lock of the transaction's primary row,

@@ -1241,9 +1241,11 @@ type LockRecord struct {
 	// The transaction can only commit above this timestamp.
 	Bound uint64 `protobuf:"varint,3,opt,name=bound,proto3" json:"bound,omitempty"`
 	// An encoded mvcc.Batch.
-	Rows          []byte `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rows []byte `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
+	// A rowcodec.CompressedBatch, in place of rows.
+	CompressedRows []byte `protobuf:"bytes,5,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LockRecord) Reset() {
@@ -1300,6 +1302,13 @@ func (x *LockRecord) GetBound() uint64 {
 func (x *LockRecord) GetRows() []byte {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *LockRecord) GetCompressedRows() []byte {
+	if x != nil {
+		return x.CompressedRows
 	}
 	return nil
 }
@@ -2799,14 +2808,15 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x04left\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\x12\x1d\n" +
 	"\n" +
-	"is_aborted\x18\x03 \x01(\bR\tisAborted\"\x80\x01\n" +
+	"is_aborted\x18\x03 \x01(\bR\tisAborted\"\xa9\x01\n" +
 	"\n" +
 	"LockRecord\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
-	"\x04rows\x18\x04 \x01(\fR\x04rows\"\xce\x05\n" +
+	"\x04rows\x18\x04 \x01(\fR\x04rows\x12'\n" +
+	"\x0fcompressed_rows\x18\x05 \x01(\fR\x0ecompressedRows\"\xce\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +

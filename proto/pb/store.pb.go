@@ -1824,6 +1824,8 @@ type PrewriteRequest struct {
 	PrimaryRow     []byte                 `protobuf:"bytes,2,opt,name=primary_row,json=primaryRow,proto3" json:"primary_row,omitempty"`
 	// An encoded mvcc.Batch: either the primary row alone, or secondary rows.
 	Rows []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	// A rowcodec.CompressedBatch, in place of rows.
+	CompressedRows []byte `protobuf:"bytes,300,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
 	// The transaction finishes accepted work or frees space.
 	UsesDiskReserve bool `protobuf:"varint,14,opt,name=uses_disk_reserve,json=usesDiskReserve,proto3" json:"uses_disk_reserve,omitempty"`
 	// The backlog limits of these observers do not apply, since the transaction drains them.
@@ -1885,6 +1887,13 @@ func (x *PrewriteRequest) GetPrimaryRow() []byte {
 func (x *PrewriteRequest) GetRows() []byte {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *PrewriteRequest) GetCompressedRows() []byte {
+	if x != nil {
+		return x.CompressedRows
 	}
 	return nil
 }
@@ -4417,12 +4426,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xd4\x02\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xfe\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +
 	"primaryRow\x12\x12\n" +
-	"\x04rows\x18\x03 \x01(\fR\x04rows\x12*\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12(\n" +
+	"\x0fcompressed_rows\x18\xac\x02 \x01(\fR\x0ecompressedRows\x12*\n" +
 	"\x11uses_disk_reserve\x18\x0e \x01(\bR\x0fusesDiskReserve\x12+\n" +
 	"\x11drained_observers\x18\x0f \x03(\tR\x10drainedObservers\x12 \n" +
 	"\vfrees_space\x18\xa0\x01 \x01(\bR\n" +

@@ -33,10 +33,18 @@ type batchCutter struct {
 	cutCounts map[string]int
 }
 
+func mustDecodeRows(request *pb.PrewriteRequest) rowcodec.Batch {
+	rows, err := rowcodec.DecodeRows(request)
+	if err != nil {
+		panic(err)
+	}
+	return rows
+}
+
 func (c *batchCutter) listRows(request *pb.Request) (kind string, rows [][]byte) {
 	switch body := request.Body.(type) {
 	case *pb.Request_Prewrite:
-		for row := range rowcodec.Batch(body.Prewrite.Rows).All() {
+		for row := range mustDecodeRows(body.Prewrite).All() {
 			rows = append(rows, bytes.Clone(row))
 		}
 		return "prewrite", rows
@@ -58,9 +66,10 @@ func (c *batchCutter) listRows(request *pb.Request) (kind string, rows [][]byte)
 func restrictRequest(request *pb.Request, rows [][]byte, low, high int) {
 	request.Start, request.End = rows[low], rowcodec.GetSuccessor(rows[high-1])
 	if prewrite := request.GetPrewrite().CloneVT(); prewrite != nil {
-		prewrite.Rows = rowcodec.Batch(prewrite.Rows).Select(func(row []byte) bool {
+		prewrite.Rows = mustDecodeRows(prewrite).Select(func(row []byte) bool {
 			return bytes.Compare(row, request.Start) >= 0 && bytes.Compare(row, request.End) < 0
 		})
+		prewrite.CompressedRows = nil
 		request.Body = &pb.Request_Prewrite{Prewrite: prewrite}
 	} else if results := request.GetFinishClaim().CloneVT(); results != nil {
 		results.Rows = results.Rows[low:high]

@@ -16,7 +16,7 @@ import (
 // admitWrite sets the reservation of a prewrite or a conditional write, whose rows are valid.
 // The caller does not hold the mutex.
 func (l *Leader) admitWrite(c *Call, rows rowcodec.Batch, rowCount int) (err error) {
-	request := admission.Request{Class: getWriteClass(c.Request), ByteCount: int64(len(rows)), Notifications: l.measureNotifications(rows)}
+	request := admission.Request{Class: getWriteClass(c.Request, rows), ByteCount: int64(len(rows)), Notifications: l.measureNotifications(rows)}
 	if prewrite := c.GetPrewrite(); prewrite != nil {
 		request.Transaction = admission.Transaction{
 			StartTimestamp: prewrite.StartTimestamp, PrimaryRow: prewrite.PrimaryRow, ByteCount: prewrite.TransactionBytes,
@@ -39,13 +39,13 @@ func (l *Leader) admitWrite(c *Call, rows rowcodec.Batch, rowCount int) (err err
 	return err
 }
 
-func getWriteClass(request *pb.Request) admission.Class {
+func getWriteClass(request *pb.Request, rows rowcodec.Batch) admission.Class {
 	prewrite := request.GetPrewrite()
 	switch {
 	case request.GetConditionalWrite().GetUsesDiskReserve():
 		// No observer writes conditionally, so the reserve is for deletions.
 		return admission.Reclaim
-	case prewrite == nil || (!prewrite.UsesDiskReserve && hasMutation(prewrite.Rows, addsData)):
+	case prewrite == nil || (!prewrite.UsesDiskReserve && hasMutation(rows, addsData)):
 		return admission.Normal
 	case prewrite.FreesSpace:
 		return admission.Reclaim

@@ -58,7 +58,8 @@ func (s *clientStream) newCall(request *pb.Request, deadline time.Time) leader.C
 func isSmallWrite(request *pb.Request) bool {
 	switch request.Body.(type) {
 	case *pb.Request_Prewrite, *pb.Request_Decide, *pb.Request_Resolve:
-		return len(request.GetPrewrite().GetRows()) <= maxSharedPrewriteBytes
+		prewrite := request.GetPrewrite()
+		return len(prewrite.GetRows()) <= maxSharedPrewriteBytes && len(prewrite.GetCompressedRows()) == 0
 	default:
 		return false
 	}
