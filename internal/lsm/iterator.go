@@ -35,10 +35,10 @@ type Iterator struct {
 	partitionIndex int
 	merger         kv.Merger
 	// upper is that of the last seek. If endsAtPartition is set, target ends before it.
-	upper                 []byte
-	target                kv.SeekTarget
-	endsAtPartition       bool
-	prefixEnd, versionKey []byte
+	upper                        []byte
+	target                       kv.SeekTarget
+	endsAtPartition              bool
+	group, prefixEnd, versionKey []byte
 	// deferredTimestamp is the greatest of the runs that SeekVersion has yet to search.
 	hasDeferredRuns   bool
 	deferredTimestamp uint64
@@ -64,7 +64,7 @@ func (it *Iterator) Close() error {
 	it.closeFileCursors()
 	clear(it.memoryCursors)
 	it.merger.Reset()
-	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, merger: it.merger, prefixEnd: it.prefixEnd, versionKey: it.versionKey}
+	*it = Iterator{memoryCursors: it.memoryCursors[:0], fileCursors: it.fileCursors, merger: it.merger, group: it.group, prefixEnd: it.prefixEnd, versionKey: it.versionKey}
 	iteratorPool.Put(it)
 	return err
 }
@@ -83,14 +83,14 @@ func (it *Iterator) SeekInGroup(key []byte) bool {
 // newPrefixTarget selects the keys from key on that share its group, and at least
 // minPrefixLength bytes.
 func (it *Iterator) newPrefixTarget(key []byte, minPrefixLength int) kv.SeekTarget {
-	group := key[:it.schema.GetGroupLength(key)]
-	it.prefixEnd = append(it.prefixEnd[:0], key[:max(len(group), minPrefixLength)]...)
+	it.group = append(it.group[:0], key[:it.schema.GetGroupLength(key)]...)
+	it.prefixEnd = append(it.prefixEnd[:0], key[:max(len(it.group), minPrefixLength)]...)
 	upper := it.prefixEnd
 	upper[len(upper)-1]++
 	if it.options.Upper != nil && bytes.Compare(it.options.Upper, upper) < 0 {
 		upper = it.options.Upper
 	}
-	return kv.SeekTarget{Key: key, Upper: upper, Group: group, GroupHash: kv.HashGroup(group)}
+	return kv.SeekTarget{Key: key, Upper: upper, Group: it.group, GroupHash: kv.HashGroup(it.group)}
 }
 
 func (it *Iterator) seekTarget(target kv.SeekTarget) bool {

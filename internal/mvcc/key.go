@@ -71,6 +71,7 @@ const (
 var Schema = kv.Schema{
 	GetGroupLength: getGroupPrefixLength,
 	GetRowLength:   getRowPrefixLength,
+	VersionLength:  versionLength,
 	Describe: func(key []byte) (uint64, bool) {
 		return dataKey(key).getTimestamp(), dataKey(key).getKind() == kindTombstone
 	},

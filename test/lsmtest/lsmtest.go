@@ -29,6 +29,7 @@ const Path = "/runs"
 var Schema = kv.Schema{
 	GetGroupLength: func(key []byte) int { return bytes.IndexByte(key, '/') + 1 },
 	GetRowLength:   func(key []byte) int { return cmp.Or(bytes.IndexByte(key, '/')+1, len(key)) },
+	VersionLength:  2,
 	Describe: func(key []byte) (uint64, bool) {
 		return uint64(binary.BigEndian.Uint16(key[len(key)-2:])), bytes.Contains(key, []byte("deleted"))
 	},

@@ -95,7 +95,7 @@ func countSamples(r table.Runs, options *table.Options) int {
 // estimateGarbage runs the collector's own filter on a sample of the rows, so it needs no
 // model of what makes garbage. It is exact for a partition of a few blocks.
 func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, collector Collector) (_ *lsm.GarbageEstimate, err error) {
-	spans, localIndexes := []kv.Span{r.GetSpan()}, table.NewLocalIndexes()
+	spans, localIndexes := []table.Sample{{Span: r.GetSpan()}}, table.NewLocalIndexes()
 	if sampleCount := countSamples(r, options); sampleCount > 1 {
 		if spans, err = r.SampleRows(&options.Schema, sampleCount, localIndexes); err != nil {
 			return nil, err
@@ -106,7 +106,7 @@ func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, 
 	var spanCount, droppedBytes, keyCount, droppedKeyCount float64
 	for index, span := range spans {
 		if index == 0 || !bytes.Equal(span.Lower, spans[index-1].Lower) || !bytes.Equal(span.Upper, spans[index-1].Upper) {
-			if total, kept, err = measureFilter(ctx, lsm.NewRunView(&options.Schema, r, span, localIndexes), collector.Filter); err != nil {
+			if total, kept, err = measureFilter(ctx, lsm.NewRunView(&options.Schema, r, span.Span, localIndexes), collector.Filter); err != nil {
 				return nil, err
 			}
 		}

@@ -41,14 +41,17 @@ func CutUvarint(data []byte) (value int, rest []byte) {
 // MaxEntryHeaderBytes bounds the three lengths of an entry.
 const MaxEntryHeaderBytes = 3 * binary.MaxVarintLen32
 
-// AppendEntry appends an entry of a data block or of a memtable.
+// AppendEntry appends an entry of a decoded block or of a memtable.
 func AppendEntry(data []byte, sharedLength int, suffix, value []byte) []byte {
-	if sharedLength|len(suffix)|len(value) < 0x80 {
-		data = append(data, byte(sharedLength), byte(len(suffix)), byte(len(value)))
-	} else {
-		data = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(data, uint64(sharedLength)), uint64(len(suffix))), uint64(len(value)))
+	return append(append(AppendEntryHeader(data, sharedLength, len(suffix), len(value)), suffix...), value...)
+}
+
+// AppendEntryHeader appends the part of an entry that precedes its suffix and its value.
+func AppendEntryHeader(data []byte, sharedLength, suffixLength, valueLength int) []byte {
+	if sharedLength|suffixLength|valueLength < 0x80 {
+		return append(data, byte(sharedLength), byte(suffixLength), byte(valueLength))
 	}
-	return append(append(data, suffix...), value...)
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(data, uint64(sharedLength)), uint64(suffixLength)), uint64(valueLength))
 }
 
 // Decode sets e to the entry at the start of data, and returns its encoded length.

@@ -13,7 +13,7 @@ import (
 // SeekTarget selects the keys [Key, Upper). A nil Upper is no bound.
 type SeekTarget struct {
 	Key, Upper []byte
-	// Group is nil unless those keys are all in that group.
+	// Group is nil unless those keys are all in that group. It must not change until the next seek.
 	Group     []byte
 	GroupHash uint64
 	// DefersOlderRuns is set by Iterator.SeekVersion.

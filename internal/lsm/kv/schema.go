@@ -18,6 +18,9 @@ type Schema struct {
 	// Describe returns the key's timestamp, and whether it makes garbage of older keys
 	// as well as of itself.
 	Describe func(key []byte) (timestamp uint64, isDeletion bool)
+	// VersionLength is the length of the suffix of a key that has its timestamp. It affects only
+	// how well files compress.
+	VersionLength int
 }
 
 // HashGroup returns the hash that Bloom filters and the indexes of memtables use.

@@ -4,9 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"slices"
-
-	"github.com/minio/minlz"
 )
 
 // A run file is a sequence of blocks and a footer:
@@ -17,8 +14,7 @@ import (
 //
 // The payloads are
 //
-//	data:          (shared key length, unshared key length, value length: uvarints |
-//	               unshared key bytes | value)...
+//	data:          as in columnar.go
 //	section index: block count uint32 | (block end, separator end: uint32)... |
 //	               separators | Bloom filter
 //	file index:    (separator length: uvarint | separator | data length, index length,
@@ -31,8 +27,10 @@ const (
 	blockTrailerBytes = 5
 	footerBytes       = 4
 
-	encodingPlain = 0
-	encodingMinLZ = 1
+	// Up to directory version 6, a data block has the entries of kv.AppendEntry, plain or in MinLZ.
+	encodingPlain    = 0
+	encodingMinLZ    = 1
+	encodingColumnar = 2
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -43,20 +41,6 @@ func sealBlock(buffer []byte, start int, encoding byte) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, crc32.Checksum(buffer[start:], castagnoliTable))
 }
 
-// appendDataBlock appends the block of payload, which is compressed if that saves an eighth.
-func appendDataBlock(buffer, payload []byte) []byte {
-	start := len(buffer)
-	var compressed []byte
-	if len(payload) <= minlz.MaxBlockSize {
-		buffer = slices.Grow(buffer, minlz.MaxEncodedLen(len(payload)))
-		compressed = minlz.TryEncode(buffer[start:], payload, minlz.LevelFastest)
-	}
-	if compressed != nil && len(compressed) < len(payload)-len(payload)/8 {
-		return sealBlock(append(buffer, compressed...), start, encodingMinLZ)
-	}
-	return sealBlock(append(buffer, payload...), start, encodingPlain)
-}
-
 func verifyBlock(block []byte) error {
 	end := len(block) - blockTrailerBytes
 	if end < 0 || crc32.Checksum(block[:end+1], castagnoliTable) != binary.LittleEndian.Uint32(block[end+1:]) {
@@ -65,15 +49,10 @@ func verifyBlock(block []byte) error {
 	return nil
 }
 
-// openBlock returns the payload of block, which aliases either it or *scratch.
-func openBlock(block []byte, scratch *[]byte) (payload []byte, err error) {
-	end := len(block) - blockTrailerBytes
+// openBlock verifies block, and returns its payload.
+func openBlock(block []byte) (payload []byte, err error) {
 	if err := verifyBlock(block); err != nil {
 		return nil, err
 	}
-	if block[end] == encodingPlain {
-		return block[:end], nil
-	}
-	*scratch, err = minlz.Decode((*scratch)[:0], block[:end])
-	return *scratch, err
+	return block[:len(block)-blockTrailerBytes], nil
 }

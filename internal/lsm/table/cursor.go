@@ -3,26 +3,9 @@ package table
 import (
 	"bytes"
 	"slices"
-	"sync"
 
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
-
-// maxPooledBytes keeps the buffers of unusually large values out of the pool.
-const maxPooledBytes = 1 << 20
-
-// readBuffers are a cursor's memory. A cursor takes them at its first read, which
-// a Bloom filter avoids for most cursors.
-type readBuffers struct {
-	// window is a copy of the file from windowOffset on.
-	window       []byte
-	windowOffset int64
-	decompressed []byte
-	// firstKey is the key after a seek below the run's bounds.
-	firstKey []byte
-}
-
-var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
 
 // Cursor is a position in a run on disk.
 type Cursor struct {
@@ -35,9 +18,8 @@ type Cursor struct {
 	localIndexes   *LocalIndexes
 	// IsDeferred is for an iterator to set while its last seek has not reached the cursor.
 	IsDeferred bool
-	// isInGroup is set after a seek in a group. Only the blocks in which that may find
-	// its key are cached, which are the first two.
-	isInGroup bool
+	// group is that of the last seek, if any. The cursor decodes no other.
+	group []byte
 
 	// No block is read that starts at or above upper. That is the run's bound if
 	// endsWithRun is set, and otherwise the target's.
@@ -48,11 +30,12 @@ type Cursor struct {
 	// sequentialCount is the number of blocks entered since the last seek.
 	sequentialCount int
 
-	buffers *readBuffers
-	// payload is that of the block at payloadOffset, and rest is its part after the
-	// current entry and within the run's bounds.
-	payload, rest []byte
-	payloadOffset int64
+	reader *blockReader
+	// decoded is from the block at address, and rest is its part after the current entry and
+	// within the run's bounds.
+	address blockAddress
+	decoded groupEntries
+	rest    []byte
 }
 
 // NewCursor returns a cursor that has no entry until its first seek. It skips the sections with no
@@ -63,9 +46,8 @@ func NewCursor(run *Run, afterTimestamp uint64, localIndexes *LocalIndexes, err 
 
 // Close releases the cursor's buffers.
 func (c *Cursor) Close() {
-	if b := c.buffers; b != nil && cap(b.window)+cap(b.decompressed) <= maxPooledBytes {
-		b.window = b.window[:0]
-		readBuffersPool.Put(b)
+	if c.reader != nil {
+		c.reader.release()
 	}
 	*c = Cursor{}
 }
@@ -80,7 +62,9 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	if c.endsWithRun {
 		c.upper = c.Run.Upper
 	}
-	c.sequentialCount, c.isInGroup = 0, target.Group != nil
+	if c.sequentialCount, c.group = 0, nil; len(target.Group) > 0 {
+		c.group = target.Group
+	}
 	number := c.Run.File.findSection(key)
 	if !c.enterSection(number) {
 		return false
@@ -96,9 +80,8 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 		if matchedLength, isBelow = c.CompareWithTarget(key, matchedLength); isBelow {
 			continue
 		}
-		if isBelowRun {
-			c.buffers.firstKey = append(append(c.buffers.firstKey[:0], key[:c.SharedLength]...), c.Suffix...)
-			c.SharedLength, c.Suffix = 0, c.buffers.firstKey
+		if isBelowRun && c.SharedLength > 0 {
+			c.SharedLength, c.Suffix = 0, slices.Concat(key[:c.SharedLength], c.Suffix)
 		}
 		return true
 	}
@@ -144,13 +127,13 @@ func (c *Cursor) enterBlock(number int) bool {
 	if bytes.Compare(c.index.getSeparator(number), c.upper) >= 0 {
 		return false
 	}
-	if !c.recordError(c.loadPayload(&c.Run.File.sections[c.sectionNumber], number)) {
+	if !c.recordError(c.loadEntries(&c.Run.File.sections[c.sectionNumber], number)) {
 		return false
 	}
-	c.blockNumber, c.rest = number, c.payload
+	c.blockNumber, c.rest = number, c.decoded.entries
 	c.sequentialCount++
 	if c.endsWithRun && c.mayReachUpper() {
-		c.rest = truncatePayload(c.payload, c.upper)
+		c.rest = truncatePayload(c.rest, c.upper)
 	}
 	return len(c.rest) > 0
 }
@@ -167,39 +150,32 @@ func (c *Cursor) mayReachUpper() bool {
 	}
 }
 
-func (c *Cursor) loadPayload(s *Section, number int) (err error) {
+func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 	start, end := c.index.getBlockExtent(number)
-	offset := s.offset + int64(start)
-	if c.payload != nil && offset == c.payloadOffset {
+	f := c.Run.File
+	address := blockAddress{f.Number, s.offset + int64(start)}
+	if address == c.address && c.decoded.includesGroup(c.group) {
 		return nil
 	}
-	if c.buffers == nil {
-		c.buffers = readBuffersPool.Get().(*readBuffers)
-	}
-	b, f := c.buffers, c.Run.File
-	c.payload, c.payloadOffset = nil, offset
-	address, usesCache := blockAddress{f.Number, offset}, c.isInGroup && c.sequentialCount < 2
-	if usesCache && f.directory.blocks.copyPayload(address, &b.decompressed) {
-		c.payload = b.decompressed
-		return nil
-	}
-	if offset < b.windowOffset || offset+int64(end-start) > b.windowOffset+int64(len(b.window)) {
-		// The longer a scan has run, the further it reads ahead.
-		_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
-		b.window, b.windowOffset = slices.Grow(b.window[:0], windowEnd-start)[:windowEnd-start], offset
-		if err := f.readAt(b.window, offset); err != nil {
-			b.window = b.window[:0]
-			return err
+	// A seek finds its key in one of the first two blocks.
+	usesCache := c.group != nil && c.sequentialCount < 2
+	if c.address = address; usesCache {
+		var isCached bool
+		if c.decoded, isCached = f.directory.groups.findEntries(address, c.group); isCached {
+			return nil
 		}
 	}
-	if c.payload, err = openBlock(b.window[offset-b.windowOffset:][:end-start], &b.decompressed); err != nil {
-		c.payload = nil
-		return f.newCorruptionError(offset, err)
+	if c.reader == nil {
+		c.reader = acquireBlockReader()
 	}
-	if usesCache {
-		f.directory.blocks.addPayload(address, c.payload)
+	// The longer a scan has run, the further it reads ahead.
+	_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
+	if c.decoded, err = c.reader.readEntries(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd), c.group); err != nil {
+		c.address = blockAddress{}
+	} else if usesCache && c.decoded.group != nil {
+		f.directory.groups.addEntries(address, c.decoded)
 	}
-	return nil
+	return err
 }
 
 // Advance implements kv.Cursor.

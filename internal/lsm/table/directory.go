@@ -21,9 +21,9 @@ import (
 
 const fileSuffix = ".run"
 
-// blockCacheDivisor gives data blocks their share of Options.CacheBytes. With the default
-// memory that is 3,000 blocks, or a second of a busy store's reads.
-const blockCacheDivisor = 16
+// groupCacheDivisor gives the groupCache its share of Options.CacheBytes. With the default
+// memory that is 32 MiB, or some seconds of a busy store's reads.
+const groupCacheDivisor = 16
 
 // Options configures a Directory.
 type Options struct {
@@ -33,10 +33,10 @@ type Options struct {
 	// Disk, if not nil, is asked before each write. A flush waits for space. Any other
 	// writer fails with diskspace.ErrNoSpace, and so returns what it has taken.
 	Disk *diskspace.Budget
-	// CacheBytes bounds the indexes, Bloom filters and data blocks in memory.
+	// CacheBytes bounds the indexes, Bloom filters and decoded entries in memory.
 	CacheBytes int64
-	// BlockBytes is about what a point read decodes in one run, or half of that in a
-	// compressed run. The default is 4 KiB.
+	// BlockBytes is about what a point read decompresses in one run, or half of that in a
+	// collected run. The default is 32 KiB, or down to 4 KiB for partitions under 8 MiB.
 	BlockBytes int
 	// SectionBytes is how much of a file one index and filter cover. The default is
 	// 256 KiB.
@@ -51,7 +51,7 @@ type Directory struct {
 	Options    Options
 	handle     vfs.File
 	cache      indexCache
-	blocks     blockCache
+	groups     *groupCache
 	lastNumber atomic.Uint64
 	// recordHandle is that of GetRecordDirectory.
 	recordHandle vfs.File
@@ -68,12 +68,12 @@ type Directory struct {
 // OpenDirectory opens or creates a directory; the caller syncs its parent. Open all
 // stored runs, and then call OpenCopies and RemoveUnusedFiles, before any file is created.
 func OpenDirectory(options Options) (d *Directory, err error) {
-	options.BlockBytes, options.SectionBytes = cmp.Or(options.BlockBytes, 4<<10), cmp.Or(options.SectionBytes, 256<<10)
-	options.PartitionBytes = cmp.Or(options.PartitionBytes, 2<<30)
+	options.SectionBytes, options.PartitionBytes = cmp.Or(options.SectionBytes, 256<<10), cmp.Or(options.PartitionBytes, 2<<30)
+	// A partition is sampled and split between blocks, and so needs many.
+	options.BlockBytes = cmp.Or(options.BlockBytes, int(min(max(options.PartitionBytes/256, 4<<10), 32<<10)))
 	d = &Directory{Options: options, files: map[uint64]*File{}}
-	// A block of a collected run has twice BlockBytes, and the key of its last entry.
-	blockCacheBytes := options.CacheBytes / blockCacheDivisor
-	d.blocks, d.cache.capacityBytes = newBlockCache(blockCacheBytes, options.BlockBytes*5/2), options.CacheBytes-blockCacheBytes
+	groupCacheBytes := options.CacheBytes / groupCacheDivisor
+	d.groups, d.cache.capacityBytes = newGroupCache(groupCacheBytes), options.CacheBytes-groupCacheBytes
 	if err := errors.Join(options.FS.MkdirAll(options.Path, 0o700), options.FS.MkdirAll(d.GetRecordDirectory(), 0o700)); err != nil {
 		return nil, err
 	}

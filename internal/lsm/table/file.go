@@ -106,7 +106,7 @@ func (f *File) readPlainBlock(offset int64, length int) ([]byte, error) {
 	if err := f.readAt(block, offset); err != nil {
 		return nil, err
 	}
-	payload, err := openBlock(block, new([]byte))
+	payload, err := openBlock(block)
 	if err != nil {
 		return nil, f.newCorruptionError(offset, err)
 	}
@@ -198,7 +198,7 @@ func (f *File) readVerifiedSection(s *Section, buffer []byte) ([]byte, error) {
 	if err := f.readAt(buffer, s.offset); err != nil {
 		return nil, err
 	}
-	payload, err := openBlock(buffer[s.dataLength:], new([]byte))
+	payload, err := openBlock(buffer[s.dataLength:])
 	if err != nil {
 		return nil, f.newCorruptionError(s.offset+int64(s.dataLength), err)
 	}

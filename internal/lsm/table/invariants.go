@@ -55,12 +55,14 @@ func (f *File) checkSection(number int, digest *kv.Digest) error {
 	if err != nil {
 		return err
 	}
+	var reader blockReader
 	decodeBlock := func(start, end int) []byte {
-		payload, err := openBlock(data[start:end], new([]byte))
+		reader.window, reader.blockOffset = data, -1
+		decoded, err := reader.readEntries(f, int64(start), int64(end), int64(end), nil)
 		invariants.Check(err == nil, "a block in section %d of file %d has a valid checksum, but: %v", number, f.Number, err)
-		return payload
+		return decoded.entries
 	}
-	index := newSectionIndex(decodeBlock(s.dataLength, len(data)))
+	index := newSectionIndex(data[s.dataLength : len(data)-blockTrailerBytes])
 	var entry kv.Entry
 	var key []byte
 	var usage kv.Usage

@@ -10,11 +10,17 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
+// Sample is a span of whole rows around one block of a run.
+type Sample struct {
+	kv.Span
+	run *Run
+}
+
 // SampleRows returns sampleCount spans of whole rows, sorted by their starts. Each covers
 // one block, from each of sampleCount equal parts of the bytes of all runs. So a row is sampled in
 // proportion to its size, and a span may repeat. The offset in each part is pseudorandom, since a
 // fixed one can miss all rows of a periodic pattern. It reads only section indexes.
-func (r Runs) SampleRows(schema *kv.Schema, sampleCount int, local *LocalIndexes) (spans []kv.Span, err error) {
+func (r Runs) SampleRows(schema *kv.Schema, sampleCount int, local *LocalIndexes) (spans []Sample, err error) {
 	totalBytes := r.Summarize().Total.ByteCount
 	stride, random := float64(totalBytes)/float64(sampleCount), rand.New(rand.NewPCG(uint64(totalBytes), 0))
 	position, runStart := stride*random.Float64(), 0.0
@@ -29,11 +35,11 @@ func (r Runs) SampleRows(schema *kv.Schema, sampleCount int, local *LocalIndexes
 			return nil, err
 		}
 		for _, block := range blocks {
-			spans = append(spans, schema.ExtendToRows(block))
+			spans = append(spans, Sample{schema.ExtendToRows(block), run})
 		}
 		runStart += runBytes
 	}
-	slices.SortFunc(spans, func(first, second kv.Span) int { return bytes.Compare(first.Lower, second.Lower) })
+	slices.SortFunc(spans, func(first, second Sample) int { return bytes.Compare(first.Lower, second.Lower) })
 	return spans, nil
 }
 
@@ -92,18 +98,23 @@ func (f *File) findBlockExtent(key []byte, local *LocalIndexes) (start, end int6
 	return s.offset + int64(blockStart), s.offset + int64(blockEnd), nil
 }
 
-// bytesPerQuantile is a few blocks, since a quantile is only known to within one.
+// bytesPerQuantile bounds the quantiles of small runs, since one is only known to within a block.
 const bytesPerQuantile = 16 << 10
 
-// ListQuantileKeys returns up to maxCount sorted keys, each of which starts a row, and about
-// an equal part of the runs' byteCount bytes.
+// ListQuantileKeys returns up to maxCount sorted keys of the runs, the row of each of which starts
+// about an equal part of their byteCount bytes. It reads one block for each.
 func (r Runs) ListQuantileKeys(schema *kv.Schema, maxCount int) (keys [][]byte, byteCount int64, err error) {
 	byteCount = r.Summarize().Total.ByteCount
 	// Runs overlap and are sampled one by one, so a quantile needs several samples.
-	spans, err := r.SampleRows(schema, SamplesPerPart*min(maxCount, 1+int(byteCount/bytesPerQuantile)), nil)
-	for index := 0; index < len(spans); index += SamplesPerPart {
-		keys = append(keys, spans[index].Lower)
+	samples, err := r.SampleRows(schema, SamplesPerPart*min(maxCount, 1+int(byteCount/bytesPerQuantile)), nil)
+	for index := 0; index < len(samples) && err == nil; index += SamplesPerPart {
+		c, lower := NewCursor(samples[index].run, 0, nil, &err), samples[index].Lower
+		if c.Seek(&kv.SeekTarget{Key: lower}) {
+			keys = append(keys, slices.Concat(lower[:c.SharedLength], c.Suffix))
+		}
+		c.Close()
 	}
+	slices.SortFunc(keys, bytes.Compare)
 	return keys, byteCount, err
 }
 

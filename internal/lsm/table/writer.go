@@ -54,8 +54,8 @@ type Writer struct {
 	collectedTimestamp uint64
 	summary            kv.Summary
 
-	// block is the payload of the open data block, and lastKey its last key.
-	block, lastKey []byte
+	block   blockEncoder
+	lastKey []byte
 	// groupLength is that of lastKey, or zero at the start of a section.
 	groupLength int
 
@@ -91,18 +91,19 @@ func (w *Writer) Add(key, value []byte) error {
 		w.added.recordEntry(key, value)
 	}
 	options := &w.directory.Options
-	if len(w.block) > 0 && len(w.block)+len(value) > w.blockBytes {
+	isNewGroup := sharedLength < w.groupLength || w.groupLength == 0
+	if w.block.isFull(w.blockBytes, isNewGroup, value) {
 		w.endBlock()
 	}
-	if sharedLength < w.groupLength || w.groupLength == 0 {
+	if isNewGroup || w.groupLength == 0 {
 		w.groupLength = options.Schema.GetGroupLength(key)
 		w.groupHashes = append(w.groupHashes, kv.HashGroup(key[:w.groupLength]))
 	}
 	w.lastKey = append(w.lastKey[:sharedLength], key[sharedLength:]...)
-	if len(w.block) == 0 {
-		w.separators, sharedLength = append(w.separators, key[:sharedLength+1]...), 0
+	if w.block.isEmpty() {
+		w.separators = append(w.separators, key[:sharedLength+1]...)
 	}
-	w.block = kv.AppendEntry(w.block, sharedLength, key[sharedLength:], value)
+	w.block.addEntry(key, value, w.groupLength, options.Schema.VersionLength, isNewGroup)
 
 	timestamp, isDeletion := options.Schema.Describe(key)
 	w.usage.Record(key, value)
@@ -113,7 +114,7 @@ func (w *Writer) Add(key, value []byte) error {
 }
 
 func (w *Writer) endBlock() {
-	w.data, w.block = appendDataBlock(w.data, w.block), w.block[:0]
+	w.data = w.block.appendBlock(w.data)
 	w.ends = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.ends, uint32(len(w.data))), uint32(len(w.separators)))
 	if len(w.data) >= w.directory.Options.SectionBytes {
 		w.endSection()
@@ -180,7 +181,7 @@ func (w *Writer) syncOutput() error {
 // Finish makes the file durable. It returns no run if nothing was added, and
 // otherwise one for the keys [lower, upper), which the caller must release.
 func (w *Writer) Finish(lower, upper []byte) (Runs, error) {
-	if len(w.block) > 0 {
+	if !w.block.isEmpty() {
 		w.endBlock()
 	}
 	if len(w.ends) > 0 {

@@ -1,0 +1,70 @@
+package table
+
+// A columnar block stores each entry as four strings: the group of its key, the tail, which is the
+// key between the group and the version, the version, and the value. It stores each distinct tail,
+// version and value once. journal/block-format.md has the measurements.
+//
+//	payload: control column | text column
+//	column:  stored length << 1 | 1 if compressed: uvarint | bytes, or a MinLZ block of them
+//	control: entry count, length of the version text: uvarints | flags | version text | numbers
+//
+// An entry has one byte of flags, and takes its uvarints from the numbers in the order group, tail,
+// version, value. A new group, tail or version is the lengths of the prefix and of the suffix that
+// it shares with that of the previous entry, and a literal for the rest. A new value is a literal.
+// A literal is a length in the numbers, and that many bytes of the text or the version text.
+const (
+	// flagNewGroup is set unless the group is that of the previous entry.
+	flagNewGroup = 1 << 0
+
+	tailModeMask = 3 << 1
+	tailNew      = 0 << 1
+	// tailSuccessor is the tail that last followed the previous entry's.
+	tailSuccessor = 1 << 1
+	// tailIndexed has the tail's index in the numbers.
+	tailIndexed = 2 << 1
+
+	// flagVersion is set unless the version is the last one of the tail. The numbers then have
+	// its index, or zero and a new version.
+	flagVersion = 1 << 3
+
+	// The high bits are valueNew, valueIndexed with the value's index in the numbers, or its
+	// distance from the end of the block's distinct values.
+	valueModeShift = 4
+	valueNew       = 0
+	valueIndexed   = 15
+)
+
+// These bound what a point read decodes, however well the entries compress. A block ends once it
+// has reached one of them.
+const (
+	maxBlockEntryCount = 2048
+	maxBlockGroupCount = 256
+	// Whole keys and values reach at most maxBlockExpansion times the size limit of the columns.
+	maxBlockExpansion  = 6
+	maxBlockEntryBytes = 384 << 10
+)
+
+// stringList holds the distinct strings of a block. Index zero is an empty string, which is the
+// base of the first entry.
+type stringList struct {
+	data []byte
+	// offsets has the start of each string, and the end of the last.
+	offsets []int
+}
+
+func (l *stringList) reset() { l.data, l.offsets = l.data[:0], append(l.offsets[:0], 0, 0) }
+
+func (l *stringList) countStrings() int { return len(l.offsets) - 1 }
+
+func (l *stringList) getString(index int) []byte {
+	return l.data[l.offsets[index]:l.offsets[index+1]]
+}
+
+// endString returns the index of the bytes that have been appended to data since the last call.
+func (l *stringList) endString() int {
+	l.offsets = append(l.offsets, len(l.data))
+	return len(l.offsets) - 2
+}
+
+// tailPrediction has the indexes of the tail that last followed a tail, and of its last version.
+type tailPrediction struct{ successor, version uint16 }

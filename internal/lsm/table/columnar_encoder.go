@@ -1,0 +1,180 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/crlib/crbytes"
+	"github.com/minio/minlz"
+	"github.com/zeebo/xxh3"
+)
+
+// stringTable is a stringList with a hash index, which is at most half full.
+type stringTable struct {
+	stringList
+	// A slot has 16 bits of a string's hash above its index, or is zero.
+	slots [2 * maxBlockEntryCount]uint32
+}
+
+func (t *stringTable) reset() {
+	t.stringList.reset()
+	clear(t.slots[:])
+}
+
+// internString returns the index of text, which it adds if it is new.
+func (t *stringTable) internString(text []byte) (index int, isNew bool) {
+	const indexMask = 1<<16 - 1
+	hash := xxh3.Hash(text)
+	tag := uint32(hash>>32) &^ indexMask
+	for ; ; hash++ {
+		switch slot := &t.slots[hash%uint64(len(t.slots))]; {
+		case *slot == 0:
+			t.data = append(t.data, text...)
+			index = t.endString()
+			*slot = tag | uint32(index)
+			return index, true
+		case *slot&^indexMask == tag && bytes.Equal(t.getString(int(*slot&indexMask)), text):
+			return int(*slot & indexMask), false
+		}
+	}
+}
+
+// blockEncoder builds one columnar block at a time.
+type blockEncoder struct {
+	flags, numbers, versionText, text []byte
+	tails, versions, values           stringTable
+	predictions                       []tailPrediction
+	// These describe the previous entry.
+	group                   []byte
+	tailIndex, versionIndex int
+
+	groupCount, entryBytes int
+	control, compressed    []byte
+}
+
+func (e *blockEncoder) isEmpty() bool { return len(e.flags) == 0 }
+
+// isFull reports whether a block with about blockBytes in its columns ends before an entry.
+func (e *blockEncoder) isFull(blockBytes int, isNewGroup bool, value []byte) bool {
+	columnBytes := len(e.flags) + len(e.numbers) + len(e.versionText) + len(e.text)
+	return !e.isEmpty() && (columnBytes+len(value) > blockBytes || len(e.flags) == maxBlockEntryCount ||
+		e.entryBytes >= min(maxBlockExpansion*blockBytes, maxBlockEntryBytes) || (isNewGroup && e.groupCount == maxBlockGroupCount))
+}
+
+func (e *blockEncoder) startBlock() {
+	e.tails.reset()
+	e.versions.reset()
+	e.values.reset()
+	e.numbers, e.versionText, e.text, e.group = e.numbers[:0], e.versionText[:0], e.text[:0], e.group[:0]
+	e.predictions, e.tailIndex, e.versionIndex, e.groupCount, e.entryBytes = append(e.predictions[:0], tailPrediction{}), 0, 0, 0, 0
+}
+
+// addEntry appends an entry to a block that is not full. Any lengths within the key decode to the
+// same entry, and those of the schema compress best.
+func (e *blockEncoder) addEntry(key, value []byte, groupLength, versionLength int, isNewGroup bool) {
+	if e.isEmpty() {
+		e.startBlock()
+		isNewGroup = true
+	}
+	var flags byte
+	if isNewGroup {
+		e.text = e.appendDifference(e.text, e.group, key[:groupLength])
+		flags, e.group, e.groupCount = flagNewGroup, append(e.group[:0], key[:groupLength]...), e.groupCount+1
+	}
+	versionStart := max(len(key)-versionLength, groupLength)
+	flags |= e.encodeTail(key[groupLength:versionStart])
+	flags |= e.encodeVersion(key[versionStart:])
+	flags |= e.encodeValue(value) << valueModeShift
+	e.flags, e.entryBytes = append(e.flags, flags), e.entryBytes+len(key)+len(value)
+}
+
+func (e *blockEncoder) encodeTail(tail []byte) (mode byte) {
+	previousIndex := e.tailIndex
+	if e.tailIndex = int(e.predictions[previousIndex].successor); bytes.Equal(e.tails.getString(e.tailIndex), tail) {
+		return tailSuccessor
+	}
+	index, isNew := e.tails.internString(tail)
+	if e.tailIndex, e.predictions[previousIndex].successor = index, uint16(index); !isNew {
+		e.appendNumber(index)
+		return tailIndexed
+	}
+	e.text, e.predictions = e.appendDifference(e.text, e.tails.getString(previousIndex), tail), append(e.predictions, tailPrediction{})
+	return tailNew
+}
+
+func (e *blockEncoder) encodeVersion(version []byte) (flag byte) {
+	prediction, previousIndex := &e.predictions[e.tailIndex], e.versionIndex
+	if e.versionIndex = int(prediction.version); bytes.Equal(e.versions.getString(e.versionIndex), version) {
+		return 0
+	}
+	index, isNew := e.versions.internString(version)
+	if e.versionIndex, prediction.version = index, uint16(index); isNew {
+		e.appendNumber(0)
+		e.versionText = e.appendDifference(e.versionText, e.versions.getString(previousIndex), version)
+	} else {
+		e.appendNumber(index)
+	}
+	return flagVersion
+}
+
+func (e *blockEncoder) encodeValue(value []byte) (mode byte) {
+	index, isNew := e.values.internString(value)
+	switch distance := e.values.countStrings() - index; {
+	case isNew:
+		e.appendNumber(len(value))
+		e.text = append(e.text, value...)
+		return valueNew
+	case distance < valueIndexed:
+		return byte(distance)
+	default:
+		e.appendNumber(index)
+		return valueIndexed
+	}
+}
+
+func (e *blockEncoder) appendNumber(number int) {
+	e.numbers = binary.AppendUvarint(e.numbers, uint64(number))
+}
+
+// appendDifference appends the part of text that base lacks to literals, and its lengths to the numbers.
+func (e *blockEncoder) appendDifference(literals, base, text []byte) []byte {
+	prefixLength := crbytes.CommonPrefix(base, text)
+	suffixLength := countCommonSuffix(base[prefixLength:], text[prefixLength:])
+	e.appendNumber(prefixLength)
+	e.appendNumber(suffixLength)
+	e.appendNumber(len(text) - prefixLength - suffixLength)
+	return append(literals, text[prefixLength:len(text)-suffixLength]...)
+}
+
+func countCommonSuffix(first, second []byte) (length int) {
+	maxLength := min(len(first), len(second))
+	for ; length+8 <= maxLength; length += 8 {
+		if difference := binary.BigEndian.Uint64(first[len(first)-length-8:]) ^ binary.BigEndian.Uint64(second[len(second)-length-8:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < maxLength && first[len(first)-1-length] == second[len(second)-1-length] {
+		length++
+	}
+	return length
+}
+
+// appendBlock appends the sealed block, which must have an entry, and leaves the encoder empty.
+func (e *blockEncoder) appendBlock(buffer []byte) []byte {
+	e.control = binary.AppendUvarint(binary.AppendUvarint(e.control[:0], uint64(len(e.flags))), uint64(len(e.versionText)))
+	e.control, e.flags = append(append(append(e.control, e.flags...), e.versionText...), e.numbers...), e.flags[:0]
+	return sealBlock(e.appendColumn(e.appendColumn(buffer, e.control), e.text), len(buffer), encodingColumnar)
+}
+
+func (e *blockEncoder) appendColumn(buffer, column []byte) []byte {
+	var compressedBit uint64
+	if len(column) <= minlz.MaxBlockSize {
+		e.compressed = slices.Grow(e.compressed[:0], minlz.MaxEncodedLen(len(column)))
+		if compressed := minlz.TryEncode(e.compressed, column, minlz.LevelFastestSIMD); compressed != nil {
+			column, compressedBit = compressed, 1
+		}
+	}
+	return append(binary.AppendUvarint(buffer, uint64(len(column))<<1|compressedBit), column...)
+}
