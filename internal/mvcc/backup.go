@@ -109,8 +109,8 @@ func (b *chunkBuilder) addColumn(family rowcodec.Family) {
 			b.addMutation(&b.counters, rowcodec.OperationAdd, b.encodedSum)
 		}
 		return
-	case versionKind == kindValue:
-		b.addMutation(&b.cells, rowcodec.OperationSet, r.getValue())
+	case versionKind.hasValue():
+		b.addMutation(&b.cells, rowcodec.OperationSet, r.loadScannedValue())
 	case versionKind == kindReference:
 		// A backup has only current versions, so a copy of an older one becomes a value.
 		reference := rowcodec.Reference(r.getValue())

@@ -95,9 +95,13 @@ func (s *rowScan) addColumn(family rowcodec.Family, escapedColumn []byte) {
 		if s.encodedSum = r.sum.AppendEncoded(s.encodedSum[:0]); len(s.encodedSum) > 0 {
 			s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: column, Value: s.encodedSum})
 		}
-	case key.getKind() == kindValue:
-		s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: r.getValue()})
+	case key.getKind().hasValue():
 		s.values = append(s.values, cellVersion{column, key.getTimestamp()})
+		value, patchCount := r.loadValue(r.iterator)
+		if patchCount > 0 {
+			s.ByteCount += int64(len(value)) // This stands for the bases.
+		}
+		s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: value})
 	case key.getKind() == kindReference:
 		s.names = append(s.names, r.getValue()...)
 		s.references = append(s.references, referenceCell{column, s.names[start+len(column):]})

@@ -51,7 +51,7 @@ func (o *ChangeOptions) isInPartition(key []byte) bool {
 // for its first if those are two versions. A reference is a set of the value that it
 // refers to. A counter has one add with the sum of its deltas, unless that is zero.
 //
-// Except to follow a reference, it reads only the runs that have a key above
+// Except to follow a reference or a patch, it reads only the runs that have a key above
 // options.Since. It must be the last read of r.
 func (r *Reader) ScanChanges(options ChangeOptions) (changes rowcodec.Batch, resume Position, splitRows [][]byte) {
 	if options.Since == options.Until {
@@ -150,14 +150,10 @@ func (s *changeScan) addCell(r *Reader) {
 
 // readVersion returns the current version of a cell, with its value appended to buffer.
 func (s *changeScan) readVersion(r *Reader, buffer []byte) rowcodec.Mutation {
-	switch r.getKey().getKind() {
-	case kindTombstone:
+	if r.getKey().getKind() == kindTombstone {
 		return rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: s.column, Value: buffer}
-	case kindReference:
-		return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: r.followReference()}
-	default:
-		return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: append(buffer, r.getValue()...)}
 	}
+	return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: append(buffer, r.loadScannedValue()...)}
 }
 
 // addCounter ignores rollups: the deltas that one includes stay until the safe point

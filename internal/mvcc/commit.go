@@ -20,6 +20,7 @@ var versionTypes = [...]struct {
 	rowcodec.OperationAdd:      {rowcodec.FamilyCounter, kindDelta},
 	rowcodec.OperationReadLock: {FamilyReadLock, kindTombstone},
 	rowcodec.OperationNotify:   {familyNotify, kindTombstone},
+	rowcodec.OperationPatch:    {rowcodec.FamilyCell, kindPatch},
 }
 
 // commitRows writes the versions of release.Released. Every replica does this for every row,

@@ -3,21 +3,55 @@ package mvcc
 import (
 	"encoding/binary"
 
+	"github.com/cutwater/cutwater/internal/patch"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// GetVersion returns the newest version of a cell at or below maxTimestamp: its value, cut to
-// maxBytes, its commit timestamp or else zero, and whether it is a value rather than a
-// deletion. It sets MaxValueBytes.
-func (r *Reader) GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool) {
-	r.MaxValueBytes = maxBytes
-	if !r.seekVersion(rowcodec.FamilyCell, row, column, maxTimestamp) {
-		return nil, 0, false
+// MaxPatchCount bounds the patches that a leader writes after a whole version, and so the
+// further blocks that a read of the cell needs.
+const MaxPatchCount = 3
+
+// Version is one version of a cell.
+type Version struct {
+	// Value is valid until the next read.
+	Value []byte
+	// Timestamp is zero if the cell has no version.
+	Timestamp uint64
+	// Exists is false for a deletion.
+	Exists bool
+	// CanBeBase reports that the next version may be a patch of this one.
+	CanBeBase bool
+}
+
+// EncodePatch returns the value of the rowcodec.OperationPatch that writes value, or nil if value
+// is to be stored whole. v must stay the newest version of its cell until that is applied.
+func (v Version) EncodePatch(value []byte) []byte {
+	if !v.CanBeBase {
+		return nil
 	}
-	timestamp = r.getKey().getTimestamp()
-	cell := r.readColumn(rowcodec.FamilyCell)
-	return cell.GetValue(), timestamp, cell != nil
+	const typicalPatchBytes = 512
+	encoded, isUseful := patch.Append(binary.BigEndian.AppendUint64(make([]byte, 0, typicalPatchBytes), v.Timestamp), v.Value, value)
+	if !isUseful {
+		return nil
+	}
+	return encoded
+}
+
+// GetVersion returns the newest version of a cell at or below maxTimestamp.
+func (r *Reader) GetVersion(row, column []byte, maxTimestamp uint64) Version {
+	if !r.seekVersion(rowcodec.FamilyCell, row, column, maxTimestamp) {
+		return Version{}
+	}
+	switch timestamp := r.getKey().getTimestamp(); r.getKey().getKind() {
+	case kindTombstone:
+		return Version{Timestamp: timestamp}
+	case kindReference:
+		return Version{Value: r.followReference(), Timestamp: timestamp, Exists: true}
+	default:
+		value, patchCount := r.loadValue(r.iterator)
+		return Version{Value: value, Timestamp: timestamp, Exists: true, CanBeBase: patchCount < MaxPatchCount}
+	}
 }
 
 // CommitWrite writes the versions of command, which has no lock record, and its outcome record.

@@ -11,7 +11,8 @@ import (
 )
 
 // NewGarbageFilter returns a filter that keeps what reads at or above safePoint
-// need, and replaces each counter's entries up to there by one rollup.
+// need. Up to there, it replaces each counter's entries by one rollup, and each patch and its
+// bases by an expanded version.
 //
 // The view must have every write to its shard up to some log index at which the
 // safe point was at least safePoint. Later writes then need nothing that the filter
@@ -19,9 +20,14 @@ import (
 //
 // The result does not depend on which earlier collections the view has been through,
 // so replicas that collect at different times can still be compared.
-func NewGarbageFilter(safePoint uint64) compaction.Filter {
+func NewGarbageFilter(safePoint uint64) compaction.Filter { return newFilter(safePoint, true) }
+
+// NewPruningFilter is NewGarbageFilter, except that it keeps patches and all their bases.
+func NewPruningFilter(safePoint uint64) compaction.Filter { return newFilter(safePoint, false) }
+
+func newFilter(safePoint uint64, expandsPatches bool) compaction.Filter {
 	filter := func(view *lsm.View, emit lsm.Visitor) error {
-		c := &collector{safePoint: safePoint, emit: emit, referenced: map[string]struct{}{}}
+		c := &collector{safePoint: safePoint, expandsPatches: expandsPatches, emit: emit, needs: map[string]need{}}
 		if err := view.Visit(lsm.IteratorOptions{}, c.visitEntry); err != nil {
 			return err
 		}
@@ -43,13 +49,24 @@ func IsOutcomeBelow(key []byte, timestamp uint64) bool {
 // it hides do, and a counter's entries can only be replaced together.
 func IsPrunable(key []byte) bool {
 	versionKind := dataKey(key).getKind()
-	return versionKind == kindValue || versionKind == kindReference
+	return versionKind.hasValue() || versionKind == kindReference
 }
+
+// need is the reason to keep a version.
+type need uint8
+
+const (
+	needNone need = iota
+	// needExpansion ends once the patches that depend on the version are expanded.
+	needExpansion
+	needRead
+)
 
 // collector examines the versions of one column at a time, newest first.
 type collector struct {
-	safePoint uint64
-	emit      lsm.Visitor
+	safePoint      uint64
+	expandsPatches bool
+	emit           lsm.Visitor
 
 	// newest is the newest key of the column at or below the safe point. It is
 	// empty until there is one.
@@ -61,20 +78,22 @@ type collector struct {
 	isSumComplete bool
 	encodedSum    []byte
 
-	// referenced has the keys that the row's remaining references point to.
-	referenced map[string]struct{}
+	// needs has the version prefixes that the row's remaining references and patches point to.
+	needs        map[string]need
+	targetPrefix []byte
+	expander     expander
 }
 
 func (c *collector) visitEntry(rawKey, value []byte) error {
 	key := dataKey(rawKey)
-	isReferenced := false
-	if len(c.referenced) > 0 {
-		_, isReferenced = c.referenced[string(key)]
-		delete(c.referenced, string(key))
+	keyNeed := needNone
+	if len(c.needs) > 0 {
+		keyNeed = c.needs[string(key.getVersionPrefix())]
+		delete(c.needs, string(key.getVersionPrefix()))
 	}
 	if len(c.newest) > 0 {
 		if bytes.Equal(key.getColumnPrefix(), c.newest.getColumnPrefix()) {
-			return c.visitOlderEntry(key, value, isReferenced)
+			return c.visitOlderEntry(key, value, keyNeed)
 		}
 		if err := c.finishColumn(); err != nil {
 			return err
@@ -91,22 +110,43 @@ func (c *collector) visitEntry(rawKey, value []byte) error {
 	default:
 		c.newest, c.isTombstonePending, c.isSumComplete = append(c.newest, key...), versionKind == kindTombstone, false
 		if versionKind.isCounter() {
-			return c.visitOlderEntry(key, value, false)
+			return c.visitOlderEntry(key, value, needNone)
 		} else if c.isTombstonePending {
 			return nil
 		}
 	}
-	if key.getKind() == kindReference {
-		c.referenced[string(encodeReferencedKey(value, key))] = struct{}{}
+	return c.keepEntry(key, value, needRead)
+}
+
+// keepEntry records what an entry points to, and emits it now or at the end of its column.
+func (c *collector) keepEntry(key dataKey, value []byte, keyNeed need) error {
+	isHeld := len(c.expander.versions) > 0
+	if versionKind := key.getKind(); versionKind == kindReference {
+		c.addNeed(appendReferencedPrefix(c.targetPrefix[:0], value, key), needRead)
+	} else if versionKind == kindPatch {
+		baseNeed := needRead
+		if c.expandsPatches && key.getTimestamp() <= c.safePoint {
+			baseNeed, isHeld = needExpansion, true
+		}
+		c.addNeed(storedPatch(value).appendBasePrefix(c.targetPrefix[:0], key), baseNeed)
+	}
+	if isHeld {
+		c.expander.holdVersion(key, value, keyNeed == needExpansion)
+		return nil
 	}
 	return c.emit(key, value)
 }
 
-func (c *collector) visitOlderEntry(key dataKey, value []byte, isReferenced bool) error {
+func (c *collector) addNeed(targetPrefix []byte, added need) {
+	c.targetPrefix = targetPrefix
+	c.needs[string(targetPrefix)] = max(c.needs[string(targetPrefix)], added)
+}
+
+func (c *collector) visitOlderEntry(key dataKey, value []byte, keyNeed need) error {
 	if key.getKind().isCounter() && !c.isSumComplete {
 		c.sum, c.isSumComplete = c.sum.AddEncoded(value), key.getKind() == kindRollup
 	}
-	if !isReferenced {
+	if keyNeed == needNone {
 		return nil
 	}
 	if c.isTombstonePending {
@@ -115,12 +155,14 @@ func (c *collector) visitOlderEntry(key dataKey, value []byte, isReferenced bool
 		}
 		c.isTombstonePending = false
 	}
-	return c.emit(key, value)
+	return c.keepEntry(key, value, keyNeed)
 }
 
-// finishColumn writes the rollup of a counter, unless its sum is zero.
+// finishColumn writes the held versions of a cell, or the rollup of a counter unless its sum is zero.
 func (c *collector) finishColumn() (err error) {
-	if c.encodedSum = c.sum.AppendEncoded(c.encodedSum[:0]); len(c.encodedSum) > 0 {
+	if len(c.expander.versions) > 0 {
+		err = c.expander.emitVersions(c.newest.getColumnPrefix(), c.emit)
+	} else if c.encodedSum = c.sum.AppendEncoded(c.encodedSum[:0]); len(c.encodedSum) > 0 {
 		c.newest[len(c.newest)-1] = byte(kindRollup)
 		err = c.emit(c.newest, c.encodedSum)
 	}

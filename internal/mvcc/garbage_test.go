@@ -88,8 +88,9 @@ func TestKeptEntriesDoNotDependOnEarlierCollections(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		eager, lazy, safePoint := newModelledEngine(t), newModelledEngine(t), uint64(0)
+		lazy.leader = eager
 		for step := range rapid.IntRange(1, 40).Draw(t, "step count") {
-			action := rapid.SampledFrom([]string{"set", "delete", "copy", "add", "subtract", "collect"}).Draw(t, "action")
+			action := rapid.SampledFrom([]string{"set", "patch", "patch", "patch", "delete", "copy", "add", "subtract", "collect"}).Draw(t, "action")
 			if action == "collect" {
 				safePoint = eager.lastTimestamp - rapid.Uint64Range(0, eager.lastTimestamp-safePoint).Draw(t, "safe point lag")
 				eager.collectGarbage(safePoint)
@@ -105,6 +106,8 @@ func (m *modelledEngine) applyAction(action string, step int) {
 	switch versions := m.versions[address{"row", "source", rowcodec.FamilyCell}]; {
 	case action == "set":
 		m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte("source"), Value: []byte{byte(step)}})
+	case action == "patch":
+		m.writeSimilarValue("row", "source")
 	case action == "delete":
 		m.commitMutation("row", rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte("source")})
 	case action == "copy" && len(versions) > 0 && versions[len(versions)-1].Operation == rowcodec.OperationSet:
@@ -124,7 +127,7 @@ func TestCollectionKeepsReferencedVersionsOnly(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, safePoint := newModelledEngine(t), uint64(0)
 		for step := range rapid.IntRange(1, 30).Draw(t, "step count") {
-			action := rapid.SampledFrom([]string{"set", "delete", "copy", "copy", "collect"}).Draw(t, "action")
+			action := rapid.SampledFrom([]string{"set", "patch", "patch", "patch", "delete", "copy", "copy", "collect"}).Draw(t, "action")
 			if m.applyAction(action, step); action == "collect" {
 				safePoint = m.lastTimestamp - rapid.Uint64Range(0, m.lastTimestamp-safePoint).Draw(t, "safe point lag")
 				m.collectGarbage(safePoint)

@@ -15,7 +15,7 @@ import (
 // checkDataKey panics unless key has the layout of the package comment.
 func checkDataKey(key dataKey) {
 	isValid := len(key) > versionLength && Keyspace(key[0]) == KeyspaceData && bytes.Count(key.getColumnPrefix(), []byte{0}) == 2 && key[len(key)-versionLength-1] == 0
-	if !isValid || key.getKind() > kindReference || key.getKind().isCounter() != (key.getFamily() == rowcodec.FamilyCounter) {
+	if !isValid || key.getKind() > kindPatch || key.getKind().isCounter() != (key.getFamily() == rowcodec.FamilyCounter) {
 		invariants.Fail("data key %q is malformed", []byte(key))
 	}
 }
@@ -44,7 +44,7 @@ func newCheckedFilter(filter compaction.Filter, safePoint uint64) compaction.Fil
 		input, output := newReadableDigest(safePoint), newReadableDigest(safePoint)
 		err := filter(view, func(key, value []byte) error { return cmp.Or(output.visitEntry(key, value), emit(key, value)) })
 		uncounted := *view
-		uncounted.Visited = nil
+		uncounted.Visited, uncounted.Balance = nil, nil
 		if err == nil && uncounted.Visit(lsm.IteratorOptions{}, input.visitEntry) == nil {
 			invariants.Check(input.finishColumn() == output.finishColumn(), "a collection changes what is readable at its safe point %d", safePoint)
 		}
@@ -56,8 +56,10 @@ func newCheckedFilter(filter compaction.Filter, safePoint uint64) compaction.Fil
 type readableDigest struct {
 	safePoint uint64
 	digest    kv.Digest
-	// isReferenced has the keys to which readable references point.
+	// isReferenced has the version prefixes to which readable references point.
 	isReferenced map[string]bool
+	// patchedReads has the readable patches, by the version prefix of the base that each needs next.
+	patchedReads map[string][]*patchedRead
 
 	// column is the prefix of the last key at or below the safe point. Its older keys are hidden
 	// once isComplete is set, and sum is its value if it is a counter.
@@ -67,19 +69,43 @@ type readableDigest struct {
 }
 
 func newReadableDigest(safePoint uint64) *readableDigest {
-	return &readableDigest{safePoint: safePoint, isReferenced: map[string]bool{}}
+	return &readableDigest{safePoint: safePoint, isReferenced: map[string]bool{}, patchedReads: map[string][]*patchedRead{}}
+}
+
+type patchedRead struct {
+	versionPrefix string
+	patchChain
 }
 
 func (d *readableDigest) visitEntry(key, value []byte) error {
-	if d.recordVersion(key, value) {
-		d.digest.AddEntry(key, value)
-		if dataKey(key).getKind() == kindReference {
-			d.isReferenced[string(encodeReferencedKey(value, key))] = true
+	versionPrefix, versionKind := string(dataKey(key).getVersionPrefix()), dataKey(key).getKind()
+	reads := d.patchedReads[versionPrefix]
+	switch isReadable := d.recordVersion(key, value) || d.isReferenced[versionPrefix]; {
+	case !isReadable:
+	case versionKind == kindPatch:
+		reads = append(reads, &patchedRead{versionPrefix: versionPrefix})
+	default:
+		if d.digest.AddEntry(key, value); versionKind == kindReference {
+			d.isReferenced[string(appendReferencedPrefix(nil, value, key))] = true
 		}
-	} else if d.isReferenced[string(key)] {
-		d.digest.AddEntry(key, value)
+	}
+	delete(d.isReferenced, versionPrefix)
+	delete(d.patchedReads, versionPrefix)
+	for _, read := range reads {
+		d.continueRead(read, key, value)
 	}
 	return nil
+}
+
+// continueRead takes the next base of read. After the last, it adds the expanded version.
+func (d *readableDigest) continueRead(read *patchedRead, key dataKey, value []byte) {
+	if key.getKind() == kindPatch {
+		read.addPatch(value)
+		basePrefix := string(storedPatch(value).appendBasePrefix(nil, key))
+		d.patchedReads[basePrefix] = append(d.patchedReads[basePrefix], read)
+	} else if expanded, err := read.applyTo(value); err == nil {
+		d.digest.AddEntry(append([]byte(read.versionPrefix), byte(kindExpanded)), expanded)
+	}
 }
 
 // recordVersion updates the column, and reports whether a read can return the version by itself.

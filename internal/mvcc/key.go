@@ -55,9 +55,16 @@ const (
 	kindValue
 	kindTombstone
 	kindReference
+	// kindExpanded is the whole value of a version that was written as kindPatch. Where both
+	// exist, it sorts first.
+	kindExpanded
+	kindPatch
 )
 
 func (k kind) isCounter() bool { return k <= kindDelta }
+
+// hasValue reports whether a version can be the target of a reference or the base of a patch.
+func (k kind) hasValue() bool { return k == kindValue || k >= kindExpanded }
 
 const (
 	timestampLength = 8
@@ -166,13 +173,19 @@ func appendColumnPrefix(key, row []byte, family rowcodec.Family, column []byte) 
 }
 
 func appendVersion(columnPrefix []byte, timestamp uint64, versionKind kind) []byte {
-	return append(binary.BigEndian.AppendUint64(columnPrefix, ^timestamp), byte(versionKind))
+	return append(appendTimestamp(columnPrefix, timestamp), byte(versionKind))
+}
+
+// appendTimestamp returns a version prefix, which is a data key without its kind.
+func appendTimestamp(columnPrefix []byte, timestamp uint64) []byte {
+	return binary.BigEndian.AppendUint64(columnPrefix, ^timestamp)
 }
 
 // dataKey is an engine key in KeyspaceData.
 type dataKey []byte
 
 func (k dataKey) getColumnPrefix() []byte    { return k[:len(k)-versionLength] }
+func (k dataKey) getVersionPrefix() []byte   { return k[:len(k)-1] }
 func (k dataKey) getFamily() rowcodec.Family { return rowcodec.Family(k[getRowPrefixLength(k)]) }
 func (k dataKey) getKind() kind              { return kind(k[len(k)-1]) }
 func (k dataKey) getTimestamp() uint64       { return ^binary.BigEndian.Uint64(k[len(k)-versionLength:]) }
@@ -193,8 +206,8 @@ func decodeNotificationKey(key []byte) Notification {
 	return Notification{Observer: string(observer), Row: row, Timestamp: binary.BigEndian.Uint64(rest)}
 }
 
-// encodeReferencedKey returns the engine key of the version, given one of its row's keys.
-func encodeReferencedKey(r rowcodec.Reference, rowKey []byte) []byte {
-	rowPrefix := append(make([]byte, 0, len(rowKey)+len(r)), rowKey[:getRowPrefixLength(rowKey)]...)
-	return appendVersion(appendColumn(rowPrefix, rowcodec.FamilyCell, r.GetColumn()), r.GetTimestamp(), kindValue)
+// appendReferencedPrefix appends the version prefix of the target of r, given one of its row's keys.
+func appendReferencedPrefix(buffer []byte, r rowcodec.Reference, rowKey []byte) []byte {
+	rowPrefix := append(buffer, rowKey[:getRowPrefixLength(rowKey)]...)
+	return appendTimestamp(appendColumn(rowPrefix, rowcodec.FamilyCell, r.GetColumn()), r.GetTimestamp())
 }

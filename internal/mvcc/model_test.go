@@ -45,6 +45,9 @@ type modelledEngine struct {
 	lastTimestamp uint64
 	// remainingReadCount falls with each read of a file. The read that makes it zero fails.
 	remainingReadCount int
+	// leader, if set, has made the same writes, and has chosen lastStored as the form of the last one.
+	leader     *modelledEngine
+	lastStored rowcodec.Mutation
 }
 
 func newModelledEngine(t testingT) *modelledEngine {
@@ -125,10 +128,14 @@ var (
 func (m *modelledEngine) commitRandomVersions(t *rapid.T) {
 	for range rapid.IntRange(1, 25).Draw(t, "step count") {
 		row, column := rapid.SampledFrom(modelRows).Draw(t, "row"), rapid.SampledFrom(modelColumns).Draw(t, "column")
-		switch rapid.SampledFrom([]string{"set", "delete", "add", "add", "rollup", "flush"}).Draw(t, "step") {
+		switch rapid.SampledFrom([]string{"set", "patch", "delete", "add", "add", "rollup", "flush"}).Draw(t, "step") {
 		case "set":
 			for range rapid.SampledFrom([]int{1, 1, stepsBeforeSeek + 2}).Draw(t, "version count") {
 				m.commitMutation(row, rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(column), Value: generateText(0).Draw(t, "value")})
+			}
+		case "patch":
+			for range rapid.IntRange(1, MaxPatchCount+2).Draw(t, "version count") {
+				m.writeSimilarValue(row, column)
 			}
 		case "delete":
 			m.commitMutation(row, rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte(column)})

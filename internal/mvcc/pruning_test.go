@@ -19,13 +19,13 @@ func TestPruningChangesNoAnswerAndNoChecksum(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		pruned, unpruned, safePoint := newModelledEngine(t), newModelledEngine(t), uint64(0)
 		for step := range rapid.IntRange(1, 60).Draw(t, "step count") {
-			action := rapid.SampledFrom([]string{"set", "set", "delete", "copy", "add", "subtract", "flush", "prune"}).Draw(t, "action")
+			action := rapid.SampledFrom([]string{"set", "patch", "patch", "patch", "delete", "copy", "add", "subtract", "flush", "prune"}).Draw(t, "action")
 			if action == "flush" || action == "prune" {
 				pruned.flush()
 			}
 			if action == "prune" {
 				safePoint = pruned.lastTimestamp - rapid.Uint64Range(0, pruned.lastTimestamp-safePoint).Draw(t, "safe point lag")
-				planned := compaction.PlanPruning(pruned.tree, compaction.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint), IsPrunable: IsPrunable}, nil)
+				planned := compaction.PlanPruning(pruned.tree, compaction.Collector{Timestamp: safePoint, PruningFilter: NewPruningFilter(safePoint), IsPrunable: IsPrunable}, nil)
 				count, err := planned.Write(context.Background())
 				if errors.Is(err, diskspace.ErrNoSpace) {
 					// The bare error reports that no file has garbage to prune. A rejected write wraps it.

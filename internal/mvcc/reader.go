@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 
@@ -14,8 +13,8 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// ErrDanglingReference reports a Reference to a version that does not exist. Only
-// a client that breaks the protocol can write one.
+// ErrDanglingReference reports that the target of a Reference or the base of a patch does
+// not exist. Only a client that breaks the protocol can cause that.
 var ErrDanglingReference = errors.New("cell refers to a version that does not exist")
 
 // LongSumLength is the number of terms from which a counter is worth a rollup.
@@ -51,6 +50,8 @@ type Reader struct {
 	seekKey      []byte
 	sum          rowcodec.Vector
 	results      resultArena
+	// chain is nil until a patch is read.
+	chain *patchChain
 }
 
 // NewReader returns a reader of the rows [start, end).
@@ -70,6 +71,10 @@ func (r *Reader) Close() error {
 	err := r.iterator.Close()
 	if r.referenceIterator != nil {
 		err = cmp.Or(err, r.referenceIterator.Close())
+	}
+	if r.chain != nil {
+		patchChainPool.Put(r.chain)
+		r.chain = nil
 	}
 	if err = cmp.Or(err, r.err); err == nil {
 		for _, found := range r.foundGaps {
@@ -278,11 +283,12 @@ func (r *Reader) readColumn(family rowcodec.Family) *pb.Cell {
 			return nil
 		case kindReference:
 			originalTimestamp := rowcodec.Reference(r.getValue()).GetTimestamp()
-			cell := r.results.newCell(r.followReference(), timestamp)
+			cell := r.results.newCell(r.cloneValue(r.followReference()), timestamp)
 			cell.OriginalTimestamp = originalTimestamp
 			return cell
 		default:
-			return r.results.newCell(r.cloneValue(r.getValue()), timestamp)
+			value, _ := r.loadValue(r.iterator)
+			return r.results.newCell(r.cloneValue(value), timestamp)
 		}
 	}
 	deltaCount := r.sumDeltas()
@@ -295,22 +301,6 @@ func (r *Reader) readColumn(family rowcodec.Family) *pb.Cell {
 		return nil
 	}
 	return r.results.newCell(r.sum.AppendEncoded(nil), timestamp)
-}
-
-// followReference returns a copy of the value that the current version refers to.
-func (r *Reader) followReference() []byte {
-	key, iterator := encodeReferencedKey(r.getValue(), r.getKey()), r.iterator
-	if r.isScanning {
-		if r.referenceIterator == nil {
-			r.referenceIterator = r.view.NewIterator(r.span)
-		}
-		iterator = r.referenceIterator
-	}
-	if !iterator.SeekVersion(key, len(key)-versionLength) || !bytes.Equal(iterator.GetKey(), key) {
-		r.err = cmp.Or(r.err, fmt.Errorf("%w: %q", ErrDanglingReference, key))
-		return nil
-	}
-	return r.cloneValue(iterator.GetValue())
 }
 
 func (r *Reader) cloneValue(value []byte) []byte {

@@ -27,6 +27,9 @@ const (
 	OperationCopy
 	// OperationReadLock conflicts with concurrent writes to a cell, and changes no value.
 	OperationReadLock
+	// OperationPatch sets a cell to a patch of its preceding version. It occurs only in the
+	// commands of conditional writes, and is invalid in a request.
+	OperationPatch
 )
 
 // GetTargetKind is equal for operations on one column that replace or combine with
@@ -46,7 +49,7 @@ type Mutation struct {
 
 // WritesCell reports whether the mutation needs an exclusive lock on its cell.
 func (m Mutation) WritesCell() bool {
-	return m.Operation == OperationSet || m.Operation == OperationDelete || m.Operation == OperationCopy
+	return m.Operation == OperationSet || m.Operation == OperationDelete || m.Operation == OperationCopy || m.Operation == OperationPatch
 }
 
 // ChangesFamily reports whether a read of family, FamilyCell or FamilyCounter, sees the mutation.

@@ -25,7 +25,9 @@ type Collector struct {
 	// Filter examines the keys up to Timestamp. Nothing is garbage while that is zero.
 	Timestamp uint64
 	Filter    Filter
-	// IsPrunable reports whether a key that Filter drops may be removed while other such keys stay.
+	// PruningFilter is Filter for a pruning, which can drop entries but cannot add any.
+	PruningFilter Filter
+	// IsPrunable reports whether a key that PruningFilter drops may be removed while other such keys stay.
 	IsPrunable func(key []byte) bool
 	// An estimate that was made at or below StaleTimestamp is stale after any change of its
 	// partition. A later one stays current until a large change.

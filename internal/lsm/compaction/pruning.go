@@ -63,7 +63,7 @@ func (p *pruner) filterView(view *lsm.View, emit lsm.Visitor) error {
 		return nil
 	}
 	wholeRows := lsm.NewRunView(view.Schema, p.partitions.ListRuns(), view.Schema.ExtendToRows(inputs.GetSpan()), view.LocalIndexes)
-	err := p.collector.Filter(wholeRows, func(key, _ []byte) error { return advanceThrough(key) })
+	err := p.collector.PruningFilter(wholeRows, func(key, _ []byte) error { return advanceThrough(key) })
 	if err == nil {
 		err = advanceThrough(nil)
 	}

@@ -19,7 +19,8 @@ const versionNumberLength = 8
 //
 //  1. It locks the cells that are free, in the manager's memory only.
 //  2. It compares their values, and concurrently gets its commit timestamp.
-//  3. It unlocks the cells whose values stay, and proposes the others.
+//  3. It unlocks the cells whose values stay, and proposes the others: each as a patch
+//     of the value that it replaces, if that is much smaller.
 //
 // The timestamp follows the lock, so a reader or a stable timestamp that has missed the
 // lock is below it. The operation never waits for a lock while it holds one.
@@ -36,6 +37,9 @@ type ConditionalWrite struct {
 	admittedIndexes []int
 	// newer has the rows of admitted that are to be written, or is nil.
 	newer *Lock
+	// patches has the patch or nil for each row of admitted, and proposedRows the rows of newer with them.
+	patches      [][]byte
+	proposedRows rowcodec.Batch
 }
 
 // Write is the change of a ConditionalWrite.
@@ -86,7 +90,7 @@ func (w *ConditionalWrite) Advance(m *Manager, inputs Inputs) Step {
 		}
 		m.locks.add(w.newer)
 	}
-	command := &pb.WriteCommand{CommitTimestamp: w.Response.CommitTimestamp, Rows: w.newer.Rows, PrimaryRow: w.requested.FirstRow, CallTimestamp: w.request.StartTimestamp}
+	command := &pb.WriteCommand{CommitTimestamp: w.Response.CommitTimestamp, Rows: w.proposedRows, PrimaryRow: w.requested.FirstRow, CallTimestamp: w.request.StartTimestamp}
 	return Step{Action: ActionPropose, Change: Change{Write: &Write{Command: command, lock: w.newer}}}
 }
 
@@ -116,6 +120,7 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 	}
 	w.admitted.Bound = max(m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(w.admitted)
+	w.patches = make([][]byte, len(w.admittedIndexes))
 	return Step{
 		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: rowcodec.GetSuccessor(w.admitted.LastRow),
 		Read: w.compareRows, Timestamp: &w.Response.CommitTimestamp,
@@ -123,58 +128,94 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 }
 
 func (w *ConditionalWrite) compareRows(versions Versions) {
-	newerIndexes, index := make([]int, 0, len(w.admittedIndexes)), 0
+	index := 0
 	for row, mutation := range listLockedCells(w.admitted.Lock) {
-		outcome, timestamp := w.compareCell(versions, row, mutation)
-		if outcome == pb.ConditionalWriteResponse_WRITTEN {
-			newerIndexes = append(newerIndexes, index)
-		}
-		w.Response.Outcomes[w.admittedIndexes[index]], w.Response.CellTimestamps[w.admittedIndexes[index]] = outcome, timestamp
+		w.compareRow(versions, index, row, mutation)
 		index++
 	}
-	w.newer = selectRows(w.admitted, newerIndexes)
+	w.selectNewerRows()
 }
 
-// compareCell returns the commit timestamp of the stored value too, if that value stays.
+// compareRow sets the outcome of the row at index of admitted, and its patch. It reports the commit
+// timestamp of the stored value too, if that value stays. Different rows may be compared concurrently.
 //
 // A request can arrive twice, and after its call has returned. So the value is written only
 // if the cell has been absent or older ever since the call began. Any other state in that
 // time gives an outcome that was true during the call.
-func (w *ConditionalWrite) compareCell(versions Versions, row []byte, mutation rowcodec.Mutation) (pb.ConditionalWriteResponse_Outcome, uint64) {
-	for maxTimestamp := uint64(math.MaxUint64); ; {
-		outcome, timestamp := w.compareVersion(versions, row, mutation, maxTimestamp)
-		if outcome != pb.ConditionalWriteResponse_WRITTEN {
-			return outcome, timestamp
-		}
-		if timestamp <= w.request.StartTimestamp {
-			return outcome, 0
-		}
-		maxTimestamp = timestamp - 1
+func (w *ConditionalWrite) compareRow(versions Versions, index int, row []byte, mutation rowcodec.Mutation) {
+	stored := versions.GetVersion(row, mutation.Column, math.MaxUint64)
+	outcome := w.compareValues(stored, mutation.Value)
+	if outcome == pb.ConditionalWriteResponse_WRITTEN {
+		// The lock keeps this version the newest, which no collection drops.
+		w.patches[index] = stored.EncodePatch(mutation.Value)
+	}
+	for outcome == pb.ConditionalWriteResponse_WRITTEN && stored.Timestamp > w.request.StartTimestamp {
+		stored = versions.GetVersion(row, mutation.Column, stored.Timestamp-1)
+		outcome = w.compareValues(stored, mutation.Value)
+	}
+	if w.Response.Outcomes[w.admittedIndexes[index]] = outcome; outcome != pb.ConditionalWriteResponse_WRITTEN {
+		w.Response.CellTimestamps[w.admittedIndexes[index]] = stored.Timestamp
 	}
 }
 
-// compareVersion compares with the newest version at or below maxTimestamp, and returns its
-// timestamp. It reads past the value's header only for an equal version number.
-func (w *ConditionalWrite) compareVersion(versions Versions, row []byte, mutation rowcodec.Mutation, maxTimestamp uint64) (pb.ConditionalWriteResponse_Outcome, uint64) {
+func (w *ConditionalWrite) compareValues(stored mvcc.Version, value []byte) pb.ConditionalWriteResponse_Outcome {
 	getVersionNumber := func(value []byte) uint64 {
 		// Inverting the sign bit makes the unsigned order that of int64.
 		return binary.BigEndian.Uint64(value[w.request.VersionOffset:]) ^ (math.MaxInt64 + 1)
 	}
-	header, timestamp, exists := versions.GetVersion(row, mutation.Column, w.getHeaderLength(), maxTimestamp)
 	switch {
-	case !exists:
-		return pb.ConditionalWriteResponse_WRITTEN, timestamp
-	case len(header) < w.getHeaderLength() || !bytes.HasPrefix(header, mutation.Value[:w.request.FormatLength]):
-		return pb.ConditionalWriteResponse_UNORDERED, timestamp
-	case getVersionNumber(header) < getVersionNumber(mutation.Value):
-		return pb.ConditionalWriteResponse_WRITTEN, timestamp
-	case getVersionNumber(header) > getVersionNumber(mutation.Value):
-		return pb.ConditionalWriteResponse_SUPERSEDED, timestamp
+	case !stored.Exists:
+		return pb.ConditionalWriteResponse_WRITTEN
+	case len(stored.Value) < w.getHeaderLength() || !bytes.HasPrefix(stored.Value, value[:w.request.FormatLength]):
+		return pb.ConditionalWriteResponse_UNORDERED
+	case getVersionNumber(stored.Value) < getVersionNumber(value):
+		return pb.ConditionalWriteResponse_WRITTEN
+	case getVersionNumber(stored.Value) > getVersionNumber(value):
+		return pb.ConditionalWriteResponse_SUPERSEDED
+	case bytes.Equal(stored.Value, value):
+		return pb.ConditionalWriteResponse_IDENTICAL
+	default:
+		return pb.ConditionalWriteResponse_UNORDERED
 	}
-	if stored, _, _ := versions.GetVersion(row, mutation.Column, len(mutation.Value)+1, timestamp); bytes.Equal(stored, mutation.Value) {
-		return pb.ConditionalWriteResponse_IDENTICAL, timestamp
+}
+
+// selectNewerRows sets newer and proposedRows, once all rows are compared.
+func (w *ConditionalWrite) selectNewerRows() {
+	newerIndexes, patches := make([]int, 0, len(w.admittedIndexes)), w.patches[:0]
+	for index, requestIndex := range w.admittedIndexes {
+		if w.Response.Outcomes[requestIndex] == pb.ConditionalWriteResponse_WRITTEN {
+			newerIndexes, patches = append(newerIndexes, index), append(patches, w.patches[index])
+		}
 	}
-	return pb.ConditionalWriteResponse_UNORDERED, timestamp
+	if w.newer, w.patches = selectRows(w.admitted, newerIndexes), nil; w.newer != nil {
+		w.proposedRows = substitutePatches(w.newer.Lock, patches)
+	}
+}
+
+// substitutePatches returns the rows of lock, with each of patches that is not nil in place of its row's value.
+func substitutePatches(lock *mvcc.Lock, patches [][]byte) rowcodec.Batch {
+	byteCount, index := len(lock.Rows), 0
+	for _, mutation := range listLockedCells(lock) {
+		if patches[index] != nil {
+			byteCount -= len(mutation.Value) - len(patches[index])
+		}
+		index++
+	}
+	if byteCount == len(lock.Rows) {
+		return lock.Rows
+	}
+	var previousRow []byte
+	var mutations rowcodec.Mutations
+	batch := make(rowcodec.Batch, 0, byteCount)
+	for row, mutation := range listLockedCells(lock) {
+		if patches[0] != nil {
+			mutation.Operation, mutation.Value = rowcodec.OperationPatch, patches[0]
+		}
+		mutations, patches = mutations[:0].Append(mutation), patches[1:]
+		batch = batch.Append(previousRow, row, mutations)
+		previousRow = append(previousRow[:0], row...)
+	}
+	return batch
 }
 
 // selectRows returns a lock of the rows of lock at the ascending indexes: lock itself if

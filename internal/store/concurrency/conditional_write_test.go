@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -59,6 +61,22 @@ func TestConditionalWriteReplacesOnlyOlderValues(t *testing.T) {
 	}).compareAt(20).expectSteps("write c-e")
 	require.Equal(t, "[SUPERSEDED IDENTICAL WRITTEN WRITTEN WRITTEN UNORDERED UNORDERED UNORDERED] [10 10 0 0 0 10 10 10]", write.describeOutcomes())
 	require.Equal(t, []bool{false, true}, []bool{f.isCellBlocked("b", 30), f.isCellBlocked("c", 30)})
+}
+
+func TestConditionalWriteProposesPatchesOfSimilarValues(t *testing.T) {
+	f, content := newFixture(t), strings.Repeat("shared text ", 20)
+	stored, similar, unrelated := encodeValue(5, content), encodeValue(6, content+"added"), encodeValue(6, strings.ToUpper(content))
+	f.writeConditionally(valuesByRow{"b": stored, "c": stored, "d": stored}).compareAt(10).expectSteps("write b-d").applyChange()
+	f.prewrite(15, "p", "=a").expectSteps("lock a-a").applyChange()
+	write := f.writeConditionally(valuesByRow{"a": similar, "b": encodeValue(4, content), "c": similar, "d": unrelated, "e": similar}).compareAt(20).expectSteps("write c-e")
+	proposed := map[string]string{}
+	for row, mutation := range listLockedCells(&mvcc.Lock{Rows: write.step.Change.Write.Command.Rows}) {
+		proposed[string(row)] = fmt.Sprintf("%d %q", mutation.Operation, mutation.Value)
+	}
+	require.Equal(t, map[string]string{
+		"c": fmt.Sprintf("%d %q", rowcodec.OperationPatch, mvcc.Version{Value: stored, Timestamp: 10, CanBeBase: true}.EncodePatch(similar)),
+		"d": fmt.Sprintf("%d %q", rowcodec.OperationSet, unrelated), "e": fmt.Sprintf("%d %q", rowcodec.OperationSet, similar),
+	}, proposed)
 }
 
 func TestConditionalWriteWithoutAChangeConfirmsTheLeadership(t *testing.T) {

@@ -52,12 +52,12 @@ func (f *fixture) GetLatestCommit(family rowcodec.Family, row, _ []byte) uint64 
 	return f.latestCommits[fmt.Sprintf("%c%s", family, row)]
 }
 
-func (f *fixture) GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool) {
-	if timestamp = f.GetLatestCommit(rowcodec.FamilyCell, row, column); timestamp == 0 || timestamp > maxTimestamp {
-		return nil, 0, false
+func (f *fixture) GetVersion(row, column []byte, maxTimestamp uint64) mvcc.Version {
+	timestamp := f.GetLatestCommit(rowcodec.FamilyCell, row, column)
+	if timestamp == 0 || timestamp > maxTimestamp {
+		return mvcc.Version{}
 	}
-	value = f.latestValues[string(row)]
-	return value[:min(len(value), maxBytes)], timestamp, true
+	return mvcc.Version{Value: f.latestValues[string(row)], Timestamp: timestamp, Exists: true, CanBeBase: true}
 }
 
 func (f *fixture) releaseLocks(command *pb.ReleaseCommand) (releases []mvcc.Release) {

@@ -3,6 +3,7 @@ package concurrency
 import (
 	"time"
 
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -69,7 +70,7 @@ type Versions interface {
 	GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool)
 	GetCallTimestamp(primaryRow []byte, commitTimestamp uint64) uint64
 	GetLatestCommit(family rowcodec.Family, row, column []byte) uint64
-	GetVersion(row, column []byte, maxBytes int, maxTimestamp uint64) (value []byte, timestamp uint64, exists bool)
+	GetVersion(row, column []byte, maxTimestamp uint64) mvcc.Version
 }
 
 // Change is a new lock, a release or a write that is to be replicated. Changes that are in

@@ -47,7 +47,10 @@ func isSafePointCaughtUp(state *pb.ShardState) bool {
 
 // newCollector returns the garbage of the runs that hold what was applied at stored.
 func newCollector(stored *pb.ShardState) compaction.Collector {
-	collector := compaction.Collector{Timestamp: stored.SafePoint, Filter: mvcc.NewGarbageFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable, StaleTimestamp: stored.SafePoint}
+	collector := compaction.Collector{
+		Timestamp: stored.SafePoint, StaleTimestamp: stored.SafePoint,
+		Filter: mvcc.NewGarbageFilter(stored.SafePoint), PruningFilter: mvcc.NewPruningFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable,
+	}
 	if !isSafePointCaughtUp(stored) {
 		// In a shard that is being written, the safe point is a retention period behind.
 		collector.StaleTimestamp -= min(max(stored.MaxTimestamp-stored.SafePoint, minSmallChangeDelay), coldDelay, stored.SafePoint)
