@@ -69,9 +69,10 @@ func TestCutBatchesEqualRowByRowWrites(t *testing.T) {
 			key := Key{Table: rapid.SampledFrom([]string{"t", "tt"}).Draw(t, "table"), Row: rapid.SampledFrom(rows).Draw(t, "row"), Column: rapid.SampledFrom([]string{"a", strings.Repeat("b", 200)}).Draw(t, "column")}
 			var value []byte
 			operation := anyOperation.Draw(t, "operation")
-			if operation == rowcodec.OperationAdd {
+			switch operation {
+			case rowcodec.OperationAdd:
 				value = rowcodec.Vector(rapid.SliceOfN(rapid.SampledFrom([]int64{-60, -1, 0, 1, 60}), 0, 2).Draw(t, "deltas")).AppendEncoded(nil)
-			} else if operation == rowcodec.OperationSet {
+			case rowcodec.OperationSet:
 				value = []byte(strings.Repeat("v", rapid.IntRange(0, 200).Draw(t, "value length")))
 			}
 			buffer.appendWrite(operation, key, value)

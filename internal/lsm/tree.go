@@ -25,7 +25,7 @@ import (
 
 // Tree is the entries of one shard.
 //
-// Add, Publish, ExpectReads and Freeze need one caller at a time, and so do the flush
+// Add, Defer, Publish, ExpectReads and Freeze need one caller at a time, and so do the flush
 // methods, Install, Replace and Close. Everything else may run concurrently.
 type Tree struct {
 	Directory *Directory
@@ -50,7 +50,7 @@ func (d *Directory) NewTree(partitions Partitions) *Tree {
 	}
 	first := newVersion(partitions)
 	d.treeBytes.Add(first.status.DiskBytes)
-	return &Tree{Directory: d, memtables: []*memtable.Table{{}}, version: first}
+	return &Tree{Directory: d, builder: memtable.Builder{Schema: &d.Options.Schema}, memtables: []*memtable.Table{{}}, version: first}
 }
 
 // Close releases the tree's memory and runs. Its later views are empty.
@@ -84,12 +84,20 @@ func sumHeapBytes(memtables []*memtable.Table) (byteCount int64) {
 
 // Add copies an entry, which no view sees until Publish. It is fastest for keys in
 // ascending order.
-func (t *Tree) Add(key, value []byte) { t.builder.Add(&t.Directory.Options.Schema, key, value) }
+func (t *Tree) Add(key, value []byte) { t.builder.Add(key, value) }
 
 // AddNext is the faster Add of memtable.Builder.
 func (t *Tree) AddNext(key []byte, sharedLength int, value []byte) {
-	t.builder.AddNext(&t.Directory.Options.Schema, key, sharedLength, value)
+	t.builder.AddNext(key, sharedLength, value)
 }
+
+// AddWithTotals is that of memtable.Builder.
+func (t *Tree) AddWithTotals(totals memtable.Totals, addEntries func()) {
+	t.builder.AddWithTotals(totals, addEntries)
+}
+
+// Defer adds entries that are decoded by the first iterator over their memtable, if there is one.
+func (t *Tree) Defer(batch memtable.DeferredBatch) { t.builder.Defer(batch) }
 
 // Publish makes all added entries visible atomically.
 func (t *Tree) Publish() {
@@ -129,7 +137,7 @@ func (t *Tree) Freeze() Mark {
 	if invariants.Enabled {
 		invariants.Check(!t.builder.HasNewEntries(), "Freeze would drop entries that are not published")
 	}
-	t.builder = memtable.Builder{ExpectsReads: t.builder.ExpectsReads}
+	t.builder = memtable.Builder{Schema: t.builder.Schema, ExpectsReads: t.builder.ExpectsReads}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.setMemtables(append(slices.Clip(t.memtables), &memtable.Table{}))

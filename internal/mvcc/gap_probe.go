@@ -21,11 +21,11 @@ type DeletionSample struct {
 	timestamp uint64
 }
 
-// sampleDeletion is called for each deletion, at w.key. Only rows with a separator are
+// sampleDeletion is called for the key of each deletion. Only rows with a separator are
 // sampled: their group bounds a probe, which could otherwise run through a table of counters.
-func (w *Writer) sampleDeletion(release *Release, timestamp uint64) {
-	if w.unsampledDeletionCount++; w.unsampledDeletionCount >= deletionsPerSample && len(w.escapeOffsets) > 0 {
-		release.Deletions, w.unsampledDeletionCount = append(release.Deletions, DeletionSample{DecodeRow(w.key), timestamp}), 0
+func (w *Writer) sampleDeletion(release *Release, key dataKey) {
+	if w.unsampledDeletionCount++; w.unsampledDeletionCount >= deletionsPerSample && len(w.keys.escapeOffsets) > 0 {
+		release.Deletions, w.unsampledDeletionCount = append(release.Deletions, DeletionSample{DecodeRow(key), key.getTimestamp()}), 0
 	}
 }
 

@@ -19,6 +19,7 @@ type Lock struct {
 	Rows       rowcodec.Batch
 	// CompressedRows, if not empty, replaces Rows in the stored form.
 	CompressedRows rowcodec.CompressedBatch
+	summary        *pb.VersionSummary
 
 	rowcodec.RowSpan
 }
@@ -48,7 +49,7 @@ func (l *Lock) WithRows(rows rowcodec.Batch) *Lock {
 
 // GetRecord returns the stored form of the lock.
 func (l *Lock) GetRecord() *pb.LockRecord {
-	record := &pb.LockRecord{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, CompressedRows: l.CompressedRows}
+	record := &pb.LockRecord{StartTimestamp: l.StartTimestamp, Bound: l.Bound, PrimaryRow: l.PrimaryRow, CompressedRows: l.CompressedRows, Summary: l.summary}
 	if len(l.CompressedRows) == 0 {
 		record.Rows = l.Rows
 	}

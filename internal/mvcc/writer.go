@@ -23,7 +23,7 @@ type Notification struct {
 // Release describes the release of some or all rows of one lock record.
 type Release struct {
 	// Original is the record as it was. Released and Remaining partition it;
-	// Remaining is nil if all its rows were released.
+	// Remaining is nil if all its rows were released. All three are nil for an encoded lock.
 	Original, Released, Remaining *Lock
 	Notifications                 []Notification
 	// HasReadLocks reports that a read lock was committed.
@@ -36,20 +36,22 @@ type Release struct {
 // the tree. Locks and notifications are few and brief, so they stay in memory, and
 // a checkpoint stores them whole.
 type Writer struct {
-	Tree  *lsm.Tree
+	Tree *lsm.Tree
+	// Locks lacks the encoded locks. DecodeLocks returns all.
 	Locks LockTable
 
-	notificationKeys map[string]struct{}
-	key              []byte
-	// escapeOffsets has the offsets of the bytes 0 and 1 in the row that commitRows is writing.
-	escapeOffsets          []int
+	// encodedLocks has records with a summary, by start timestamp. It is empty on a leader.
+	encodedLocks           map[uint64][]*pb.LockRecord
+	notificationKeys       map[string]struct{}
+	key                    []byte
+	keys                   keyBuilder
 	row                    []byte
 	unsampledDeletionCount int
 }
 
 // NewWriter returns a writer with the locks and notifications of a checkpoint.
 func NewWriter(tree *lsm.Tree, checkpoint *pb.Checkpoint) *Writer {
-	w := &Writer{Tree: tree, Locks: LockTable{}, notificationKeys: map[string]struct{}{}}
+	w := &Writer{Tree: tree, Locks: LockTable{}, encodedLocks: map[uint64][]*pb.LockRecord{}, notificationKeys: map[string]struct{}{}}
 	w.MergeCheckpoint(checkpoint)
 	return w
 }
@@ -68,7 +70,7 @@ func (w *Writer) MergeCheckpoint(checkpoint *pb.Checkpoint) {
 // in no particular order. A lock record that has other rows too is cut.
 func (w *Writer) GetCheckpoint(state *pb.ShardState) *pb.Checkpoint {
 	checkpoint, start, end := &pb.Checkpoint{State: state}, state.Shard.Start, state.Shard.End
-	for _, locks := range w.Locks {
+	for _, locks := range w.DecodeLocks() {
 		for _, lock := range locks {
 			if inside, _ := lock.Partition(start, end); inside != nil {
 				checkpoint.Locks = append(checkpoint.Locks, inside.GetRecord())
@@ -124,7 +126,7 @@ func (w *Writer) Maintain(command *pb.MaintenanceCommand) {
 // ReleaseLocks commits or rolls back the rows of one transaction in the range
 // of the command. Its other rows stay locked, under a rewritten record.
 func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.ObservedColumn) []Release {
-	var releases []Release
+	releases := w.releaseEncodedLocks(command, observed)
 	var kept []*Lock
 	for _, lock := range w.Locks[command.StartTimestamp] {
 		released, remaining := lock.Partition(command.Start, command.End)

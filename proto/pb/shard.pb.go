@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -1244,8 +1244,10 @@ type LockRecord struct {
 	Rows []byte `protobuf:"bytes,4,opt,name=rows,proto3" json:"rows,omitempty"`
 	// A rowcodec.CompressedBatch, in place of rows.
 	CompressedRows []byte `protobuf:"bytes,5,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Optional, and only with compressed_rows.
+	Summary       *VersionSummary `protobuf:"bytes,6,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LockRecord) Reset() {
@@ -1313,6 +1315,128 @@ func (x *LockRecord) GetCompressedRows() []byte {
 	return nil
 }
 
+func (x *LockRecord) GetSummary() *VersionSummary {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+// VersionSummary describes the engine entries that the rows of a lock commit. The leader computes
+// it from the request, so that a follower need not decode the rows.
+type VersionSummary struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	FirstRow []byte                 `protobuf:"bytes,1,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	LastRow  []byte                 `protobuf:"bytes,2,opt,name=last_row,json=lastRow,proto3" json:"last_row,omitempty"`
+	// The distinct columns of all mutations.
+	Columns      [][]byte `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	HasReadLocks bool     `protobuf:"varint,4,opt,name=has_read_locks,json=hasReadLocks,proto3" json:"has_read_locks,omitempty"`
+	// The size of the batch before compression.
+	BatchBytes int64 `protobuf:"varint,5,opt,name=batch_bytes,json=batchBytes,proto3" json:"batch_bytes,omitempty"`
+	KeyCount   int64 `protobuf:"varint,6,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// The number of tombstones among the keys.
+	DeletionCount int64 `protobuf:"varint,7,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
+	// The size of all keys and values.
+	ByteCount int64 `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// A kv.PartialDigest.
+	PartialDigest uint64 `protobuf:"fixed64,9,opt,name=partial_digest,json=partialDigest,proto3" json:"partial_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionSummary) Reset() {
+	*x = VersionSummary{}
+	mi := &file_cutwater_shard_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionSummary) ProtoMessage() {}
+
+func (x *VersionSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
+func (*VersionSummary) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *VersionSummary) GetFirstRow() []byte {
+	if x != nil {
+		return x.FirstRow
+	}
+	return nil
+}
+
+func (x *VersionSummary) GetLastRow() []byte {
+	if x != nil {
+		return x.LastRow
+	}
+	return nil
+}
+
+func (x *VersionSummary) GetColumns() [][]byte {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *VersionSummary) GetHasReadLocks() bool {
+	if x != nil {
+		return x.HasReadLocks
+	}
+	return false
+}
+
+func (x *VersionSummary) GetBatchBytes() int64 {
+	if x != nil {
+		return x.BatchBytes
+	}
+	return 0
+}
+
+func (x *VersionSummary) GetKeyCount() int64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *VersionSummary) GetDeletionCount() int64 {
+	if x != nil {
+		return x.DeletionCount
+	}
+	return 0
+}
+
+func (x *VersionSummary) GetByteCount() int64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *VersionSummary) GetPartialDigest() uint64 {
+	if x != nil {
+		return x.PartialDigest
+	}
+	return 0
+}
+
 // Command is an entry of a shard's Raft log: the effects of a request that the
 // leader has evaluated.
 type Command struct {
@@ -1340,7 +1464,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1476,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1489,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -1580,7 +1704,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1716,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1729,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -1653,7 +1777,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1789,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1802,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteCommand) GetCommitTimestamp() uint64 {
@@ -1725,7 +1849,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1861,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1874,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -1807,7 +1931,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1943,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1956,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -1889,7 +2013,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2025,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2038,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -1947,7 +2071,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2083,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2096,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -2019,7 +2143,7 @@ type SpillCommand struct {
 
 func (x *SpillCommand) Reset() {
 	*x = SpillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +2155,7 @@ func (x *SpillCommand) String() string {
 func (*SpillCommand) ProtoMessage() {}
 
 func (x *SpillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +2168,7 @@ func (x *SpillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
 func (*SpillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SpillCommand) GetObserver() string {
@@ -2099,7 +2223,7 @@ type SpilledRow struct {
 
 func (x *SpilledRow) Reset() {
 	*x = SpilledRow{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2235,7 @@ func (x *SpilledRow) String() string {
 func (*SpilledRow) ProtoMessage() {}
 
 func (x *SpilledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2248,7 @@ func (x *SpilledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
 func (*SpilledRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SpilledRow) GetRow() []byte {
@@ -2172,7 +2296,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2308,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2321,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -2224,7 +2348,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2360,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2373,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -2281,7 +2405,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2417,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2430,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -2350,7 +2474,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2486,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2499,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2409,7 +2533,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2421,7 +2545,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2434,7 +2558,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -2464,7 +2588,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2476,7 +2600,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2489,7 +2613,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -2543,7 +2667,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2555,7 +2679,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2568,7 +2692,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -2604,7 +2728,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2740,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2753,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -2663,7 +2787,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[31]
+	mi := &file_cutwater_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2799,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[31]
+	mi := &file_cutwater_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2812,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -2808,7 +2932,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x04left\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x04left\x12/\n" +
 	"\x05right\x18\x02 \x01(\v2\x19.cutwater.ShardDescriptorR\x05right\x12\x1d\n" +
 	"\n" +
-	"is_aborted\x18\x03 \x01(\bR\tisAborted\"\xa9\x01\n" +
+	"is_aborted\x18\x03 \x01(\bR\tisAborted\"\xdd\x01\n" +
 	"\n" +
 	"LockRecord\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
@@ -2816,7 +2940,20 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"primaryRow\x12\x14\n" +
 	"\x05bound\x18\x03 \x01(\x04R\x05bound\x12\x12\n" +
 	"\x04rows\x18\x04 \x01(\fR\x04rows\x12'\n" +
-	"\x0fcompressed_rows\x18\x05 \x01(\fR\x0ecompressedRows\"\xce\x05\n" +
+	"\x0fcompressed_rows\x18\x05 \x01(\fR\x0ecompressedRows\x122\n" +
+	"\asummary\x18\x06 \x01(\v2\x18.cutwater.VersionSummaryR\asummary\"\xb3\x02\n" +
+	"\x0eVersionSummary\x12\x1b\n" +
+	"\tfirst_row\x18\x01 \x01(\fR\bfirstRow\x12\x19\n" +
+	"\blast_row\x18\x02 \x01(\fR\alastRow\x12\x18\n" +
+	"\acolumns\x18\x03 \x03(\fR\acolumns\x12$\n" +
+	"\x0ehas_read_locks\x18\x04 \x01(\bR\fhasReadLocks\x12\x1f\n" +
+	"\vbatch_bytes\x18\x05 \x01(\x03R\n" +
+	"batchBytes\x12\x1b\n" +
+	"\tkey_count\x18\x06 \x01(\x03R\bkeyCount\x12%\n" +
+	"\x0edeletion_count\x18\a \x01(\x03R\rdeletionCount\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\b \x01(\x03R\tbyteCount\x12%\n" +
+	"\x0epartial_digest\x18\t \x01(\x06R\rpartialDigest\"\xce\x05\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -2946,7 +3083,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -2964,30 +3101,31 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*Tombstone)(nil),             // 13: cutwater.Tombstone
 	(*MergeIntent)(nil),           // 14: cutwater.MergeIntent
 	(*LockRecord)(nil),            // 15: cutwater.LockRecord
-	(*Command)(nil),               // 16: cutwater.Command
-	(*LockCommand)(nil),           // 17: cutwater.LockCommand
-	(*WriteCommand)(nil),          // 18: cutwater.WriteCommand
-	(*ReleaseCommand)(nil),        // 19: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 20: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 21: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 22: cutwater.BackfillCommand
-	(*SpillCommand)(nil),          // 23: cutwater.SpillCommand
-	(*SpilledRow)(nil),            // 24: cutwater.SpilledRow
-	(*KeyValue)(nil),              // 25: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 26: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 27: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 28: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 29: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 30: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 31: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 32: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 33: cutwater.ImportCommand
-	nil,                           // 34: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 35: cutwater.Membership
+	(*VersionSummary)(nil),        // 16: cutwater.VersionSummary
+	(*Command)(nil),               // 17: cutwater.Command
+	(*LockCommand)(nil),           // 18: cutwater.LockCommand
+	(*WriteCommand)(nil),          // 19: cutwater.WriteCommand
+	(*ReleaseCommand)(nil),        // 20: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 21: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 22: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 23: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 24: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 25: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 26: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 27: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 28: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 29: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 30: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 31: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 32: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 33: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 34: cutwater.ImportCommand
+	nil,                           // 35: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 36: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	35, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	34, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	36, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	35, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
@@ -2995,48 +3133,49 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	14, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
 	14, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
-	30, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	31, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
 	9,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
 	8,  // 11: cutwater.ShardState.pending_split:type_name -> cutwater.PendingSplit
-	21, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	22, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
 	7,  // 13: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
 	15, // 14: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
 	12, // 15: cutwater.RunList.runs:type_name -> cutwater.Run
-	35, // 16: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	36, // 16: cutwater.Tombstone.removal:type_name -> cutwater.Membership
 	2,  // 17: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
 	2,  // 18: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	17, // 19: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	20, // 20: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 21: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	26, // 22: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	27, // 23: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	28, // 24: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	29, // 25: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	21, // 26: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	22, // 27: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	30, // 28: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	33, // 29: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	23, // 30: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	15, // 31: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	19, // 32: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	18, // 33: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	20, // 34: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
-	25, // 35: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	9,  // 36: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 37: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	24, // 38: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 39: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	14, // 40: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 41: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 42: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	32, // 43: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	31, // 44: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 45: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	16, // 19: cutwater.LockRecord.summary:type_name -> cutwater.VersionSummary
+	18, // 20: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	21, // 21: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 22: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	27, // 23: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	28, // 24: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	29, // 25: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	30, // 26: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	22, // 27: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	23, // 28: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	31, // 29: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	34, // 30: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	24, // 31: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	15, // 32: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	20, // 33: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	19, // 34: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	21, // 35: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	26, // 36: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	9,  // 37: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 38: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	25, // 39: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 40: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	14, // 41: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 42: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 43: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	33, // 44: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	32, // 45: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 46: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -3045,7 +3184,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[14].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -3065,7 +3204,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

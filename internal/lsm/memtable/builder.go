@@ -14,6 +14,7 @@ import (
 // Builder adds entries to a memtable.
 type Builder struct {
 	Table
+	Schema *kv.Schema
 	// ExpectsReads tells whether the tables will be searched often.
 	ExpectsReads bool
 	// usedBytes is the length of the filled part of the last chunk, and restartOffset that
@@ -29,30 +30,52 @@ type Builder struct {
 	checkedKey []byte
 	// timestamps covers sequence.
 	timestamps kv.TimestampRange
+	// hasKnownTotals is set during AddWithTotals.
+	hasKnownTotals bool
+	deferred       deferredSegments
+	hasNewBatches  bool
 }
 
+// Unordered is the sharedLength of a key that may not be above the last one.
+const Unordered = -1
+
 // Add copies an entry. It is fastest for keys in ascending order.
-func (b *Builder) Add(schema *kv.Schema, key, value []byte) {
+func (b *Builder) Add(key, value []byte) {
 	sharedLength := crbytes.CommonPrefix(b.lastKey, key)
 	if len(b.lastKey) == 0 || !kv.IsAscending(b.lastKey, key, sharedLength) {
 		b.endSequence()
 	}
 	b.lastKey = append(b.lastKey[:sharedLength], key[sharedLength:]...)
-	b.extendSequence(schema, key, sharedLength, value)
+	b.extendSequence(key, sharedLength, value)
 }
 
 // AddNext is a faster Add for a key that is known to be above the last one, and to share at
 // least its first sharedLength bytes with that.
-func (b *Builder) AddNext(schema *kv.Schema, key []byte, sharedLength int, value []byte) {
+func (b *Builder) AddNext(key []byte, sharedLength int, value []byte) {
+	if sharedLength == Unordered {
+		b.Add(key, value)
+		return
+	}
 	if invariants.Enabled {
 		checkNextKey(b.checkedKey, key, sharedLength)
 	}
 	b.lastKey = b.lastKey[:0]
-	b.extendSequence(schema, key, sharedLength, value)
+	b.extendSequence(key, sharedLength, value)
+}
+
+// AddWithTotals calls addEntries, which must add entries that have these totals. It does not hash them.
+func (b *Builder) AddWithTotals(totals Totals, addEntries func()) {
+	totals.addTotals(b.Totals)
+	b.hasKnownTotals = !invariants.Enabled
+	addEntries()
+	if invariants.Enabled {
+		invariants.Check(b.Totals == totals, "a memtable has the totals %v, but its batches declare %v", b.Totals, totals)
+	}
+	b.Totals, b.hasKnownTotals = totals, false
 }
 
 // HasNewEntries reports whether entries were added since the last Build.
-func (b *Builder) HasNewEntries() bool { return len(b.sequence) > 0 }
+func (b *Builder) HasNewEntries() bool { return len(b.sequence) > 0 || b.hasNewBatches }
 
 func (b *Builder) getFanIn() int64 {
 	if b.ExpectsReads {
@@ -61,7 +84,7 @@ func (b *Builder) getFanIn() int64 {
 	return unreadFanIn
 }
 
-func (b *Builder) extendSequence(schema *kv.Schema, key []byte, sharedLength int, value []byte) {
+func (b *Builder) extendSequence(key []byte, sharedLength int, value []byte) {
 	if invariants.Enabled {
 		b.checkedKey = append(b.checkedKey[:0], key...)
 	}
@@ -76,12 +99,12 @@ func (b *Builder) extendSequence(schema *kv.Schema, key []byte, sharedLength int
 	b.usedBytes = len(kv.AppendEntry(b.chunks[chunk][:b.usedBytes], sharedLength, key[sharedLength:], value))
 	b.HeapBytes += locationBytes
 
-	timestamp, isDeletion := schema.Describe(key)
+	timestamp, isDeletion := b.Schema.Describe(key)
 	b.timestamps.Extend(kv.NewTimestampRange(timestamp, timestamp))
 	b.lastChunkTimestamps.Extend(kv.NewTimestampRange(timestamp, timestamp))
-	b.Digest.AddEntry(key, value)
-	b.Summary.Total.Record(key, value)
-	b.Summary.RecordUncollected(key, value, isDeletion)
+	if !b.hasKnownTotals {
+		b.recordEntry(key, value, isDeletion)
+	}
 }
 
 func (b *Builder) addChunk(minLength int) {
@@ -111,6 +134,7 @@ func (b *Builder) Build() *Table {
 		b.addRun(b.mergeRuns(b.shortSequences))
 		b.shortSequences = slices.Delete(b.shortSequences, 0, len(b.shortSequences))
 	}
+	b.hasNewBatches = false
 	result := b.Table
 	return &result
 }

@@ -13,11 +13,11 @@ import (
 
 func TestSmallBatchesMakeFewMemoryRuns(t *testing.T) {
 	t.Parallel()
-	builder := memtable.Builder{ExpectsReads: true}
+	builder := memtable.Builder{Schema: &lsmtest.Schema, ExpectsReads: true}
 	var cursors []memtable.Cursor
 	for index := range 20_000 {
 		key := lsmtest.EncodeKey(fmt.Sprint(index*7919%100_000), "", 1)
-		builder.Add(&lsmtest.Schema, []byte(key), []byte(lsmtest.ComputeValue(key)))
+		builder.Add([]byte(key), []byte(lsmtest.ComputeValue(key)))
 		cursors = builder.Build().AppendCursors(cursors[:0], &lsmtest.Schema, kv.NewTimestampRange(1, 1), false)
 		require.NotEmpty(t, cursors)
 		require.Less(t, len(cursors), 40)

@@ -34,6 +34,11 @@ func (m *Table) AppendCursors(cursors []Cursor, schema *kv.Schema, interval kv.T
 			cursors = append(cursors, Cursor{schema: schema, table: m, run: run, chunks: chunks})
 		}
 	}
+	if m.decodeDeferred != nil {
+		for _, decoded := range m.decodeDeferred() {
+			cursors = decoded.AppendCursors(cursors, schema, interval, skipsChunks)
+		}
+	}
 	return cursors
 }
 

@@ -68,12 +68,29 @@ type Table struct {
 	fullChunkTimestamps []kv.TimestampRange
 	lastChunkTimestamps kv.TimestampRange
 	// runs are in descending order of length.
-	runs    []*sortedRun
+	runs []*sortedRun
+	// decodeDeferred, unless it is nil, returns tables with the entries of the deferred batches.
+	decodeDeferred func() []*Table
+	Totals
+	// HeapBytes is the memory that the memtable holds.
+	HeapBytes int64
+}
+
+// Totals describes a set of entries.
+type Totals struct {
 	Summary kv.Summary
 	// Digest counts an entry as often as it was added.
 	Digest kv.Digest
-	// HeapBytes is the memory that the memtable holds.
-	HeapBytes int64
+}
+
+func (t *Totals) addTotals(other Totals) {
+	t.Summary, t.Digest = t.Summary.Add(other.Summary), t.Digest+other.Digest
+}
+
+func (t *Totals) recordEntry(key, value []byte, isDeletion bool) {
+	t.Digest.AddEntry(key, value)
+	t.Summary.Total.Record(key, value)
+	t.Summary.RecordUncollected(key, value, isDeletion)
 }
 
 // getRestartKey returns the key of a restart point.

@@ -67,7 +67,7 @@ func (s *Set) NewLeader(r *replica.Replica, term uint64, queues *notification.Qu
 		hasStable:           make(chan struct{}),
 		splitMergeSemaphore: make(chan struct{}, 1),
 		reads:               readState{stableSums: map[counterAddress]*pb.Cell{}, rollups: map[counterAddress]struct{}{}, load: newLoadMeter()},
-		indexes:             replica.Indexes{Locks: concurrency.NewManager(state, r.GetWriter().Locks, time.Now()), Notifications: queues, Events: s.Events},
+		indexes:             replica.Indexes{Locks: concurrency.NewManager(state, r.GetWriter().DecodeLocks(), time.Now()), Notifications: queues, Events: s.Events},
 		bulkWindows:         map[string]*notification.BulkWindow{},
 	}
 	l.target = commit.Target{Group: r.Group, Term: term, Epoch: state.Shard.Epoch, OnEntryDone: l.finishChanges}

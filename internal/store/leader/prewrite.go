@@ -25,5 +25,6 @@ func (l *Leader) newPrewrite(c *Call, request *pb.PrewriteRequest) (concurrency.
 		return nil, err
 	}
 	l.sampleWrites(lock)
+	lock.SummarizeVersions()
 	return concurrency.NewPrewrite(lock, request.FirstStartTimestamp), nil
 }

@@ -26,7 +26,7 @@ func (a *applier) applyLocks(records []*pb.LockRecord, proposed *commit.Proposed
 	if proposed == nil {
 		for _, record := range records {
 			if checkNewLock(a.state, record.StartTimestamp) == nil {
-				a.writer.Locks.Add(mvcc.NewLock(record))
+				a.writer.AddLockRecord(record)
 			}
 		}
 		return

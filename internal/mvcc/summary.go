@@ -1,0 +1,60 @@
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/memtable"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// maxSummaryColumnCount bounds the size of a summary, and the search for each mutation's column.
+const maxSummaryColumnCount = 8
+
+// SummarizeVersions lets other replicas commit the lock without decoding its rows, if those are
+// compressed and have few columns. It must precede any concurrent use of the lock.
+func (l *Lock) SummarizeVersions() {
+	if len(l.CompressedRows) == 0 {
+		return
+	}
+	summary := &pb.VersionSummary{FirstRow: l.FirstRow, LastRow: l.LastRow, BatchBytes: int64(len(l.Rows))}
+	var digest kv.PartialDigest
+	new(keyBuilder).visitVersions(l.Rows, 0, func(key dataKey, _ int, mutation rowcodec.Mutation) {
+		digest.AddEntry(key, mutation.Value)
+		summary.KeyCount++
+		summary.ByteCount += int64(len(key) + len(mutation.Value))
+		if key.getKind() == kindTombstone {
+			summary.DeletionCount++
+		}
+		if mutation.Operation == rowcodec.OperationReadLock {
+			summary.HasReadLocks = true
+		}
+		if len(summary.Columns) <= maxSummaryColumnCount && !hasColumn(summary, mutation.Column) {
+			summary.Columns = append(summary.Columns, mutation.Column)
+		}
+	})
+	if summary.PartialDigest = uint64(digest); len(summary.Columns) <= maxSummaryColumnCount {
+		l.summary = summary
+	}
+}
+
+func hasColumn(summary *pb.VersionSummary, column []byte) bool {
+	return slices.ContainsFunc(summary.Columns, func(other []byte) bool { return bytes.Equal(other, column) })
+}
+
+// mayNotify reports whether IsObserved can hold for column and a mutation of the summary.
+func mayNotify(summary *pb.VersionSummary, column *pb.ObservedColumn) bool {
+	firstPrefix := summary.FirstRow[:min(len(summary.FirstRow), len(column.TablePrefix))]
+	return hasColumn(summary, column.Column) && bytes.Compare(firstPrefix, column.TablePrefix) <= 0 && bytes.Compare(summary.LastRow, column.TablePrefix) >= 0
+}
+
+// getTotals returns what the versions add to a memtable if they commit at timestamp.
+func getTotals(summary *pb.VersionSummary, timestamp uint64) memtable.Totals {
+	usage := kv.Usage{KeyCount: summary.KeyCount, ByteCount: summary.ByteCount}
+	return memtable.Totals{
+		Summary: kv.Summary{Total: usage, Uncollected: usage.Add(kv.Usage{KeyCount: summary.DeletionCount})},
+		Digest:  kv.PartialDigest(summary.PartialDigest).ApplyTimestamp(^timestamp),
+	}
+}
