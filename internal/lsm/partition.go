@@ -148,4 +148,6 @@ type GarbageEstimate struct {
 	// Progress lets package compaction tell how much has changed since the estimate.
 	Progress            kv.Usage
 	KeyShare, ByteShare float64
+	// DiskShare is of the stored bytes. It includes what one run saves by compressing better than several.
+	DiskShare float64
 }

@@ -10,13 +10,17 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
-// A sample seeks in each run. An estimate makes one seek for each bytesPerSeek of a partition,
-// or minSeekCount, so that it costs a fraction of a collection however many runs there are.
-// maxSampleCount bounds the standard error by a twentieth of the partition.
+// A sample seeks in each run. An estimate makes one seek for each blocksPerSeek times
+// table.Options.BlockBytes of a partition, or minSeekCount, so that it costs a fraction of a collection
+// however many runs there are. maxSampleCount bounds the standard error by a twentieth of the partition.
 const (
-	bytesPerSeek, minSeekCount     = 128 << 10, 16
+	blocksPerSeek, minSeekCount    = 64, 16
 	minSampleCount, maxSampleCount = 2, 128
 )
+
+// minMeasuredDiskShare is about the error of a sample's compressed size. A smaller gain counts
+// only as far as the filter drops bytes.
+const minMeasuredDiskShare = 1.0 / 16
 
 // Estimation renews the garbage estimates of some partitions. Call Sample, Install and Close.
 // Flushes and compactions may change the tree between those calls.
@@ -88,47 +92,71 @@ func countSamples(r table.Runs, options *table.Options) int {
 	if byteCount <= int64(options.SectionBytes) {
 		return 1
 	}
-	seekCount := max(int(byteCount/bytesPerSeek), minSeekCount)
+	seekCount := max(int(byteCount)/(blocksPerSeek*options.BlockBytes), minSeekCount)
 	return min(max(seekCount/len(r), minSampleCount), maxSampleCount)
 }
 
-// estimateGarbage runs the collector's own filter on a sample of the rows, so it needs no
-// model of what makes garbage. It is exact for a partition of a few blocks.
+// estimateGarbage runs the collector's own filter and the compression on a sample of the rows, so it
+// needs no model of what makes garbage. It is exact for a partition of a few blocks.
 func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, collector Collector) (_ *lsm.GarbageEstimate, err error) {
-	spans, localIndexes := []table.Sample{{Span: r.GetSpan()}}, table.NewLocalIndexes()
+	s := sampler{runs: r, schema: &options.Schema, filter: collector.Filter, localIndexes: table.NewLocalIndexes(), output: table.NewSizeEstimator(options)}
+	spans := []table.Sample{{Span: r.GetSpan()}}
 	if sampleCount := countSamples(r, options); sampleCount > 1 {
-		if spans, err = r.SampleRows(&options.Schema, sampleCount, localIndexes); err != nil {
+		if spans, err = r.SampleRows(s.schema, sampleCount, s.localIndexes); err != nil {
 			return nil, err
 		}
 	}
 	// Each span represents the same number of bytes, so its counts are divided by its size.
-	var total, kept kv.Usage
-	var spanCount, droppedBytes, keyCount, droppedKeyCount float64
+	var sample spanUsage
+	var spanCount, droppedBytes, diskShareSum, keyCount, droppedKeyCount float64
 	for index, span := range spans {
 		if index == 0 || !bytes.Equal(span.Lower, spans[index-1].Lower) || !bytes.Equal(span.Upper, spans[index-1].Upper) {
-			if total, kept, err = measureFilter(ctx, lsm.NewRunView(&options.Schema, r, span.Span, localIndexes), collector.Filter); err != nil {
+			if sample, err = s.measureSpan(ctx, span.Span); err != nil {
 				return nil, err
 			}
 		}
-		if total.ByteCount > 0 {
-			dropped, weight := total.Subtract(kept), 1/float64(total.ByteCount)
-			spanCount, droppedBytes = spanCount+1, droppedBytes+weight*float64(dropped.ByteCount)
-			keyCount, droppedKeyCount = keyCount+weight*float64(total.KeyCount), droppedKeyCount+weight*float64(dropped.KeyCount)
+		if sample.total.ByteCount > 0 {
+			dropped, weight := sample.total.Subtract(sample.kept), 1/float64(sample.total.ByteCount)
+			spanCount, droppedBytes, diskShareSum = spanCount+1, droppedBytes+weight*float64(dropped.ByteCount), diskShareSum+1-sample.outputBytes/sample.inputBytes
+			keyCount, droppedKeyCount = keyCount+weight*float64(sample.total.KeyCount), droppedKeyCount+weight*float64(dropped.KeyCount)
 		}
 	}
 	estimate := &lsm.GarbageEstimate{Timestamp: collector.Timestamp, Progress: measureProgress(r, collector.Timestamp)}
 	if spanCount > 0 {
-		estimate.KeyShare, estimate.ByteShare = droppedKeyCount/keyCount, max(droppedBytes/spanCount, 0)
+		estimate.KeyShare, estimate.ByteShare, estimate.DiskShare = droppedKeyCount/keyCount, max(droppedBytes/spanCount, 0), diskShareSum/spanCount
+	}
+	if estimate.DiskShare < minMeasuredDiskShare {
+		estimate.DiskShare = min(estimate.ByteShare, minMeasuredDiskShare)
 	}
 	return estimate, nil
 }
 
-// measureFilter returns the usage of a view, and that of the part that filter keeps.
-func measureFilter(ctx context.Context, v *lsm.View, filter Filter) (total, kept kv.Usage, err error) {
-	v.Visited = &total
-	err = filter(v, func(key, value []byte) error {
-		kept.Record(key, value)
+// sampler collects spans of some runs in memory.
+type sampler struct {
+	runs         table.Runs
+	schema       *kv.Schema
+	filter       Filter
+	localIndexes *table.LocalIndexes
+	output       *table.SizeEstimator
+}
+
+// spanUsage describes all entries of a span and those that the filter keeps, and has their sizes on disk.
+type spanUsage struct {
+	total, kept             kv.Usage
+	inputBytes, outputBytes float64
+}
+
+func (s *sampler) measureSpan(ctx context.Context, span kv.Span) (usage spanUsage, err error) {
+	view := lsm.NewRunView(s.schema, s.runs, span, s.localIndexes)
+	if usage.inputBytes, err = view.Partitions.ListRuns().MeasureBlockBytes(s.localIndexes); err != nil {
+		return usage, err
+	}
+	view.Visited = &usage.total
+	err = s.filter(view, func(key, value []byte) error {
+		usage.kept.Record(key, value)
+		s.output.Add(key, value)
 		return ctx.Err()
 	})
-	return total, kept, err
+	usage.outputBytes = float64(s.output.Finish())
+	return usage, err
 }

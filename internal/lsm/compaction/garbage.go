@@ -56,7 +56,7 @@ type PartitionStatus struct {
 	Unexamined kv.Usage
 	// DiskBytes includes the partition's share of the dead ranges of its files.
 	DiskBytes int64
-	// GarbageBytes is the part of DiskBytes that a collection would not write again, and
+	// GarbageBytes is the part of DiskBytes that a collection would free, and
 	// GarbageKeyShare the share of the keys. Both are estimates.
 	GarbageBytes    int64
 	GarbageKeyShare float64
@@ -100,7 +100,7 @@ func describePartition(p *lsm.Partition, timestamp uint64) PartitionStatus {
 	}
 	liveBytes := p.Runs.CountDiskBytes()
 	if status.GarbageBytes = status.DiskBytes - liveBytes; p.Estimate != nil {
-		status.GarbageBytes, status.GarbageKeyShare = status.GarbageBytes+int64(p.Estimate.ByteShare*float64(liveBytes)), p.Estimate.KeyShare
+		status.GarbageBytes, status.GarbageKeyShare = status.GarbageBytes+int64(p.Estimate.DiskShare*float64(liveBytes)), p.Estimate.KeyShare
 		status.EstimateTimestamp = p.Estimate.Timestamp
 	}
 	return status

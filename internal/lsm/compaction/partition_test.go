@@ -2,6 +2,8 @@ package compaction_test
 
 import (
 	"bytes"
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,7 +70,13 @@ func TestFileOfTwoTreesIsNotRewrittenWhileBothUseIt(t *testing.T) {
 
 func TestEstimateFollowsRealGarbage(t *testing.T) {
 	t.Parallel()
-	f, tree := lsmtest.NewPartitionedTree(t)
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	// With the fixture's sizes, much of a file would be indexes.
+	f.Directory.Options.BlockBytes, f.Directory.Options.SectionBytes, f.Directory.Options.PartitionBytes = 512, 4<<10, 20_000
+	tree := f.Directory.NewTree(nil)
+	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(4000, 1)...)
+	f.FlushTree(tree)
+	f.RunCompaction(compaction.PlanSplit(tree))
 	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(2000, 2)...)
 	f.FlushTree(tree)
 	// No partition is to be split.
@@ -76,14 +84,45 @@ func TestEstimateFollowsRealGarbage(t *testing.T) {
 	collector := newVersionCollector(2)
 	f.SampleAll(tree, collector)()
 	var garbageBytes int64
+	var garbageKeyCount float64
+	var dueKeys [][]byte
 	for _, status := range compaction.DescribePartitions(tree, collector) {
 		require.False(t, status.NeedsSplit)
 		require.Equal(t, compaction.EstimateCurrent, status.EstimateState)
 		if garbageBytes += status.GarbageBytes; string(status.Key) >= "2000/" {
 			require.Zero(t, status.GarbageBytes)
+		} else {
+			dueKeys, garbageKeyCount = append(dueKeys, status.Key), garbageKeyCount+status.GarbageKeyShare*float64(status.Total.KeyCount)
 		}
 	}
-	require.InEpsilon(t, tree.GetStatus().DiskBytes/3, garbageBytes, 0.2)
+	require.InEpsilon(t, 2000, garbageKeyCount, 0.2)
+	diskBytes := tree.GetStatus().DiskBytes
+	f.RunCompaction(compaction.PlanCollection(tree, collector, dueKeys...))
+	require.InEpsilon(t, diskBytes-tree.GetStatus().DiskBytes, garbageBytes, 0.2)
+}
+
+// Each flush stores the long names of all rows again.
+func TestEstimateIncludesGainOfCompression(t *testing.T) {
+	t.Parallel()
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	f.Directory.Options.BlockBytes = 4 << 10
+	tree := f.Directory.NewTree(nil)
+	for timestamp := range 4 {
+		for index := range 2000 {
+			tree.Add([]byte(lsmtest.EncodeKey(fmt.Sprintf("%04d%x", index, sha256.Sum256(fmt.Append(nil, index))), "", timestamp)), nil)
+		}
+		tree.Publish()
+		f.FlushTree(tree)
+	}
+	collector := compaction.Collector{Timestamp: 4, Filter: compaction.KeepAll}
+	f.SampleAll(tree, collector)()
+	status := compaction.DescribePartitions(tree, collector)[0]
+	require.Zero(t, status.GarbageKeyShare)
+	require.Greater(t, status.GarbageBytes, status.DiskBytes/2)
+	f.CollectAll(tree, collector)
+	require.InEpsilon(t, tree.GetStatus().DiskBytes, status.DiskBytes-status.GarbageBytes, 0.2)
+	f.SampleAll(tree, collector)()
+	require.Zero(t, compaction.DescribePartitions(tree, collector)[0].GarbageBytes)
 }
 
 func TestEstimateIsDiscardedAfterConcurrentCollection(t *testing.T) {

@@ -110,7 +110,7 @@ func (c *Compaction) isReclamation() bool {
 		if estimate == nil {
 			return false
 		}
-		outputBytes += int64((1 - estimate.ByteShare) * float64(t.inputs.CountDiskBytes()))
+		outputBytes += int64((1 - estimate.DiskShare) * float64(t.inputs.CountDiskBytes()))
 	}
 	inputBytes, freedBytes := c.measureInputs()
 	return outputBytes < min(max(freedBytes, inputBytes/2), c.tree.Directory.Options.Disk.GetSpareBytes(diskspace.Reclamation))

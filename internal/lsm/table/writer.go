@@ -74,9 +74,8 @@ type Writer struct {
 // which may be zero. Cancelling ctx makes the writer fail. It has SnapshotPolicy.
 func (d *Directory) CreateFile(ctx context.Context, collectedTimestamp uint64) *Writer {
 	w := &Writer{ctx: ctx, directory: d, policy: SnapshotPolicy, number: d.lastNumber.Add(1), collectedTimestamp: collectedTimestamp, blockBytes: d.Options.BlockBytes}
-	// Collected runs are most of the data, and larger blocks compress better.
 	if collectedTimestamp != 0 {
-		w.blockBytes *= 2
+		w.blockBytes = d.Options.getCollectedBlockBytes()
 	}
 	return w
 }
