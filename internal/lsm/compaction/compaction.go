@@ -29,6 +29,10 @@ const maxSharedFileBytes = 8 << 20
 // the parts again.
 const maxSplitPartCount = 1024
 
+// A collection cuts a tree into at least minPartitionCount partitions, if they then have about
+// MaxBatchBytes. The output of a later collection thus adds little to the tree's size on disk.
+const minPartitionCount = 8
+
 // Compaction changes some partitions of a tree. Call Write, Install and Close. Between
 // its planning and its installation, only flushes and estimations may change the tree's partitions.
 type Compaction struct {
@@ -124,13 +128,19 @@ func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
 	return nil
 }
 
-// collectView cuts its output into equal partitions of at most about PartitionBytes.
+// getPartitionBytes returns the size of the partitions that the compaction cuts or joins.
+func (c *Compaction) getPartitionBytes() int64 {
+	treeBytes := c.view.Partitions.ListRuns().Summarize().Total.ByteCount
+	return min(max(treeBytes/minPartitionCount, MaxBatchBytes), c.tree.Directory.Options.PartitionBytes)
+}
+
+// collectView cuts its output into equal partitions of at most about getPartitionBytes.
 func (c *Compaction) collectView(ctx context.Context, t *task, view *lsm.View, span kv.Span) error {
 	options, liveBytes := &c.tree.Directory.Options, float64(t.inputs.Summarize().Total.ByteCount)
 	if estimate := c.view.Partitions[t.partitionIndex].Estimate; estimate != nil {
 		liveBytes *= 1 - estimate.ByteShare
 	}
-	partCount := max(int(math.Ceil(liveBytes/float64(options.PartitionBytes))), 1)
+	partCount := max(int(math.Ceil(liveBytes/float64(c.getPartitionBytes()))), 1)
 	partBytes := int(liveBytes) / partCount
 	// lastRow is nil until the open run is full.
 	var lastRow []byte
@@ -207,7 +217,7 @@ func (c *Compaction) Install(commit lsm.Commit) error {
 		next, copiedCount = append(append(next, current[copiedCount:t.partitionIndex]...), parts...), t.partitionIndex+1
 	}
 	next = append(next, current[copiedCount:]...)
-	return c.tree.Install(next.JoinSmallNeighbors(c.tree.Directory.Options.PartitionBytes/2), c.outputs.Retain(), commit)
+	return c.tree.Install(next.JoinSmallNeighbors(c.getPartitionBytes()/2), c.outputs.Retain(), commit)
 }
 
 // applyTask returns what replaces p, which has the task's inputs, its outputs and the

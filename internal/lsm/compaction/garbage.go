@@ -54,8 +54,8 @@ type PartitionStatus struct {
 	Total kv.Usage
 	// Unexamined is the uncollected keys of the runs that the collector has not passed.
 	Unexamined kv.Usage
-	// DiskBytes includes the partition's share of the dead ranges of its files.
-	DiskBytes int64
+	// DiskBytes includes DeadBytes, the partition's share of the dead ranges of its files.
+	DiskBytes, DeadBytes int64
 	// GarbageBytes is the part of DiskBytes that a collection would free, and
 	// GarbageKeyShare the share of the keys. Both are estimates.
 	GarbageBytes    int64
@@ -99,7 +99,8 @@ func describePartition(p *lsm.Partition, timestamp uint64) PartitionStatus {
 		status.MaxTimestamp = max(status.MaxTimestamp, run.File.MaxTimestamp)
 	}
 	liveBytes := p.Runs.CountDiskBytes()
-	if status.GarbageBytes = status.DiskBytes - liveBytes; p.Estimate != nil {
+	status.DeadBytes = status.DiskBytes - liveBytes
+	if status.GarbageBytes = status.DeadBytes; p.Estimate != nil {
 		status.GarbageBytes, status.GarbageKeyShare = status.GarbageBytes+int64(p.Estimate.DiskShare*float64(liveBytes)), p.Estimate.KeyShare
 		status.EstimateTimestamp = p.Estimate.Timestamp
 	}

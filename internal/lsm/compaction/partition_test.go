@@ -139,6 +139,20 @@ func TestEstimateIsDiscardedAfterConcurrentCollection(t *testing.T) {
 	}
 }
 
+func TestCollectionCutsTreeBelowPartitionBytesIntoSeveralFiles(t *testing.T) {
+	t.Parallel()
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	tree, value := f.Directory.NewTree(nil), make([]byte, compaction.MaxBatchBytes/32)
+	for _, key := range lsmtest.ListNumberedKeys(40, 1) {
+		tree.Add([]byte(key), value)
+	}
+	tree.Publish()
+	f.FlushTree(tree)
+	f.CollectAll(tree, newVersionCollector(1))
+	require.Equal(t, 2, tree.GetStatus().PartitionCount)
+	require.Len(t, f.ListFiles(), 2)
+}
+
 func TestPartitionsThatShrinkAreJoined(t *testing.T) {
 	t.Parallel()
 	f, tree := lsmtest.NewPartitionedTree(t)

@@ -25,11 +25,11 @@ const (
 	// A partition with urgentGarbageShare of its bytes or keys is collected even if the store
 	// has little garbage: that is cheap, and scans step over the deleted keys until then.
 	urgentGarbageShare = 0.5
-	// coldGarbageShare is enough in a partition that is no longer written, since waiting would
-	// not make its collection cheaper.
-	coldGarbageShare = 1.0 / 32
-	// coldDelay, an hour in timestamps, is how far the safe point has passed the last write of
-	// such a partition.
+	// Waiting does not make the collection of a partition cheaper once it is no longer written.
+	// idleGarbageShare is enough when the safe point has passed its last write, and coldGarbageShare
+	// coldDelay later.
+	idleGarbageShare, coldGarbageShare = 1.0 / 8, 1.0 / 32
+	// coldDelay is an hour in timestamps.
 	coldDelay = uint64(time.Hour/time.Millisecond) << pb.TimestampCounterBits
 	// A small change may hide large values. So it causes a flush and a stale estimate once in each
 	// retention period, but at intervals of at least minSmallChangeDelay, and at most coldDelay.
@@ -143,5 +143,6 @@ func selectCollections(shards []shardStats, garbageShare float64) (due []shardPa
 // isDueByItself reports whether p, which has garbage, is due whatever other partitions hold.
 func (s *shardStats) isDueByItself(p *compaction.PartitionStatus) bool {
 	share := max(getGarbageShare(p), p.GarbageKeyShare)
-	return share >= urgentGarbageShare || s.total.ByteCount <= SmallMemtableBytes || (share >= coldGarbageShare && s.safePoint >= p.MaxTimestamp+coldDelay)
+	isIdle, isCold := s.safePoint > p.MaxTimestamp && p.GarbageBytes > p.DeadBytes, s.safePoint >= p.MaxTimestamp+coldDelay
+	return share >= urgentGarbageShare || s.total.ByteCount <= SmallMemtableBytes || (isIdle && getGarbageShare(p) >= idleGarbageShare) || (isCold && share >= coldGarbageShare)
 }

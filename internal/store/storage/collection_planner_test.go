@@ -23,6 +23,7 @@ func TestCollectionsAreSelectedByGarbage(t *testing.T) {
 		"within the store's share": {[]int64{45, 20, 5}, nil, 0, maxGarbageShare},
 		"most garbage first":       {[]int64{35, 45, 30, 40, 34}, []int64{45, 40}, 0, maxGarbageShare},
 		"mostly garbage":           {[]int64{0, 0, 50, 0}, []int64{50}, 0, maxGarbageShare},
+		"idle":                     {[]int64{12, 13, 20}, []int64{20, 13}, 1, maxGarbageShare},
 		"cold":                     {[]int64{2, 5, 10}, []int64{10, 5}, coldDelay, maxGarbageShare},
 		"low disk":                 {[]int64{10, 20, 5}, []int64{20}, 0, lowDiskGarbageShare},
 	} {

@@ -57,11 +57,22 @@ type compactionPlanner struct {
 // planJobs returns the jobs that are to start, and records them in the histories. While both have
 // work, collections use all but one of slotCount slots, and merges one.
 func (p *compactionPlanner) planJobs() []compactionJob {
+	p.postponeSparseMerges()
 	p.fillCollectionSlots(func(shard *compactionCandidate) bool { return !shard.needsSplit && !p.isMergeFirst(shard) })
 	p.fillMergeSlots()
 	// A collection must not wait for a merge that waits behind those of shards with more runs.
 	p.fillCollectionSlots(func(*compactionCandidate) bool { return true })
 	return p.jobs
+}
+
+// postponeSparseMerges drops the merges that would only free mostly dead files, in shards whose due
+// collections may free those too. On a low disk a collection may not fit.
+func (p *compactionPlanner) postponeSparseMerges() {
+	for _, due := range p.dueCollections {
+		if shard := &p.shards[due.shardIndex]; shard.runCount <= compaction.MaxReadRunCount && p.allowedGarbageShare == maxGarbageShare {
+			shard.needsMerge = false
+		}
+	}
 }
 
 func (p *compactionPlanner) getCollectionLimit() int {
