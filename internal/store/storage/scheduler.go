@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// maxMemtableBytes bounds the duration of one flush.
-	maxMemtableBytes = 64 << 20
 	// SmallMemtableBytes take a few milliseconds to flush or to replay.
 	SmallMemtableBytes = 1 << 20
 	// The size of a compaction's output is unknown until it is written. One that runs out of
@@ -124,6 +122,7 @@ func (s *Scheduler) startJob(slots chan struct{}, isRunning *atomic.Bool, job fu
 
 func (s *Scheduler) startFlushes(shards []shardStatus) {
 	slices.SortFunc(shards, func(first, second shardStatus) int { return cmp.Compare(second.ActiveBytes, first.ActiveBytes) })
+	maxMemtableBytes := getMaxMemtableBytes(s.engine.MemoryBytes)
 	flushBytes, _ := s.engine.getMemtableLimits()
 	excessBytes := -min(flushBytes, s.engine.getDiskFlushBytes())
 	for _, shard := range shards {
