@@ -192,10 +192,12 @@ func (h *Host) runEventLoop() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	for {
+		isTick := false
 		select {
 		case <-h.closing:
 			return
 		case tickTime := <-ticker.C:
+			isTick = true
 			h.recordDelay(time.Since(tickTime))
 			h.truncateLogs()
 			h.updateStalls()
@@ -219,7 +221,7 @@ func (h *Host) runEventLoop() {
 		}
 		clear(h.readyGroups)
 		h.readyGroups = h.readyGroups[:0]
-		h.flushWrites()
+		h.flushWrites(isTick)
 		h.transport.Flush()
 	}
 }

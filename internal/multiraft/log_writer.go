@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -22,8 +23,12 @@ func (g *Group) writeLog(write replica.LogWrite) {
 	g.host.pendingWrites = append(g.host.pendingWrites, logWrite{LogWrite: write, group: g})
 }
 
-func (h *Host) flushWrites() {
-	if len(h.pendingWrites) > 0 {
+// isAwaited is false for a write that only advances a commit index.
+func (w logWrite) isAwaited() bool { return w.MustSync || w.OnDone != nil || w.result != nil }
+
+// flushWrites passes the pending writes to the log writer. If none is awaited, they wait for the next tick.
+func (h *Host) flushWrites(isTick bool) {
+	if (isTick && len(h.pendingWrites) > 0) || slices.ContainsFunc(h.pendingWrites, logWrite.isAwaited) {
 		h.writes.Push(h.pendingWrites...)
 		clear(h.pendingWrites)
 		h.pendingWrites = h.pendingWrites[:0]

@@ -67,7 +67,12 @@ func (t *Term) Propose(command *pb.CoordinatorCommand) error {
 func (t *Term) ProposeWithAttachment(command *pb.CoordinatorCommand, attachment any) error {
 	// Concatenated encodings merge, which leaves the caller's command unmodified.
 	encoded := append(pb.MustMarshal(command), pb.MustMarshal(&pb.CoordinatorCommand{TermId: t.id})...)
-	if t.Group.Propose(t.Number, encoded, attachment) != nil {
+	propose := t.Group.Propose
+	if command.Commits != nil {
+		// Only a leader reads the registry.
+		propose = t.Group.ProposeLazily
+	}
+	if propose(t.Number, encoded, attachment) != nil {
 		return ErrNotLeader
 	}
 	// Each response follows a confirmation that began after its result was computed. So a leader

@@ -22,6 +22,8 @@ type Proposal struct {
 
 func (p *Proposal) isMembershipChange() bool { return isChangeEntry(p.Entry) }
 
+func (p *Proposal) isUrgent() bool { return !p.IsLazy }
+
 // leader is the state of one term in which the replica leads.
 type leader struct {
 	*raftState
@@ -33,6 +35,10 @@ type leader struct {
 
 	// queued proposals wait to be appended. Every later entry of the term is one of appended, in order.
 	queued, appended []*Proposal
+	// hasAppendedInTick is set by an append, until the next tick.
+	hasAppendedInTick bool
+	// urgentIndex is the last of a committed batch that had a proposal without IsLazy, or the term's first entry.
+	urgentIndex uint64
 	// lastChecksum is that of the last proposal that was appended.
 	lastChecksum uint64
 	// pendingChange is the membership change that is appended and not applied, or nil.
@@ -73,10 +79,16 @@ func (r *Replica) Propose(term uint64, proposal *Proposal) {
 func (l *leader) submitRequests(isTransferring bool) {
 	l.queueJointExit()
 	// Raft would drop proposals during a transfer, which may yet fail.
-	if l.registerMembership() && l.pendingChange == nil && len(l.queued) > 0 && !isTransferring {
+	if l.registerMembership() && l.pendingChange == nil && len(l.queued) > 0 && !isTransferring && !l.awaitsPreviousBatch() {
 		l.appendProposals()
 	}
 	l.startQueuedReads()
+}
+
+// awaitsPreviousBatch gathers lazy proposals until the earlier ones commit or a tick passes, so that
+// they share messages and fsyncs. The owner of groups with a registry batches across all of them.
+func (l *leader) awaitsPreviousBatch() bool {
+	return !l.config.HasRegistry && l.hasAppendedInTick && len(l.appended) > 0 && !slices.ContainsFunc(l.queued, (*Proposal).isUrgent)
 }
 
 // appendProposals appends the queue up to its first membership change.
@@ -97,13 +109,24 @@ func (l *leader) appendProposals() {
 	if changeIndex >= 0 {
 		l.pendingChange = proposals[changeIndex]
 	}
-	l.appended = append(l.appended, proposals...)
+	l.appended, l.hasAppendedInTick = append(l.appended, proposals...), true
 	l.queued = slices.Delete(l.queued, 0, len(proposals))
 }
 
 // needsCommitBroadcast reports whether followers must learn immediately that an entry commits.
 func (l *leader) needsCommitBroadcast() bool {
-	return !l.hasCommittedInTerm || slices.ContainsFunc(l.appended, func(proposal *Proposal) bool { return !proposal.IsLazy })
+	return !l.hasCommittedInTerm || slices.ContainsFunc(l.appended, (*Proposal).isUrgent)
+}
+
+// isLazyCommitNotice reports whether message only announces the commit of lazy proposals, which the next
+// append or probe does too. Raft sends one to all followers when the commit index advances, and one
+// in response to each later acknowledgement.
+func (l *leader) isLazyCommitNotice(message *raftpb.Message, hasCommitAdvanced bool) bool {
+	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 {
+		return false
+	}
+	progress := l.getFollowerProgress(message.GetTo())
+	return hasCommitAdvanced || (progress.State == tracker.StateReplicate && progress.Match == message.GetIndex() && progress.Match > l.urgentIndex)
 }
 
 // attachProposals moves the proposals of the committed entries to task.
@@ -119,6 +142,9 @@ func (l *leader) attachProposals(task *ApplyTask) {
 		}
 	}
 	task.Proposals = append(task.Proposals, l.appended[:proposalCount]...)
+	if task.LeaderTerm != 0 || slices.ContainsFunc(task.Proposals, (*Proposal).isUrgent) {
+		l.urgentIndex = task.Entries[len(task.Entries)-1].GetIndex()
+	}
 	clear(l.appended[:proposalCount])
 	l.appended = l.appended[proposalCount:]
 }

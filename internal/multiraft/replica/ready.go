@@ -91,9 +91,7 @@ func (r *Replica) handleRaftReady() {
 	ready, hasOnlyHeaders := r.log.takeRaftReady()
 	r.log.tail.Append(ready.Entries)
 	isCommitSynced := r.leader != nil && probe.IsCommitSynced(r.membership)
-	// Raft announces each new commit index with an empty append, which gets a response.
-	// If all proposals are lazy, the next append or probe carries it instead.
-	omitsEmptyAppends := ready.HardState != nil && r.leader != nil && !r.leader.needsCommitBroadcast()
+	isLazy := r.leader != nil && !r.leader.needsCommitBroadcast()
 	var heldMessages []*pb.RaftMessage
 	for _, message := range ready.Messages {
 		switch messageType := message.GetType(); {
@@ -107,7 +105,7 @@ func (r *Replica) handleRaftReady() {
 			// The votes of the peers can elect a candidate without its own. If its term
 			// were not durable, it could restart and win that term again with another log.
 			heldMessages = append(heldMessages, r.prepareMessage(message))
-		case !omitsEmptyAppends || messageType != raftpb.MsgApp || len(message.Entries) > 0:
+		case !isLazy || !r.leader.isLazyCommitNotice(message, ready.HardState != nil):
 			r.sendRaftMessage(r.prepareMessage(message))
 		}
 	}

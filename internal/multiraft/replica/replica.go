@@ -157,6 +157,7 @@ func (r *Replica) Tick(syncDuration time.Duration) {
 	if l := r.leader; l != nil {
 		l.tickOutgoingLeader()
 		l.readRounds.overlapRound()
+		l.hasAppendedInTick = false
 		if !l.hasCommittedInTerm && r.election.skipFirstLeaderTick() {
 			return
 		}
