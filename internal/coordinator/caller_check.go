@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -40,12 +41,12 @@ func (k *callerCheck) interceptCall(ctx context.Context, request any, _ *grpc.Un
 	if clusterID == 0 {
 		return handle(ctx, request)
 	}
-	if peerClusterID := routing.GetHeaderID(ctx, peerClusterHeader); peerClusterID != 0 && peerClusterID != c.identity.Load().ClusterId && c.isUnusedSoleMember() {
+	if peerClusterID := rpc.GetHeaderID(ctx, peerClusterHeader); peerClusterID != 0 && peerClusterID != c.identity.Load().ClusterId && c.isUnusedSoleMember() {
 		if k.mismatchTime.Swap(new(time.Now())) == nil {
 			c.node.Logger.Error(status.Convert(errClusterIDMismatch).Message())
 		}
 	}
-	if callerClusterID := routing.GetHeaderID(ctx, routing.ClusterHeader); callerClusterID != 0 && callerClusterID != clusterID {
+	if callerClusterID := rpc.GetHeaderID(ctx, routing.ClusterHeader); callerClusterID != 0 && callerClusterID != clusterID {
 		return nil, routing.NewClusterMismatchError(clusterID)
 	}
 	return handle(ctx, request)
@@ -59,7 +60,7 @@ func (k *callerCheck) hasClusterIDMismatch() bool {
 
 // identifyCaller is the grpc.UnaryClientInterceptor of the calls to peers.
 func (c *coordinator) identifyCaller(ctx context.Context, method string, request, reply any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
-	return invoke(routing.WithHeaderID(ctx, peerClusterHeader, c.identity.Load().GetClusterId()), method, request, reply, connection, options...)
+	return invoke(rpc.WithHeaderID(ctx, peerClusterHeader, c.identity.Load().GetClusterId()), method, request, reply, connection, options...)
 }
 
 // isUnusedSoleMember reports whether the coordinator is a group of one that has no data to serve.

@@ -97,7 +97,7 @@ func (c *testCluster) getDialOptions(listeners map[string]*bufconn.Listener) []g
 }
 
 func (c *testCluster) startServer(listener net.Listener) (*grpc.Server, *Service) {
-	server := rpc.NewServer([]grpc.ServerOption{grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+	server := rpc.NewServer([]grpc.ServerOption{grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 		return handle(service, filteredStream{stream, c})
 	})})
 	service := &Service{}

@@ -1,11 +1,7 @@
 package routing
 
 import (
-	"context"
-	"strconv"
-
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/proto/pb"
@@ -13,22 +9,6 @@ import (
 
 // ClusterHeader has the cluster ID of a process that calls a coordinator, once it knows that ID.
 const ClusterHeader = "cutwater-cluster"
-
-// WithHeaderID adds a header to the calls of ctx, unless id is zero.
-func WithHeaderID(ctx context.Context, header string, id uint64) context.Context {
-	if id == 0 {
-		return ctx
-	}
-	return metadata.AppendToOutgoingContext(ctx, header, strconv.FormatUint(id, 16))
-}
-
-// GetHeaderID returns the id that the caller passed to WithHeaderID, or zero.
-func GetHeaderID(ctx context.Context, header string) (id uint64) {
-	if values := metadata.ValueFromIncomingContext(ctx, header); len(values) > 0 {
-		id, _ = strconv.ParseUint(values[0], 16, 64)
-	}
-	return id
-}
 
 // NewClusterMismatchError returns the answer of a coordinator of clusterID to a call whose
 // ClusterHeader differs.

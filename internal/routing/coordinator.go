@@ -104,7 +104,7 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
 		client := pb.NewCoordinatorClient(connection)
 		err = attemptWhileLive(ctx, client, r.getTimeoutExtension(connection), func(ctx context.Context) (err error) {
-			response, err = method(client, WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
+			response, err = method(client, rpc.WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
 			return err
 		})
 		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {

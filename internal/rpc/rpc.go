@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/keepalive"
+
+	"github.com/cutwater/cutwater/internal/rpc/framing"
 )
 
 const (
@@ -25,13 +27,10 @@ const (
 	maxReconnectDelay = 500 * time.Millisecond
 	reconnectJitter   = 0.2
 
-	// maxMessageBytes leaves room for the largest row of a transaction.
-	maxMessageBytes = 128 << 20
+	maxMessageBytes = framing.MaxMessageBytes
 	windowBytes     = 16 << 20
 	bufferBytes     = 128 << 10
 
-	keepaliveInterval = 10 * time.Second
-	keepaliveTimeout  = 3 * time.Second
 	// handshakeTimeout bounds how long a silent client holds a connection, and delays Stop.
 	handshakeTimeout = 5 * time.Second
 )
@@ -47,12 +46,11 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 		experimental.WithBufferPool(&sharedBufferPool),
 		grpc.WithStaticStreamWindowSize(windowBytes),
 		grpc.WithStaticConnWindowSize(windowBytes),
-		grpc.WithReadBufferSize(bufferBytes),
+		grpc.WithReadBufferSize(0),
 		grpc.WithWriteBufferSize(bufferBytes),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
 		WithConnectTimeout(ConnectTimeout),
 	}
-	connection, err := grpc.NewClient(targetPrefix+address, append(defaults, options...)...)
+	connection, err := grpc.NewClient(targetPrefix+address, append(append(defaults, options...), grpc.WithChainStreamInterceptor(openFramedStream))...)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
@@ -67,7 +65,8 @@ func WithConnectTimeout(timeout time.Duration) grpc.DialOption {
 	})
 }
 
-// NewServer returns a server whose Stop waits for its handlers.
+// NewServer returns a server whose Stop waits for its handlers. To see the messages of a stream,
+// an interceptor must be given as a grpc.ChainStreamInterceptor.
 func NewServer(options []grpc.ServerOption) *grpc.Server {
 	defaults := []grpc.ServerOption{
 		grpc.Creds(NewCredentials(nil, nil)),
@@ -76,12 +75,13 @@ func NewServer(options []grpc.ServerOption) *grpc.Server {
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(windowBytes),
-		grpc.ReadBufferSize(bufferBytes),
+		grpc.ReadBufferSize(0),
 		grpc.WriteBufferSize(bufferBytes),
 		experimental.BufferPool(&sharedBufferPool),
 		grpc.WaitForHandlers(true),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		// This sets TCP_USER_TIMEOUT.
+		grpc.KeepaliveParams(keepalive.ServerParameters{Timeout: framing.KeepAliveTimeout}),
+		grpc.ChainStreamInterceptor(acceptFramedStream),
 	}
 	return grpc.NewServer(append(defaults, options...)...)
 }

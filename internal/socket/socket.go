@@ -14,8 +14,6 @@ import (
 	"os"
 	"sync"
 	"syscall"
-
-	"google.golang.org/grpc/mem"
 )
 
 // bulkBytes is the size from which a transfer uses ordinary system calls. Bulk data
@@ -29,11 +27,6 @@ type connection struct {
 
 	// The arguments and results of the callbacks of raw are fields, so that no call allocates.
 	read, write operation
-	// pool, unless nil, lends pooledBuffer, of pooledBytes, to each attempt to read.
-	// read.mutex guards these fields.
-	pool         mem.BufferPool
-	pooledBytes  int
-	pooledBuffer *[]byte
 }
 
 // operation is the current or last transfer in one direction.
@@ -69,22 +62,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	}
 	c.read.mutex.Lock()
 	defer c.read.mutex.Unlock()
-	c.pool, c.read.buffer = nil, buffer
-	return c.awaitRead()
-}
-
-// ReadOnReady is what gRPC calls instead of Read, so that an idle connection holds no
-// buffer. The buffer is from pool, and is nil after an error.
-func (c *connection) ReadOnReady(bufferBytes int, pool mem.BufferPool) (buffer *[]byte, byteCount int, err error) {
-	c.read.mutex.Lock()
-	defer c.read.mutex.Unlock()
-	c.pool, c.pooledBytes = pool, bufferBytes
-	byteCount, err = c.awaitRead()
-	buffer, c.pooledBuffer = c.pooledBuffer, nil
-	return buffer, byteCount, err
-}
-
-func (c *connection) awaitRead() (int, error) {
+	c.read.buffer = buffer
 	err := c.raw.Read(c.read.attempt)
 	c.read.buffer = nil
 	switch {
@@ -103,16 +81,7 @@ func (c *connection) attemptRead(descriptor uintptr) bool {
 	if c.read.byteCount >= bulkBytes {
 		read = syscall.Read
 	}
-	if c.pool != nil {
-		c.pooledBuffer = c.pool.Get(c.pooledBytes)
-		c.read.buffer = *c.pooledBuffer
-	}
-	isComplete := c.read.runSystemCall(read, descriptor)
-	if c.pool != nil && c.read.byteCount == 0 {
-		c.pool.Put(c.pooledBuffer)
-		c.pooledBuffer, c.read.buffer = nil, nil
-	}
-	return isComplete
+	return c.read.runSystemCall(read, descriptor)
 }
 
 // Write implements net.Conn.

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/net/nettest"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/mem"
 )
 
 func openConnectionPair(t *testing.T) (client, server *net.TCPConn) {
@@ -61,20 +60,7 @@ func TestErrorsEqualThoseOfPackageNet(t *testing.T) {
 	}
 }
 
-// countingPool counts the buffers that have not been returned.
-type countingPool struct {
-	mem.NopBufferPool
-	outstandingCount int
-}
-
-func (p *countingPool) Get(byteCount int) *[]byte {
-	p.outstandingCount++
-	return p.NopBufferPool.Get(byteCount)
-}
-
-func (p *countingPool) Put(*[]byte) { p.outstandingCount-- }
-
-func TestPartialWritesArriveInOrderInPooledBuffers(t *testing.T) {
+func TestPartialWritesArriveInOrder(t *testing.T) {
 	client, server := openConnectionPair(t)
 	require.NoError(t, client.SetWriteBuffer(bulkBytes/8))
 	expected := make([]byte, 8*bulkBytes)
@@ -90,19 +76,8 @@ func TestPartialWritesArriveInOrderInPooledBuffers(t *testing.T) {
 		}
 		return nil
 	})
-	receiver, pool := WrapConnection(server).(*connection), &countingPool{}
-	var received []byte
-	for {
-		buffer, byteCount, err := receiver.ReadOnReady(2*bulkBytes, pool)
-		if err != nil {
-			require.ErrorIs(t, err, io.EOF)
-			require.Nil(t, buffer)
-			break
-		}
-		received = append(received, (*buffer)[:byteCount]...)
-		pool.Put(buffer)
-	}
+	received, err := io.ReadAll(WrapConnection(server))
+	require.NoError(t, err)
 	require.NoError(t, writer.Wait())
 	require.Equal(t, expected, received)
-	require.Zero(t, pool.outstandingCount)
 }
