@@ -10,7 +10,7 @@ const (
 	// minDelay is the least duration of a probe that extends timeouts. They allow for less.
 	minDelay = 250 * time.Millisecond
 	// maxDelay is the timeout of a probe that measures the delay. Over a slower link, the
-	// keepalives of gRPC end a connection.
+	// keep-alives of package framing end a connection.
 	maxDelay = 6 * time.Second
 	// routedConnectTimeout allows for the four round trips of a connection with TLS, which are
 	// those of two probes. watchHandshakes gives up earlier on a node that is silent.
