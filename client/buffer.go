@@ -14,9 +14,14 @@ import (
 // writeBuffer holds a transaction's writes. Writing only appends; the writes are
 // sorted and combined when they are first read or committed.
 type writeBuffer struct {
-	// arena holds the row key, column and value of each write, back to back.
-	arena  []byte
-	writes []write
+	// arena holds the prefixes, and for each write the suffix of its row and its encoded mutation.
+	arena    []byte
+	writes   []write
+	prefixes []rowPrefix
+	// prefixSlots is a hash table with linear probing. A slot is zero, or the index of a prefix plus one.
+	prefixSlots []uint32
+	// writtenBytes counts the whole keys and the values of all writes.
+	writtenBytes int
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
 	scratchSpace
@@ -31,9 +36,9 @@ type writeBuffer struct {
 
 // scratchSpace is the memory of sorting and encoding, which is reused with the buffer.
 type scratchSpace struct {
-	runs                    []sortedRun
-	spareWrites, tiedWrites []write
-	encoded                 encodedRows
+	sortItems   []sortItem
+	spareWrites []write
+	encoded     encodedRows
 }
 
 const (
@@ -54,8 +59,7 @@ var (
 
 // release makes the buffer available for reuse. Nothing may refer to it afterwards.
 func (b *writeBuffer) release() {
-	clear(b.encoded.rows)
-	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], scratchSpace: b.scratchSpace}
+	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], prefixes: b.prefixes[:0], prefixSlots: b.prefixSlots[:0], scratchSpace: b.scratchSpace}
 	switch arenaBytes := int64(cap(b.arena)); {
 	case arenaBytes < minLargeArenaBytes:
 		writeBufferPool.Put(b)
@@ -78,6 +82,7 @@ func (b *writeBuffer) growArena(byteCount int) {
 		case large := <-largeBuffers:
 			pooledArenaBytes.Add(-int64(cap(large.arena)))
 			b.arena, b.writes = append(large.arena, b.arena...), append(large.writes, b.writes...)
+			b.prefixes, b.prefixSlots = append(large.prefixes, b.prefixes...), append(large.prefixSlots, b.prefixSlots...)
 			b.scratchSpace = large.scratchSpace
 		default:
 		}
@@ -87,52 +92,69 @@ func (b *writeBuffer) growArena(byteCount int) {
 
 // write has no pointers, so that sorting it is cheap and the collector skips it.
 type write struct {
-	offset       uint32
-	valueLength  uint32
-	rowLength    uint16
-	columnLength uint8
-	operation    rowcodec.Operation
+	// offset is that of the row's suffix, which the mutation follows.
+	offset         uint32
+	mutationLength uint32
+	prefixIndex    uint32
+	suffixLength   uint16
+	operation      rowcodec.Operation
 }
 
+func (b *writeBuffer) getSuffix(w write) []byte {
+	return b.arena[w.offset : w.offset+uint32(w.suffixLength)]
+}
+
+// getRow allocates only for a row with a suffix.
 func (b *writeBuffer) getRow(w write) []byte {
-	return b.arena[w.offset : w.offset+uint32(w.rowLength)]
+	return slices.Clip(append(slices.Clip(b.getPrefix(w.prefixIndex)), b.getSuffix(w)...))
+}
+
+func (b *writeBuffer) getEncodedMutation(w write) rowcodec.Mutations {
+	start := w.offset + uint32(w.suffixLength)
+	return b.arena[start : start+w.mutationLength]
 }
 
 func (b *writeBuffer) getMutation(w write) rowcodec.Mutation {
-	rest := b.arena[w.offset+uint32(w.rowLength):]
-	return rowcodec.Mutation{Operation: w.operation, Column: rest[:w.columnLength], Value: rest[w.columnLength:][:w.valueLength]}
+	mutation, _ := b.getEncodedMutation(w).CutFirst()
+	return mutation
 }
 
+// compareTargets orders two writes that have the same prefix.
 func (b *writeBuffer) compareTargets(first, second write) int {
-	if order := bytes.Compare(b.getRow(first), b.getRow(second)); order != 0 {
+	if order := bytes.Compare(b.getSuffix(first), b.getSuffix(second)); order != 0 {
 		return order
 	}
-	return cmp.Or(bytes.Compare(b.getMutation(first).Column, b.getMutation(second).Column),
-		cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind()))
-}
-
-// hasSameTarget reads the arena only if the rows have the same length.
-func (b *writeBuffer) hasSameTarget(first, second write) bool {
-	return first.rowLength == second.rowLength && b.compareTargets(first, second) == 0
+	if order := bytes.Compare(b.getMutation(first).Column, b.getMutation(second).Column); order != 0 {
+		return order
+	}
+	return cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind())
 }
 
 func (b *writeBuffer) appendWrite(operation rowcodec.Operation, key Key, value []byte) {
-	if b.err == nil {
-		b.err = key.validate()
-	}
-	rowLength := len(key.Table) + 1 + len(key.Row)
-	length := rowLength + len(key.Column) + len(value)
-	if b.err == nil && len(b.arena)+length > MaxTransactionBytes {
-		b.err = fmt.Errorf("%w: its keys and values exceed the limit of %d bytes", ErrTooLarge, MaxTransactionBytes)
-	}
 	if b.err != nil {
 		return
 	}
-	if cap(b.arena)-len(b.arena) < length {
-		b.growArena(length)
+	length := len(key.Table) + 1 + len(key.Row) + len(key.Column) + len(value)
+	if err := key.validate(); err != nil {
+		b.err = err
+		return
 	}
-	b.writes = append(b.writes, write{uint32(len(b.arena)), uint32(len(value)), uint16(rowLength), uint8(len(key.Column)), operation})
-	b.arena = append(append(rowcodec.AppendRowKey(b.arena, key.Table, key.Row), key.Column...), value...)
+	if b.writtenBytes += length; b.writtenBytes > MaxTransactionBytes {
+		b.err = fmt.Errorf("%w: its keys and values exceed the limit of %d bytes", ErrTooLarge, MaxTransactionBytes)
+		return
+	}
+	if operation == rowcodec.OperationAdd && len(value) == 0 {
+		return
+	}
+	if cap(b.arena)-len(b.arena) < length+maxMutationFramingBytes {
+		b.growArena(length + maxMutationFramingBytes)
+	}
+	prefix, suffix := cutRowPrefix(key.Row)
+	w := write{prefixIndex: b.internPrefix(key.Table, prefix), suffixLength: uint16(len(suffix)), operation: operation}
+	w.offset = uint32(len(b.arena))
+	b.arena = rowcodec.Mutations(append(b.arena, suffix...)).Append(rowcodec.Mutation{Operation: operation, Column: []byte(key.Column), Value: value})
+	w.mutationLength = uint32(len(b.arena)-len(suffix)) - w.offset
+	b.writes = append(b.writes, w)
 }
 
 // minReferencedBytes is the size from which a reference is cheaper than a value.
@@ -162,37 +184,65 @@ func (b *writeBuffer) appendCopy(key Key, reference rowcodec.Reference, value []
 	if b.copiedValues == nil {
 		b.copiedValues = map[uint32][]byte{}
 	}
-	b.copiedValues[uint32(len(b.arena))] = value
-	b.appendWrite(rowcodec.OperationCopy, key, reference)
+	if b.appendWrite(rowcodec.OperationCopy, key, reference); b.err == nil {
+		b.copiedValues[b.writes[len(b.writes)-1].offset] = value
+	}
 }
 
-// sortWrites keeps the last set or delete of each cell, and one sum for each counter.
-// It visits the result in order.
-func (b *writeBuffer) sortWrites(visit func(write)) {
-	combined := slices.Grow(b.spareWrites[:0], len(b.writes))
-	// last is the newest write of its target so far. sum has the older deltas.
-	var last write
-	var sum rowcodec.Vector
-	endTarget := func() {
-		if len(sum) > 0 {
-			address := b.arena[last.offset:][:int(last.rowLength)+int(last.columnLength)]
-			sum, last.offset = sum.AddEncoded(b.getMutation(last).Value), uint32(len(b.arena))
-			b.arena = sum.AppendEncoded(append(b.arena, address...))
-			sum, last.valueLength = sum[:0], uint32(len(b.arena)-len(address))-last.offset
+// sortWrites keeps the last set or delete of each cell, and one sum for each counter. It visits
+// the result in order, by prefix, while that part of the arena is in the cache.
+func (b *writeBuffer) sortWrites(visit func(group []write)) {
+	grouped := b.groupWrites()
+	combined := grouped[:0]
+	for low, high := 0, 1; low < len(grouped); low, high = high, high+1 {
+		for high < len(grouped) && grouped[high].prefixIndex == grouped[low].prefixIndex {
+			high++
 		}
-		if last.rowLength > 0 && (last.operation != rowcodec.OperationAdd || last.valueLength > 0) {
+		start := len(combined)
+		combined = b.appendCombined(combined, grouped[low:high])
+		visit(combined[start:])
+	}
+	b.writes, b.spareWrites, b.sortedCount = combined, b.writes, len(combined)
+}
+
+// appendCombined sorts the writes of one prefix, which are in order of age, and appends one for each
+// target. combined may end where group starts, or before.
+func (b *writeBuffer) appendCombined(combined, group []write) []write {
+	// Most prefixes have a single row, or the row of the prefix itself and then one more.
+	if len(group) == 1 || (len(group) == 2 && group[0].suffixLength == 0 && group[1].suffixLength > 0) {
+		return append(combined, group...)
+	}
+	slices.SortFunc(group, func(first, second write) int {
+		if order := b.compareTargets(first, second); order != 0 {
+			return order
+		}
+		return cmp.Compare(first.offset, second.offset)
+	})
+	for low, high := 0, 1; low < len(group); low, high = high, high+1 {
+		for high < len(group) && group[high].suffixLength == group[low].suffixLength && b.compareTargets(group[low], group[high]) == 0 {
+			high++
+		}
+		if last := group[high-1]; last.operation != rowcodec.OperationAdd || high-low == 1 {
 			combined = append(combined, last)
-			visit(last)
+		} else if sum, isZero := b.sumDeltas(group[low:high]); !isZero {
+			combined = append(combined, sum)
 		}
 	}
-	b.visitSorted(func(w write) {
-		if !b.hasSameTarget(last, w) {
-			endTarget()
-		} else if w.operation == rowcodec.OperationAdd {
-			sum = sum.AddEncoded(b.getMutation(last).Value)
-		}
-		last = w
-	})
-	endTarget()
-	b.writes, b.spareWrites, b.sortedCount = combined, b.writes, len(combined)
+	return combined
+}
+
+// sumDeltas returns a new write for the deltas of one counter.
+func (b *writeBuffer) sumDeltas(deltas []write) (w write, isZero bool) {
+	sum := make(rowcodec.Vector, 0, 8)
+	for _, delta := range deltas {
+		sum = sum.AddEncoded(b.getMutation(delta).Value)
+	}
+	if w = deltas[0]; len(sum.Trim()) == 0 {
+		return w, true
+	}
+	mutation := rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: b.getMutation(w).Column, Value: sum.AppendEncoded(make([]byte, 0, 64))}
+	offset := uint32(len(b.arena))
+	b.arena = rowcodec.Mutations(append(b.arena, b.getSuffix(w)...)).Append(mutation)
+	w.offset, w.mutationLength = offset, uint32(len(b.arena))-uint32(w.suffixLength)-offset
+	return w, false
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -14,24 +13,18 @@ import (
 	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
-func TestVisitSortedMatchesStableSort(t *testing.T) {
-	anyRow := rapid.StringMatching(`(a{12}|a{13}|a{14}|a{30})?[\x00ab]{0,3}`)
-	anyOperation := rapid.SampledFrom([]rowcodec.Operation{rowcodec.OperationSet, rowcodec.OperationDelete, rowcodec.OperationAdd})
+func TestGroupWritesMatchesStableSortByPrefix(t *testing.T) {
+	anyRow := rapid.StringMatching(`(a{12}|a{13}|a{14}|a{30})?[\x00\x01abé]{0,5}`)
 	rapid.Check(t, func(t *rapid.T) {
 		var buffer writeBuffer
-		for _, row := range rapid.SliceOfN(anyRow, 1, 200).Draw(t, "rows") {
-			key := Key{Table: "t", Row: row, Column: rapid.SampledFrom([]string{"a", "b"}).Draw(t, "column")}
-			buffer.appendWrite(anyOperation.Draw(t, "operation"), key, nil)
+		for range rapid.IntRange(1, 500).Draw(t, "write count") {
+			buffer.appendWrite(rowcodec.OperationDelete, Key{Table: "t", Row: anyRow.Draw(t, "row"), Column: "c"}, nil)
 		}
 		expected := slices.Clone(buffer.writes)
 		slices.SortStableFunc(expected, func(first, second write) int {
-			return cmp.Or(bytes.Compare(buffer.getRow(first), buffer.getRow(second)),
-				bytes.Compare(buffer.getMutation(first).Column, buffer.getMutation(second).Column),
-				cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind()))
+			return bytes.Compare(buffer.getPrefix(first.prefixIndex), buffer.getPrefix(second.prefixIndex))
 		})
-		var actual []write
-		buffer.visitSorted(func(w write) { actual = append(actual, w) })
-		require.Equal(t, expected, actual)
+		require.Equal(t, expected, buffer.groupWrites())
 	})
 }
 

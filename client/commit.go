@@ -64,7 +64,7 @@ func (c *commit) run(ctx context.Context) (Timestamp, error) {
 		err = &ConflictError{Reason: "a new timeline began before it committed"}
 	}
 	if err != nil {
-		if code, _ := routing.GetFailureCode(err); len(c.rows) > 1 || code != pb.Failure_CONFLICT {
+		if code, _ := routing.GetFailureCode(err); c.CountRows() > 1 || code != pb.Failure_CONFLICT {
 			c.startCleanup(ctx, c.rollBack)
 		}
 		return 0, convertError(err)
@@ -90,19 +90,17 @@ func (c *commit) finishUndetermined(ctx context.Context) {
 
 // prewrite locks all rows in parallel. The primary row has a request of its own.
 func (c *commit) prewrite(ctx context.Context) error {
-	call := routing.RowsCall{Rows: c.rows}
+	call := routing.RowsCall{Rows: c.encodedRows}
 	// A store also limits the row keys without their prefix compression.
-	rowKeyBytes := len(c.rows[0])
-	for index, low := 1, 0; index < len(c.rows); index++ {
-		rowKeyBytes += len(c.rows[index])
-		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes || rowKeyBytes > rowcodec.MaxBatchRowBytes {
-			call.Cuts, low, rowKeyBytes = append(call.Cuts, index), index, len(c.rows[index])
-		}
-	}
+	rowKeyBytes := int(c.bounds[0].rowLength)
 	// Each row counts with its whole key, which a checkpoint stores for each notification.
-	var transactionBytes int64
-	for index := range c.rows {
-		transactionBytes += int64(c.countBytes(index, index+1))
+	transactionBytes := int64(c.countBytes(0, 1))
+	for index, low := 1, 0; index < len(c.bounds); index++ {
+		rowLength := int(c.bounds[index].rowLength)
+		rowKeyBytes, transactionBytes = rowKeyBytes+rowLength, transactionBytes+int64(c.countBytes(index, index+1))
+		if index == c.primaryIndex || index == c.primaryIndex+1 || c.countBytes(low, index+1) > rpc.MaxBatchBytes || rowKeyBytes > rowcodec.MaxBatchRowBytes {
+			call.Cuts, low, rowKeyBytes = append(call.Cuts, index), index, rowLength
+		}
 	}
 	call.HandleError = func(low, _ int, err error) {
 		if code, _ := routing.GetFailureCode(err); low == c.primaryIndex && code == pb.Failure_OVERLOADED {
@@ -159,7 +157,7 @@ func (c *commit) decide(ctx context.Context) (Timestamp, error) {
 	}
 	switch outcome {
 	case pb.DecideResponse_COMMITTED:
-		if len(c.rows) > 1 {
+		if c.CountRows() > 1 {
 			c.startCleanup(ctx, func(ctx context.Context) { c.resolveSecondaries(ctx, c.commitTimestamp) })
 		}
 		return Timestamp(c.commitTimestamp), nil
@@ -191,13 +189,13 @@ func (c *commit) rollBack(ctx context.Context) {
 
 func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64) {
 	body := &pb.Request_Resolve{Resolve: &pb.ResolveRequest{StartTimestamp: c.startTimestamp, CommitTimestamp: commitTimestamp}}
-	call := routing.RowsCall{Rows: c.rows, Build: func(int, int) *pb.Request {
+	call := routing.RowsCall{Rows: c.encodedRows, Build: func(int, int) *pb.Request {
 		return &pb.Request{IsPaced: c.options.IsPaced, Body: body}
 	}}
 	// A store ignores the primary row here, so it is left out only where that
 	// can save a request.
 	if c.primaryIndex == 0 {
-		call.Rows = c.rows[1:]
+		call.Rows = &encodedRows{buffer: c.buffer, bounds: c.bounds[1:]}
 	}
 	_ = c.client.router.CallRows(ctx, call)
 }
@@ -206,7 +204,7 @@ func (c *commit) resolveSecondaries(ctx context.Context, commitTimestamp uint64)
 func (c *commit) startCleanup(ctx context.Context, cleanUp func(context.Context)) {
 	ownsBuffer := c.ownsBuffer.Swap(false)
 	_ = c.client.cleanups.Acquire(context.Background(), 1)
-	byteCount, done := int64(c.countBytes(0, len(c.rows))), make(chan struct{})
+	byteCount, done := int64(c.countBytes(0, c.CountRows())), make(chan struct{})
 	totalBytes := c.client.cleanupBytes.Add(byteCount)
 	go func() {
 		defer c.client.cleanups.Release(1)

@@ -2,10 +2,13 @@ package client
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/crlib/crbytes"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -15,74 +18,93 @@ import (
 // so a request must have copies of its rows: the request can outlive the buffer.
 type encodedRows struct {
 	buffer *writeBuffer
-	rows   [][]byte
 	batch  rowcodec.Batch
-	// bounds[i] locates rows[i] in batch.
+	// bounds locates each row in batch.
 	bounds []rowBound
 	// primaryIndex is a row that sets or deletes a cell, or else the first that has more
 	// than read locks. It is negative if there is no such row.
 	primaryIndex int
-	// mutations are those of the row that is being encoded.
-	mutations rowcodec.Mutations
+	err          error
 }
 
 type rowBound struct {
 	// The row's entry in the batch ends with its mutations.
 	mutationsStart, end uint32
-	writesCell          bool
+	// writeIndex is that of the row's first write in the sorted buffer.
+	writeIndex uint32
+	rowLength  uint16
+	writesCell bool
 }
 
-func (b *writeBuffer) encode() (_ *encodedRows, err error) {
+// These bound the bytes of a batch that are not keys or values.
+const (
+	maxMutationFramingBytes = 7
+	maxRowFramingBytes      = 10
+)
+
+func (b *writeBuffer) encode() (*encodedRows, error) {
 	if b.err != nil {
 		return nil, b.err
 	}
-	const maxMutationFramingBytes = 7
-	e := &encodedRows{
-		buffer: b, primaryIndex: -1, batch: b.encoded.batch[:0], mutations: b.encoded.mutations[:0],
-		rows: slices.Grow(b.encoded.rows[:0], cap(b.writes)), bounds: slices.Grow(b.encoded.bounds[:0], cap(b.writes)),
-	}
+	e := &encodedRows{buffer: b, primaryIndex: -1, batch: b.encoded.batch[:0], bounds: slices.Grow(b.encoded.bounds[:0], cap(b.writes))}
 	if cap(e.batch) < len(b.arena)/2 {
-		e.batch = slices.Grow(e.batch, len(b.arena))
+		e.batch = slices.Grow(e.batch, len(b.arena)+maxRowFramingBytes*len(b.writes))
 	}
-	var row []byte
-	mutationBytes, writesCell := 0, false
-	b.sortWrites(func(w write) {
-		if nextRow := b.getRow(w); !bytes.Equal(nextRow, row) {
-			e.appendRow(row, writesCell)
-			row, mutationBytes, writesCell = nextRow, 0, false
-		}
-		if e.primaryIndex < 0 && w.operation != rowcodec.OperationReadLock {
-			e.primaryIndex = len(e.rows)
-		}
-		mutation := b.getMutation(w)
-		e.mutations, writesCell = e.mutations.Append(mutation), writesCell || mutation.WritesCell()
-		if mutationBytes += len(mutation.Column) + len(mutation.Value) + maxMutationFramingBytes; mutationBytes > MaxRowWriteBytes {
-			err = fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, mutationBytes, decodeKey(row, mutation.Column), MaxRowWriteBytes)
+	var previousPrefix []byte
+	writeIndex := 0
+	b.sortWrites(func(group []write) {
+		if len(group) > 0 {
+			prefix := b.getPrefix(group[0].prefixIndex)
+			e.appendGroup(prefix, crbytes.CommonPrefix(previousPrefix, prefix), group, writeIndex)
+			previousPrefix, writeIndex = prefix, writeIndex+len(group)
 		}
 	})
-	e.appendRow(row, writesCell)
 	e.choosePrimary()
-	// The commit needs neither the values that were read nor a second copy of its largest row.
+	// The commit does not need the values that were read.
 	b.readVersions, b.copiedValues = nil, nil
-	if cap(e.mutations) >= minLargeArenaBytes {
-		e.mutations = nil
-	}
 	b.encoded = *e
-	return e, err
+	return e, e.err
 }
 
-// appendRow moves e.mutations, if there are any, to the batch.
-func (e *encodedRows) appendRow(row []byte, writesCell bool) {
-	if len(e.mutations) == 0 {
-		return
+// appendGroup appends the sorted writes of one prefix, of which the previous row has sharedLength bytes.
+func (e *encodedRows) appendGroup(prefix []byte, sharedLength int, group []write, writeIndex int) {
+	b, batch, head := e.buffer, []byte(e.batch), prefix[sharedLength:]
+	var previousSuffix []byte
+	for low, high := 0, 0; low < len(group); low = high {
+		suffix, mutationBytes := b.getSuffix(group[low]), int(group[low].mutationLength)
+		for high++; high < len(group) && bytes.Equal(b.getSuffix(group[high]), suffix); high++ {
+			mutationBytes += int(group[high].mutationLength)
+		}
+		tail := suffix
+		if len(previousSuffix) > 0 {
+			tail = suffix[crbytes.CommonPrefix(previousSuffix, suffix):]
+		}
+		rowLength, unsharedLength := len(prefix)+len(suffix), len(head)+len(tail)
+		batch = binary.AppendUvarint(binary.AppendUvarint(batch, uint64(rowLength-unsharedLength)), uint64(unsharedLength))
+		batch = binary.AppendUvarint(append(append(batch, head...), tail...), uint64(mutationBytes))
+		bound := rowBound{mutationsStart: uint32(len(batch)), end: uint32(len(batch) + mutationBytes), writeIndex: uint32(writeIndex + low), rowLength: uint16(rowLength)}
+		for _, w := range group[low:high] {
+			batch = append(batch, b.getEncodedMutation(w)...)
+			bound.writesCell = bound.writesCell || rowcodec.Mutation{Operation: w.operation}.WritesCell()
+			if e.primaryIndex < 0 && w.operation != rowcodec.OperationReadLock {
+				e.primaryIndex = len(e.bounds)
+			}
+		}
+		if mutationBytes > MaxRowWriteBytes {
+			last := group[high-1]
+			e.err = fmt.Errorf("%w: it writes %d bytes to the row of %s; the limit is %d", ErrTooLarge, mutationBytes, decodeKey(b.getRow(last), b.getMutation(last).Column), MaxRowWriteBytes)
+		}
+		e.bounds, head, previousSuffix = append(e.bounds, bound), nil, suffix
 	}
-	var previousRow []byte
-	if len(e.rows) > 0 {
-		previousRow = e.rows[len(e.rows)-1]
-	}
-	e.batch, e.rows = e.batch.Append(previousRow, row, e.mutations), append(e.rows, slices.Clip(row))
-	e.bounds = append(e.bounds, rowBound{uint32(len(e.batch) - len(e.mutations)), uint32(len(e.batch)), writesCell})
-	e.mutations = e.mutations[:0]
+	e.batch = batch
+}
+
+// CountRows implements routing.RowList.
+func (e *encodedRows) CountRows() int { return len(e.bounds) }
+
+// GetRow implements routing.RowList.
+func (e *encodedRows) GetRow(index int) []byte {
+	return e.buffer.getRow(e.buffer.writes[e.bounds[index].writeIndex])
 }
 
 // choosePrimary changes nothing unless a row writes a cell.
@@ -92,10 +114,10 @@ func (e *encodedRows) choosePrimary() {
 	const minRandomPrimaryWrites = 64
 	start := 0
 	if len(e.buffer.writes) >= minRandomPrimaryWrites {
-		start = rand.N(len(e.rows))
+		start = rand.N(len(e.bounds))
 	}
-	for offset := range e.rows {
-		if index := (start + offset) % len(e.rows); e.bounds[index].writesCell {
+	for offset := range e.bounds {
+		if index := (start + offset) % len(e.bounds); e.bounds[index].writesCell {
 			e.primaryIndex = index
 			return
 		}
@@ -104,8 +126,7 @@ func (e *encodedRows) choosePrimary() {
 
 // countBytes returns at least the size of the batch of rows[low:high].
 func (e *encodedRows) countBytes(low, high int) int {
-	const maxRowFramingBytes = 10
-	return maxRowFramingBytes + len(e.rows[low]) + int(e.bounds[high-1].end-e.bounds[low].mutationsStart)
+	return maxRowFramingBytes + int(e.bounds[low].rowLength) + int(e.bounds[high-1].end-e.bounds[low].mutationsStart)
 }
 
 var batchPool = sync.Pool{New: func() any { return new(rowcodec.Batch) }}
@@ -127,6 +148,6 @@ func (e *encodedRows) buildBatch(low, high int) (rowcodec.Batch, rowcodec.Compre
 // appendRows appends rows[low:high] to an empty batch.
 func (e *encodedRows) appendRows(batch rowcodec.Batch, low, high int) rowcodec.Batch {
 	first := e.bounds[low]
-	batch = batch.Append(nil, e.rows[low], rowcodec.Mutations(e.batch[first.mutationsStart:first.end]))
+	batch = batch.Append(nil, e.GetRow(low), rowcodec.Mutations(e.batch[first.mutationsStart:first.end]))
 	return append(batch, e.batch[first.end:e.bounds[high-1].end]...)
 }

@@ -57,7 +57,7 @@ func buildDecodedBatch(t require.TestingT, encoded *encodedRows, low, high int) 
 // The rows have prefixes around the digit boundaries of the sort, with and without a byte 0. Reads sort
 // the buffer between the writes, and the batch is cut at arbitrary rows, also inside one prefix.
 func TestCutBatchesEqualRowByRowWrites(t *testing.T) {
-	anyRow := rapid.StringMatching(`(a{5}|a{6}|a{13}|a{14}|a{30}|a{140})?[\x00\x01ab]{0,2}(\x00(b{140})?[\x00ab]{0,2})?`)
+	anyRow := rapid.StringMatching(`(a{3}|a{5}|a{6}|a{11}|a{13}|a{30}|a{140})?[\x00\x01ab]{0,2}(\x00(b{140})?[\x00ab]{0,2})?`)
 	anyOperation := rapid.SampledFrom([]rowcodec.Operation{
 		rowcodec.OperationSet, rowcodec.OperationDelete, rowcodec.OperationAdd, rowcodec.OperationAdd, rowcodec.OperationNotify, rowcodec.OperationReadLock,
 	})
@@ -90,7 +90,7 @@ func TestCutBatchesEqualRowByRowWrites(t *testing.T) {
 			require.LessOrEqual(t, len(batch), encoded.countBytes(low, high))
 			span, err := batch.Validate(nil, rowcodec.MaxRow)
 			require.NoError(t, err)
-			require.Equal(t, rowcodec.RowSpan{FirstRow: encoded.rows[low], LastRow: encoded.rows[high-1], RowCount: high - low}, span)
+			require.Equal(t, rowcodec.RowSpan{FirstRow: encoded.GetRow(low), LastRow: encoded.GetRow(high - 1), RowCount: high - low}, span)
 			for row, mutations := range batch.All() {
 				for mutation := range mutations.All() {
 					target := writeTarget{string(row), string(mutation.Column), mutation.Operation.GetTargetKind()}

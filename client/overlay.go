@@ -15,12 +15,21 @@ func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
 		return nil
 	}
 	if b.sortedCount < len(b.writes) {
-		b.sortWrites(func(write) {})
+		b.sortWrites(func([]write) {})
 	}
 	index, _ := slices.BinarySearchFunc(b.writes, row, func(w write, row []byte) int {
-		return cmp.Or(bytes.Compare(b.getRow(w), row), bytes.Compare(b.getMutation(w).Column, column))
+		return cmp.Or(b.compareRow(w, row), bytes.Compare(b.getMutation(w).Column, column))
 	})
 	return b.writes[index:]
+}
+
+// compareRow compares the row of w with row.
+func (b *writeBuffer) compareRow(w write, row []byte) int {
+	prefix := b.getPrefix(w.prefixIndex)
+	if suffix, hasPrefix := bytes.CutPrefix(row, prefix); hasPrefix {
+		return bytes.Compare(b.getSuffix(w), suffix)
+	}
+	return bytes.Compare(prefix, row)
 }
 
 // hasCellWrite reports whether the buffer sets, copies or deletes the cell of key.
@@ -28,7 +37,7 @@ func (b *writeBuffer) hasCellWrite(key Key) bool {
 	row := rowcodec.EncodeRowKey(key.Table, key.Row)
 	return slices.ContainsFunc(b.writes, func(w write) bool {
 		mutation := b.getMutation(w)
-		return mutation.WritesCell() && string(mutation.Column) == key.Column && bytes.Equal(b.getRow(w), row)
+		return mutation.WritesCell() && string(mutation.Column) == key.Column && b.compareRow(w, row) == 0
 	})
 }
 
@@ -55,7 +64,7 @@ func (b *writeBuffer) applyWrite(cell *pb.Cell, w write) {
 func (b *writeBuffer) overlayCell(family rowcodec.Family, address, stored *pb.Cell) *pb.Cell {
 	for _, w := range b.listWritesFrom(address.Row, address.Column) {
 		mutation := b.getMutation(w)
-		if !bytes.Equal(b.getRow(w), address.Row) || !bytes.Equal(mutation.Column, address.Column) {
+		if b.compareRow(w, address.Row) != 0 || !bytes.Equal(mutation.Column, address.Column) {
 			break
 		}
 		if mutation.ChangesFamily(family) {

@@ -52,9 +52,10 @@ func (g *cellGet) readAll(ctx context.Context, indexes []int, maxValueBytes uint
 // readInParallel is readAll with concurrent requests to all shards.
 func (g *cellGet) readInParallel(ctx context.Context, indexes []int, maxValueBytes uint32) error {
 	sorted := make([]*pb.Cell, len(indexes))
-	call := routing.RowsCall{Rows: make([][]byte, len(indexes))}
+	rows := make(routing.RowSlice, len(indexes))
+	call := routing.RowsCall{Rows: rows}
 	for position, index := range indexes {
-		sorted[position], call.Rows[position] = &g.addresses[index], g.addresses[index].Row
+		sorted[position], rows[position] = &g.addresses[index], g.addresses[index].Row
 		if position > 0 && position%maxKeysPerRequest == 0 {
 			call.Cuts = append(call.Cuts, position)
 		}

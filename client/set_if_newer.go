@@ -156,8 +156,9 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 		}
 		s.endPin = s.pin.pinAfterDelay(ctx, s.startTimestamp)
 	}
+	rowKeys := make(routing.RowSlice, len(rows))
 	call := routing.RowsCall{
-		Rows:  make([][]byte, len(rows)),
+		Rows:  rowKeys,
 		Build: func(low, high int) *pb.Request { return s.buildRequest(rows[low:high]) },
 		Handle: func(low, high int, response *pb.Response) (int, error) {
 			s.reportOutcomes(ctx, rows[low:high], response.ConditionalWrite)
@@ -168,7 +169,7 @@ func (s *conditionalSet) writeRows(ctx context.Context, rows []conditionalRow) {
 		HandleError: func(low, high int, err error) { s.handleError(ctx, rows[low:high], err) },
 	}
 	for index, row := range rows {
-		call.Rows[index] = rowcodec.EncodeRowKey(s.column.Table, row.Row)
+		rowKeys[index] = rowcodec.EncodeRowKey(s.column.Table, row.Row)
 	}
 	for low := 0; low < len(rows); call.Cuts = append(call.Cuts, low) {
 		low += queue.CountPrefix(rows[low:min(low+maxConditionalRowCount, len(rows))], rpc.MaxBatchBytes, s.countBytes)

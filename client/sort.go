@@ -1,110 +1,135 @@
 package client
 
 import (
-	"cmp"
+	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
+
+	"github.com/cockroachdb/crlib/crbytes"
 )
 
-// digitBytes is the part of a row that one level of the sort compares.
-const digitBytes = 16
+const (
+	// digitBytes is the part of a prefix that one level of the sort compares.
+	digitBytes = 7
+	// Up to maxInsertionSortLength items are sorted by insertion. More are first distributed by one byte.
+	maxInsertionSortLength = 40
+)
 
-// sortedRun is the writes [start, end) of a buffer. They are in ascending order, and
-// their rows are equal up to the end of digit.
-type sortedRun struct {
-	// digit is padded with zeros. It decides comparisons without a cache miss in the arena.
-	digit      [2]uint64
-	start, end uint32
+// sortItem is a prefix in the sort. Its digit has digitBytes of the prefix, padded with zeros, and then
+// how many of those bytes exist. It decides comparisons without a cache miss in the arena.
+type sortItem struct {
+	digit       uint64
+	prefixIndex uint32
 }
 
-// visitSorted visits the writes by target and then by age.
-//
-// It is a radix sort from the most significant digit, whose items are runs.
-// Applications write related rows in order, and a run whose digit no other has is
-// not examined again. The others are cut by their next digit while they are in the
-// cache, where visit then finds them too.
-func (b *writeBuffer) visitSorted(visit func(write)) {
-	b.runs = b.runs[:0]
-	for index, w := range b.writes {
-		digit := b.getDigit(w, 0)
-		if last := len(b.runs) - 1; last >= 0 && b.runs[last].digit == digit && b.compareTargets(b.writes[index-1], w) <= 0 {
-			b.runs[last].end++
-		} else {
-			b.runs = append(b.runs, sortedRun{digit, uint32(index), uint32(index + 1)})
-		}
+// groupWrites returns the writes by prefix and then by age, in b.spareWrites.
+func (b *writeBuffer) groupWrites() []write {
+	prefixCount := len(b.prefixes)
+	b.sortItems = slices.Grow(b.sortItems[:0], 2*prefixCount)[:2*prefixCount]
+	items := b.sortItems[:prefixCount]
+	for index := range items {
+		items[index].prefixIndex, b.prefixes[index].position = uint32(index), 0
 	}
-	b.visitRuns(0, 0, visit)
+	b.sortPrefixes(items, b.sortItems[prefixCount:], 0)
+	for _, w := range b.writes {
+		b.prefixes[w.prefixIndex].position++
+	}
+	var position uint32
+	for _, item := range items {
+		prefix := &b.prefixes[item.prefixIndex]
+		prefix.position, position = position, position+prefix.position
+	}
+	grouped := slices.Grow(b.spareWrites[:0], len(b.writes))[:len(b.writes)]
+	for _, w := range b.writes {
+		prefix := &b.prefixes[w.prefixIndex]
+		grouped[prefix.position] = w
+		prefix.position++
+	}
+	return grouped
 }
 
-// visitRuns consumes b.runs[first:], whose rows are equal before offset.
-func (b *writeBuffer) visitRuns(first, offset int, visit func(write)) {
-	end := len(b.runs)
-	slices.SortFunc(b.runs[first:], compareRuns)
-	for low, high := first, first; low < end; low = high {
-		for high++; high < end && b.runs[high].digit == b.runs[low].digit; {
+// sortPrefixes is a radix sort from the most significant digit. The prefixes of items are distinct,
+// and have the same first offset bytes. spare is at least as long as items.
+func (b *writeBuffer) sortPrefixes(items, spare []sortItem, offset int) {
+	if len(items) < 2 {
+		return
+	}
+	common := b.getPrefix(items[0].prefixIndex)[offset:]
+	if len(items) == 2 {
+		if bytes.Compare(common, b.getPrefix(items[1].prefixIndex)[offset:]) > 0 {
+			items[0], items[1] = items[1], items[0]
+		}
+		return
+	}
+	for index := 1; index < len(items) && len(common) > 0; index++ {
+		common = common[:crbytes.CommonPrefix(common, b.getPrefix(items[index].prefixIndex)[offset:])]
+	}
+	offset += len(common)
+	for index := range items {
+		items[index].digit = getDigit(b.getPrefix(items[index].prefixIndex)[offset:])
+	}
+	sortByDigit(items, spare)
+	for low, high := 0, 1; low < len(items); low, high = high, high+1 {
+		for high < len(items) && items[high].digit == items[low].digit {
 			high++
 		}
-		switch group := b.runs[low:high]; {
-		case len(group) == 1:
-			for _, w := range b.writes[group[0].start:group[0].end] {
-				visit(w)
-			}
-		case b.cutRuns(group, offset+digitBytes):
-			b.visitRuns(end, offset+digitBytes, visit)
-		default:
-			b.visitEndedRows(group, visit)
-		}
-		b.runs = b.runs[:end]
-	}
-}
-
-func compareRuns(first, second sortedRun) int {
-	switch {
-	case first.digit[0] != second.digit[0]:
-		return cmp.Compare(first.digit[0], second.digit[0])
-	case first.digit[1] != second.digit[1]:
-		return cmp.Compare(first.digit[1], second.digit[1])
-	}
-	return cmp.Compare(first.start, second.start)
-}
-
-// cutRuns appends to b.runs the parts of runs that have one digit at offset. It
-// reports whether any row is longer than offset.
-func (b *writeBuffer) cutRuns(runs []sortedRun, offset int) (hasLongerRow bool) {
-	for _, run := range runs {
-		for index := run.start; index < run.end; index++ {
-			w := b.writes[index]
-			hasLongerRow = hasLongerRow || int(w.rowLength) > offset
-			if digit := b.getDigit(w, offset); index > run.start && b.runs[len(b.runs)-1].digit == digit {
-				b.runs[len(b.runs)-1].end++
-			} else {
-				b.runs = append(b.runs, sortedRun{digit, index, index + 1})
-			}
+		if high-low > 1 {
+			b.sortPrefixes(items[low:high], spare, offset+digitBytes)
 		}
 	}
-	return hasLongerRow
 }
 
-// visitEndedRows visits runs whose rows are equal except for trailing zeros.
-func (b *writeBuffer) visitEndedRows(runs []sortedRun, visit func(write)) {
-	b.tiedWrites = b.tiedWrites[:0]
-	for _, run := range runs {
-		b.tiedWrites = append(b.tiedWrites, b.writes[run.start:run.end]...)
+func getDigit(rest []byte) uint64 {
+	if len(rest) > digitBytes {
+		return binary.BigEndian.Uint64(rest)&^0xff | digitBytes
 	}
-	slices.SortFunc(b.tiedWrites, func(first, second write) int {
-		return cmp.Or(b.compareTargets(first, second), cmp.Compare(first.offset, second.offset))
-	})
-	for _, w := range b.tiedWrites {
-		visit(w)
+	digit := uint64(len(rest))
+	for index, character := range rest {
+		digit |= uint64(character) << (56 - 8*index)
 	}
+	return digit
 }
 
-func (b *writeBuffer) getDigit(w write, offset int) [2]uint64 {
-	rest := b.getRow(w)[min(offset, int(w.rowLength)):]
-	if len(rest) < digitBytes {
-		var padded [digitBytes]byte
-		copy(padded[:], rest)
-		rest = padded[:]
+// sortByDigit takes less than half the time of slices.SortFunc, which mispredicts every other comparison.
+func sortByDigit(items, spare []sortItem) {
+	if len(items) <= maxInsertionSortLength {
+		for end := 1; end < len(items); end++ {
+			item, index := items[end], end
+			for ; index > 0 && items[index-1].digit > item.digit; index-- {
+				items[index] = items[index-1]
+			}
+			items[index] = item
+		}
+		return
 	}
-	return [2]uint64{binary.BigEndian.Uint64(rest), binary.BigEndian.Uint64(rest[8:])}
+	var differingBits uint64
+	for _, item := range items {
+		differingBits |= item.digit ^ items[0].digit
+	}
+	if differingBits == 0 {
+		return
+	}
+	shift := uint(max(bits.Len64(differingBits)-8, 0))
+	var positions [256]uint32
+	for _, item := range items {
+		positions[byte(item.digit>>shift)]++
+	}
+	var start uint32
+	for bucket, itemCount := range &positions {
+		positions[bucket], start = start, start+itemCount
+	}
+	for _, item := range items {
+		position := &positions[byte(item.digit>>shift)]
+		spare[*position] = item
+		*position++
+	}
+	copy(items, spare)
+	start = 0
+	for _, end := range &positions {
+		if end-start > 1 {
+			sortByDigit(items[start:end], spare)
+		}
+		start = end
+	}
 }

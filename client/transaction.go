@@ -129,7 +129,7 @@ func (t *Transaction) CommitWithOptions(ctx context.Context, options WriteOption
 		buffer.release()
 		return t.StartTimestamp(), nil
 	}
-	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.rows[encoded.primaryIndex]), startTimestamp: uint64(t.StartTimestamp())}
+	c := &commit{client: t.client, encodedRows: encoded, primaryRow: bytes.Clone(encoded.GetRow(encoded.primaryIndex)), startTimestamp: uint64(t.StartTimestamp())}
 	c.timeline, c.firstStartTimestamp = t.timeline, uint64(t.firstStartTimestamp)
 	c.options = options.addContextOptions(ctx)
 	// An observer uses the reserve for any run, but frees space only with one that sets no value.

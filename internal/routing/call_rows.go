@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"sort"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -15,10 +15,26 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// RowList is a sorted list of row keys, which need not be stored whole.
+type RowList interface {
+	CountRows() int
+	// GetRow may be called concurrently.
+	GetRow(index int) []byte
+}
+
+// RowSlice is a RowList of whole keys.
+type RowSlice [][]byte
+
+// CountRows implements RowList.
+func (s RowSlice) CountRows() int { return len(s) }
+
+// GetRow implements RowList.
+func (s RowSlice) GetRow(index int) []byte { return s[index] }
+
 // RowsCall describes requests about a sorted list of rows.
 type RowsCall struct {
 	// Rows may be reused once CallRows returns, even if a request is still queued.
-	Rows [][]byte
+	Rows RowList
 	// Cuts are ascending indexes of Rows at which a new request must begin.
 	Cuts []int
 	// Build returns a request for Rows[low:high]. Its range is filled in.
@@ -39,7 +55,7 @@ type rowRange struct {
 
 func (c *RowsCall) buildRequest(low, high int) *pb.Request {
 	request := c.Build(low, high)
-	request.Start, request.End = bytes.Clone(c.Rows[low]), rowcodec.GetSuccessor(c.Rows[high-1])
+	request.Start, request.End = bytes.Clone(c.Rows.GetRow(low)), rowcodec.GetSuccessor(c.Rows.GetRow(high-1))
 	return request
 }
 
@@ -101,12 +117,12 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 
 func (r *Router) partitionRows(ctx context.Context, call *RowsCall) ([]rowRange, error) {
 	subranges := make([]rowRange, 0, 2)
-	for low, cuts := 0, call.Cuts; low < len(call.Rows); {
-		route, err := r.findRoute(ctx, call.Rows[low])
+	for low, cuts := 0, call.Cuts; low < call.Rows.CountRows(); {
+		route, err := r.findRoute(ctx, call.Rows.GetRow(low))
 		if err != nil {
 			return nil, err
 		}
-		high := low + countRowsBelow(call.Rows[low:], route.shard.End)
+		high := findRowIndex(call.Rows, low, call.Rows.CountRows(), route.shard.End)
 		if len(cuts) > 0 && cuts[0] <= high {
 			high, cuts = cuts[0], cuts[1:]
 		}
@@ -145,8 +161,8 @@ func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCal
 	group.Go(func() error {
 		for low := subrange.low; low < subrange.high; failed = nil {
 			var high int
-			response, err := r.continueCall(ctx, call.Rows[low], func(shardEnd []byte) *pb.Request {
-				high = low + countRowsBelow(call.Rows[low:subrange.high], shardEnd)
+			response, err := r.continueCall(ctx, call.Rows.GetRow(low), func(shardEnd []byte) *pb.Request {
+				high = findRowIndex(call.Rows, low, subrange.high, shardEnd)
 				return call.buildRequest(low, high)
 			}, failed)
 			if err == nil {
@@ -164,7 +180,7 @@ func (r *Router) startRetry(ctx context.Context, group *retryGroup, call RowsCal
 	})
 }
 
-func countRowsBelow(rows [][]byte, end []byte) int {
-	count, _ := slices.BinarySearchFunc(rows, end, bytes.Compare)
-	return count
+// findRowIndex returns the first index in [low, high) whose row is at or above bound, or else high.
+func findRowIndex(rows RowList, low, high int, bound []byte) int {
+	return low + sort.Search(high-low, func(offset int) bool { return bytes.Compare(rows.GetRow(low+offset), bound) >= 0 })
 }

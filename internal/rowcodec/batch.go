@@ -96,14 +96,20 @@ func (m Mutations) Append(mutation Mutation) Mutations {
 	return appendField(appendField(append(m, byte(mutation.Operation)), mutation.Column), mutation.Value)
 }
 
+// CutFirst splits off the first mutation of a list that is not empty. Both results alias the list.
+func (m Mutations) CutFirst() (first Mutation, rest Mutations) {
+	first.Operation = Operation(m[0])
+	first.Column, rest = CutField(m[1:])
+	first.Value, rest = CutField(rest)
+	return first, rest
+}
+
 // All yields the mutations, which alias the list.
 func (m Mutations) All() iter.Seq[Mutation] {
 	return func(yield func(Mutation) bool) {
-		for rest := []byte(m); len(rest) > 0; {
-			mutation := Mutation{Operation: Operation(rest[0])}
-			mutation.Column, rest = CutField(rest[1:])
-			mutation.Value, rest = CutField(rest)
-			if !yield(mutation) {
+		for rest := m; len(rest) > 0; {
+			var mutation Mutation
+			if mutation, rest = rest.CutFirst(); !yield(mutation) {
 				return
 			}
 		}

@@ -101,12 +101,13 @@ func (c *Claim) Report(ctx context.Context, results []RowResult) error {
 		}
 	}
 	slices.SortFunc(rows, func(first, second *pb.NotifiedRow) int { return bytes.Compare(first.Row, second.Row) })
-	call := routing.RowsCall{Build: func(low, high int) *pb.Request {
+	rowKeys := make(routing.RowSlice, len(rows))
+	call := routing.RowsCall{Rows: rowKeys, Build: func(low, high int) *pb.Request {
 		request := &pb.FinishClaimRequest{Observer: c.subscription.Observer, ClaimId: c.id, Rows: rows[low:high]}
 		return &pb.Request{IsPaced: c.IsPaced, Body: &pb.Request_FinishClaim{FinishClaim: request}}
 	}}
-	for _, row := range rows {
-		call.Rows = append(call.Rows, row.Row)
+	for index, row := range rows {
+		rowKeys[index] = row.Row
 	}
 	return c.client.internals.ConvertError(c.client.router.CallRows(ctx, call))
 }
