@@ -3,8 +3,10 @@ package client
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -14,12 +16,10 @@ import (
 // writeBuffer holds a transaction's writes. Writing only appends; the writes are
 // sorted and combined when they are first read or committed.
 type writeBuffer struct {
-	// arena holds the prefixes, and for each write the suffix of its row and its encoded mutation.
-	arena    []byte
-	writes   []write
-	prefixes []rowPrefix
-	// prefixSlots is a hash table with linear probing. A slot is zero, or the index of a prefix plus one.
-	prefixSlots []uint32
+	// arena holds for each write the suffix of its row, and its encoded mutation. Before those it
+	// has the row's prefix with its length, unless the previous write has the same one.
+	arena  []byte
+	writes []write
 	// writtenBytes counts the whole keys and the values of all writes.
 	writtenBytes int
 	// The first sortedCount writes are sorted, with at most one for each target.
@@ -59,7 +59,7 @@ var (
 
 // release makes the buffer available for reuse. Nothing may refer to it afterwards.
 func (b *writeBuffer) release() {
-	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], prefixes: b.prefixes[:0], prefixSlots: b.prefixSlots[:0], scratchSpace: b.scratchSpace}
+	*b = writeBuffer{arena: b.arena[:0], writes: b.writes[:0], scratchSpace: b.scratchSpace}
 	switch arenaBytes := int64(cap(b.arena)); {
 	case arenaBytes < minLargeArenaBytes:
 		writeBufferPool.Put(b)
@@ -82,7 +82,6 @@ func (b *writeBuffer) growArena(byteCount int) {
 		case large := <-largeBuffers:
 			pooledArenaBytes.Add(-int64(cap(large.arena)))
 			b.arena, b.writes = append(large.arena, b.arena...), append(large.writes, b.writes...)
-			b.prefixes, b.prefixSlots = append(large.prefixes, b.prefixes...), append(large.prefixSlots, b.prefixSlots...)
 			b.scratchSpace = large.scratchSpace
 		default:
 		}
@@ -95,9 +94,28 @@ type write struct {
 	// offset is that of the row's suffix, which the mutation follows.
 	offset         uint32
 	mutationLength uint32
-	prefixIndex    uint32
+	prefixOffset   uint32
 	suffixLength   uint16
+	columnLength   uint8
 	operation      rowcodec.Operation
+}
+
+// prefixLengthBytes is the size of the length that precedes a prefix in the arena.
+const prefixLengthBytes = 2
+
+// cutRowPrefix splits a row after its first byte 0. A row without one is all prefix. No prefix
+// with that byte starts another, so rows sort by prefix and then by suffix.
+func cutRowPrefix(row string) (prefix, suffix string) {
+	if index := strings.IndexByte(row, 0); index >= 0 {
+		return row[:index+1], row[index+1:]
+	}
+	return row, ""
+}
+
+// getPrefix returns a prefix with its table.
+func (b *writeBuffer) getPrefix(offset uint32) []byte {
+	rest := b.arena[offset:]
+	return rest[prefixLengthBytes : prefixLengthBytes+int(binary.LittleEndian.Uint16(rest))]
 }
 
 func (b *writeBuffer) getSuffix(w write) []byte {
@@ -106,7 +124,7 @@ func (b *writeBuffer) getSuffix(w write) []byte {
 
 // getRow allocates only for a row with a suffix.
 func (b *writeBuffer) getRow(w write) []byte {
-	return slices.Clip(append(slices.Clip(b.getPrefix(w.prefixIndex)), b.getSuffix(w)...))
+	return slices.Clip(append(slices.Clip(b.getPrefix(w.prefixOffset)), b.getSuffix(w)...))
 }
 
 func (b *writeBuffer) getEncodedMutation(w write) rowcodec.Mutations {
@@ -119,15 +137,38 @@ func (b *writeBuffer) getMutation(w write) rowcodec.Mutation {
 	return mutation
 }
 
-// compareTargets orders two writes that have the same prefix.
+// getColumn skips the mutation's operation, and the one or two bytes of the column's length.
+func (b *writeBuffer) getColumn(w write) []byte {
+	start := w.offset + uint32(w.suffixLength) + 2 + uint32(w.columnLength>>7)
+	return b.arena[start : start+uint32(w.columnLength)]
+}
+
+// compareTargets orders two writes that have equal prefixes.
 func (b *writeBuffer) compareTargets(first, second write) int {
-	if order := bytes.Compare(b.getSuffix(first), b.getSuffix(second)); order != 0 {
-		return order
+	if first.suffixLength|second.suffixLength != 0 {
+		if order := bytes.Compare(b.getSuffix(first), b.getSuffix(second)); order != 0 {
+			return order
+		}
 	}
-	if order := bytes.Compare(b.getMutation(first).Column, b.getMutation(second).Column); order != 0 {
+	if order := bytes.Compare(b.getColumn(first), b.getColumn(second)); order != 0 || first.operation == second.operation {
 		return order
 	}
 	return cmp.Compare(first.operation.GetTargetKind(), second.operation.GetTargetKind())
+}
+
+// storePrefix returns the offset of a prefix of table, which it appends unless the last write has it.
+func (b *writeBuffer) storePrefix(table, prefix string) (offset uint32) {
+	length := len(table) + 1 + len(prefix)
+	if len(b.writes) > 0 {
+		offset = b.writes[len(b.writes)-1].prefixOffset
+		last := b.getPrefix(offset)
+		if len(last) == length && last[len(table)] == rowcodec.TableSeparator && string(last[len(table)+1:]) == prefix && string(last[:len(table)]) == table {
+			return offset
+		}
+	}
+	offset = uint32(len(b.arena))
+	b.arena = rowcodec.AppendRowKey(binary.LittleEndian.AppendUint16(b.arena, uint16(length)), table, prefix)
+	return offset
 }
 
 func (b *writeBuffer) appendWrite(operation rowcodec.Operation, key Key, value []byte) {
@@ -146,11 +187,11 @@ func (b *writeBuffer) appendWrite(operation rowcodec.Operation, key Key, value [
 	if operation == rowcodec.OperationAdd && len(value) == 0 {
 		return
 	}
-	if cap(b.arena)-len(b.arena) < length+maxMutationFramingBytes {
-		b.growArena(length + maxMutationFramingBytes)
+	if length += prefixLengthBytes + maxMutationFramingBytes; cap(b.arena)-len(b.arena) < length {
+		b.growArena(length)
 	}
 	prefix, suffix := cutRowPrefix(key.Row)
-	w := write{prefixIndex: b.internPrefix(key.Table, prefix), suffixLength: uint16(len(suffix)), operation: operation}
+	w := write{prefixOffset: b.storePrefix(key.Table, prefix), columnLength: uint8(len(key.Column)), suffixLength: uint16(len(suffix)), operation: operation}
 	w.offset = uint32(len(b.arena))
 	b.arena = rowcodec.Mutations(append(b.arena, suffix...)).Append(rowcodec.Mutation{Operation: operation, Column: []byte(key.Column), Value: value})
 	w.mutationLength = uint32(len(b.arena)-len(suffix)) - w.offset
@@ -192,25 +233,38 @@ func (b *writeBuffer) appendCopy(key Key, reference rowcodec.Reference, value []
 // sortWrites keeps the last set or delete of each cell, and one sum for each counter. It visits
 // the result in order, by prefix, while that part of the arena is in the cache.
 func (b *writeBuffer) sortWrites(visit func(group []write)) {
-	grouped := b.groupWrites()
-	combined := grouped[:0]
-	for low, high := 0, 1; low < len(grouped); low, high = high, high+1 {
-		for high < len(grouped) && grouped[high].prefixIndex == grouped[low].prefixIndex {
-			high++
-		}
+	combined := slices.Grow(b.spareWrites[:0], len(b.writes))
+	b.visitPrefixes(func(equalItems []sortItem) {
 		start := len(combined)
-		combined = b.appendCombined(combined, grouped[low:high])
+		combined = b.appendPrefixWrites(combined, equalItems)
+		combined = combined[:start+len(b.combineWrites(combined[start:]))]
 		visit(combined[start:])
-	}
+	})
 	b.writes, b.spareWrites, b.sortedCount = combined, b.writes, len(combined)
 }
 
-// appendCombined sorts the writes of one prefix, which are in order of age, and appends one for each
-// target. combined may end where group starts, or before.
-func (b *writeBuffer) appendCombined(combined, group []write) []write {
+// appendPrefixWrites appends the writes of items. Those without a suffix come first, since they sort first.
+func (b *writeBuffer) appendPrefixWrites(group []write, items []sortItem) []write {
+	for _, hasSuffix := range [...]bool{false, true} {
+		for _, item := range items {
+			for _, w := range b.writes[item.writeIndex:] {
+				if w.prefixOffset != item.prefixOffset {
+					break
+				}
+				if (w.suffixLength > 0) == hasSuffix {
+					group = append(group, w)
+				}
+			}
+		}
+	}
+	return group
+}
+
+// combineWrites sorts writes with equal prefixes in place, and keeps one for each target.
+func (b *writeBuffer) combineWrites(group []write) []write {
 	// Most prefixes have a single row, or the row of the prefix itself and then one more.
 	if len(group) == 1 || (len(group) == 2 && group[0].suffixLength == 0 && group[1].suffixLength > 0) {
-		return append(combined, group...)
+		return group
 	}
 	slices.SortFunc(group, func(first, second write) int {
 		if order := b.compareTargets(first, second); order != 0 {
@@ -218,6 +272,7 @@ func (b *writeBuffer) appendCombined(combined, group []write) []write {
 		}
 		return cmp.Compare(first.offset, second.offset)
 	})
+	combined := group[:0]
 	for low, high := 0, 1; low < len(group); low, high = high, high+1 {
 		for high < len(group) && group[high].suffixLength == group[low].suffixLength && b.compareTargets(group[low], group[high]) == 0 {
 			high++

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
-func TestGroupWritesMatchesStableSortByPrefix(t *testing.T) {
+func TestVisitPrefixesMatchesStableSortByPrefix(t *testing.T) {
 	anyRow := rapid.StringMatching(`(a{12}|a{13}|a{14}|a{30})?[\x00\x01abé]{0,5}`)
 	rapid.Check(t, func(t *rapid.T) {
 		var buffer writeBuffer
@@ -22,9 +23,11 @@ func TestGroupWritesMatchesStableSortByPrefix(t *testing.T) {
 		}
 		expected := slices.Clone(buffer.writes)
 		slices.SortStableFunc(expected, func(first, second write) int {
-			return bytes.Compare(buffer.getPrefix(first.prefixIndex), buffer.getPrefix(second.prefixIndex))
+			return cmp.Or(bytes.Compare(buffer.getPrefix(first.prefixOffset), buffer.getPrefix(second.prefixOffset)), cmp.Compare(min(first.suffixLength, 1), min(second.suffixLength, 1)))
 		})
-		require.Equal(t, expected, buffer.groupWrites())
+		var actual []write
+		buffer.visitPrefixes(func(items []sortItem) { actual = buffer.appendPrefixWrites(actual, items) })
+		require.Equal(t, expected, actual)
 	})
 }
 

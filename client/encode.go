@@ -54,7 +54,7 @@ func (b *writeBuffer) encode() (*encodedRows, error) {
 	writeIndex := 0
 	b.sortWrites(func(group []write) {
 		if len(group) > 0 {
-			prefix := b.getPrefix(group[0].prefixIndex)
+			prefix := b.getPrefix(group[0].prefixOffset)
 			e.appendGroup(prefix, crbytes.CommonPrefix(previousPrefix, prefix), group, writeIndex)
 			previousPrefix, writeIndex = prefix, writeIndex+len(group)
 		}

@@ -25,7 +25,7 @@ func (b *writeBuffer) listWritesFrom(row, column []byte) []write {
 
 // compareRow compares the row of w with row.
 func (b *writeBuffer) compareRow(w write, row []byte) int {
-	prefix := b.getPrefix(w.prefixIndex)
+	prefix := b.getPrefix(w.prefixOffset)
 	if suffix, hasPrefix := bytes.CutPrefix(row, prefix); hasPrefix {
 		return bytes.Compare(b.getSuffix(w), suffix)
 	}

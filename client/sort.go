@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -16,66 +15,47 @@ const (
 	maxInsertionSortLength = 40
 )
 
-// sortItem is a prefix in the sort. Its digit has digitBytes of the prefix, padded with zeros, and then
-// how many of those bytes exist. It decides comparisons without a cache miss in the arena.
+// sortItem is the consecutive writes from writeIndex on that have prefixOffset.
 type sortItem struct {
-	digit       uint64
-	prefixIndex uint32
+	// digit has digitBytes of the prefix, padded with zeros, and then how many of those bytes exist. It
+	// decides comparisons without a cache miss in the arena.
+	digit                    uint64
+	writeIndex, prefixOffset uint32
 }
 
-// groupWrites returns the writes by prefix and then by age, in b.spareWrites.
-func (b *writeBuffer) groupWrites() []write {
-	prefixCount := len(b.prefixes)
-	b.sortItems = slices.Grow(b.sortItems[:0], 2*prefixCount)[:2*prefixCount]
-	items := b.sortItems[:prefixCount]
-	for index := range items {
-		items[index].prefixIndex, b.prefixes[index].position = uint32(index), 0
-	}
-	b.sortPrefixes(items, b.sortItems[prefixCount:], 0)
-	for _, w := range b.writes {
-		b.prefixes[w.prefixIndex].position++
-	}
-	var position uint32
-	for _, item := range items {
-		prefix := &b.prefixes[item.prefixIndex]
-		prefix.position, position = position, position+prefix.position
-	}
-	grouped := slices.Grow(b.spareWrites[:0], len(b.writes))[:len(b.writes)]
-	for _, w := range b.writes {
-		prefix := &b.prefixes[w.prefixIndex]
-		grouped[prefix.position] = w
-		prefix.position++
-	}
-	return grouped
-}
-
-// sortPrefixes is a radix sort from the most significant digit. The prefixes of items are distinct,
-// and have the same first offset bytes. spare is at least as long as items.
-func (b *writeBuffer) sortPrefixes(items, spare []sortItem, offset int) {
-	if len(items) < 2 {
-		return
-	}
-	common := b.getPrefix(items[0].prefixIndex)[offset:]
-	if len(items) == 2 {
-		if bytes.Compare(common, b.getPrefix(items[1].prefixIndex)[offset:]) > 0 {
-			items[0], items[1] = items[1], items[0]
+// visitPrefixes visits the items of each distinct prefix, in ascending order.
+func (b *writeBuffer) visitPrefixes(visit func(equalItems []sortItem)) {
+	items := b.sortItems[:0]
+	for index, w := range b.writes {
+		if index == 0 || w.prefixOffset != b.writes[index-1].prefixOffset {
+			items = append(items, sortItem{writeIndex: uint32(index), prefixOffset: w.prefixOffset})
 		}
-		return
 	}
+	if b.sortItems = slices.Grow(items, len(items)); len(items) > 0 {
+		b.visitItems(b.sortItems, b.sortItems[len(items):cap(b.sortItems)], 0, visit)
+	}
+}
+
+// visitItems is a radix sort from the most significant digit. The prefixes of items have the same
+// first offset bytes. spare is at least as long as items.
+func (b *writeBuffer) visitItems(items, spare []sortItem, offset int, visit func([]sortItem)) {
+	common := b.getPrefix(items[0].prefixOffset)[offset:]
 	for index := 1; index < len(items) && len(common) > 0; index++ {
-		common = common[:crbytes.CommonPrefix(common, b.getPrefix(items[index].prefixIndex)[offset:])]
+		common = common[:crbytes.CommonPrefix(common, b.getPrefix(items[index].prefixOffset)[offset:])]
 	}
 	offset += len(common)
 	for index := range items {
-		items[index].digit = getDigit(b.getPrefix(items[index].prefixIndex)[offset:])
+		items[index].digit = getDigit(b.getPrefix(items[index].prefixOffset)[offset:])
 	}
 	sortByDigit(items, spare)
 	for low, high := 0, 1; low < len(items); low, high = high, high+1 {
 		for high < len(items) && items[high].digit == items[low].digit {
 			high++
 		}
-		if high-low > 1 {
-			b.sortPrefixes(items[low:high], spare, offset+digitBytes)
+		if high-low == 1 || byte(items[low].digit) < digitBytes {
+			visit(items[low:high])
+		} else {
+			b.visitItems(items[low:high], spare, offset+digitBytes, visit)
 		}
 	}
 }
@@ -91,7 +71,7 @@ func getDigit(rest []byte) uint64 {
 	return digit
 }
 
-// sortByDigit takes less than half the time of slices.SortFunc, which mispredicts every other comparison.
+// sortByDigit distributes by bytes, since a comparison sort mispredicts every other branch.
 func sortByDigit(items, spare []sortItem) {
 	if len(items) <= maxInsertionSortLength {
 		for end := 1; end < len(items); end++ {
