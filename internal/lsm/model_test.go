@@ -122,10 +122,15 @@ func (m *treeModel) splitTree(t *rapid.T) {
 func (m *treeModel) transferTree(t *rapid.T) {
 	view := m.tree.OpenView()
 	defer view.Close()
-	partitions := lsmtest.FinishTransfer(t, transfer.NewSender(m.receiver.BeginTransfer(table.Origin{}), m.receiver), m.receiver, view)
+	partitions := lsmtest.CopyPartitions(t, m.tree, m.receiver)
 	defer partitions.Release()
 	received := treeModel{tree: m.target.Directory.NewTree(partitions), keys: m.keys}
 	defer received.tree.Close()
+	require.NoError(t, view.VisitUnflushed(func(key, value []byte) error {
+		received.tree.Add(key, value)
+		return nil
+	}))
+	received.tree.Publish()
 	received.checkTree(t)
 }
 
@@ -173,7 +178,7 @@ func TestTreeMatchesSet(t *testing.T) {
 		f.Directory.Options.PartitionBytes = rapid.SampledFrom([]int64{500, 3000, 1 << 30}).Draw(t, "partition bytes")
 		m := &treeModel{Fixture: f, tree: f.Directory.NewTree(nil), keys: map[string]bool{}}
 		target := lsmtest.OpenFixture(t, vfs.NewMem())
-		m.target, m.receiver = target, transfer.NewReceiver(context.Background(), target.Directory)
+		m.target, m.receiver = target, transfer.NewReceiver(context.Background(), target.Directory, 0)
 		m.tree.ExpectReads(rapid.Bool().Draw(t, "is read"))
 		t.Repeat(map[string]func(*rapid.T){
 			"": m.checkTree, "add": m.addBatch, "add again": m.addBatch, "collect": m.collectGarbage, "split": m.splitTree, "compact": m.compactDuringFlush, "transfer": m.transferTree,

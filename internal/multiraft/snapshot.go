@@ -17,6 +17,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -25,6 +26,7 @@ const (
 	maxConcurrentSnapshots = 4
 	// snapshotStallTimeout ends a transfer that has made no progress.
 	snapshotStallTimeout = time.Minute
+	bulkReportInterval   = time.Second
 	// minWarnedFailureCount exceeds the refusals of a receiver that is briefly busy.
 	minWarnedFailureCount = 32
 )
@@ -38,10 +40,9 @@ type Snapshot struct {
 	Applied raftlog.Position
 	// State becomes the state of the SnapshotHeader.
 	State []byte
-	// WriteBulk, if not nil, first sends about BulkBytes that need no position, so the log is
-	// not kept for that time. It then moves the snapshot to a later index, which it returns.
-	WriteBulk func(resumeToken []byte, send func(chunk []byte) error) (appliedIndex uint64, err error)
-	BulkBytes int64
+	// AwaitBulk must be set if the receiver has a BulkSink. It calls waitForReceiver, during which
+	// the log is not kept. It then moves the snapshot to a later index, which it returns.
+	AwaitBulk func(waitForReceiver func() error) (appliedIndex uint64, err error)
 	// WriteChunks passes the rest to send, which does not retain its argument.
 	WriteChunks func(send func(chunk []byte) error) error
 	Close       func()
@@ -57,10 +58,10 @@ type SnapshotSink interface {
 	Close()
 }
 
-// ResumableSink is a SnapshotSink that may have a part of the bulk already.
-type ResumableSink interface {
-	// GetResumeToken returns the argument of Snapshot.WriteBulk.
-	GetResumeToken() []byte
+// BulkSink is a SnapshotSink that fetches most of the data by itself, before the first chunk.
+type BulkSink interface {
+	// FetchBulk may call reportProgress concurrently.
+	FetchBulk(ctx context.Context, reportProgress func()) error
 }
 
 // GetSnapshotTarget returns the replica and the position of a snapshot.
@@ -73,15 +74,14 @@ func (g *Group) startSnapshots(ready *replica.Ready) {
 		clear(g.snapshotIndexes)
 	}
 	for _, replicaID := range ready.SnapshotReplicaIDs {
-		g.startTransfer(replicaID, nil)
+		g.startTransfer(replicaID)
 	}
 	if ready.AbsentVoterID != 0 && g.snapshotSendCount == 0 {
-		g.startTransfer(ready.AbsentVoterID, nil)
+		g.startTransfer(ready.AbsentVoterID)
 	}
 }
 
-// startTransfer sends a snapshot. leaderOffer is nil unless the leader has delegated that.
-func (g *Group) startTransfer(replicaID uint64, leaderOffer *pb.SnapshotHeader) {
+func (g *Group) startTransfer(replicaID uint64) {
 	h := g.host
 	g.snapshotSendCount++
 	// The entries after the last snapshot stay until the replica accepts another.
@@ -91,16 +91,13 @@ func (g *Group) startTransfer(replicaID uint64, leaderOffer *pb.SnapshotHeader) 
 	h.tasks.Go(func() {
 		defer g.tasks.Done()
 		status := raft.SnapshotFinish
-		err := g.sendSnapshot(nodeID, replicaID, leaderOffer)
+		err := g.sendSnapshot(nodeID, replicaID)
 		if err != nil {
 			status = raft.SnapshotFailure
 		}
 		g.enqueueEvent(func() {
 			g.snapshotSendCount--
-			if delegated, isDelegated := errors.AsType[*delegatedTransfer](err); isDelegated {
-				// Raft repeats the offer, which the replica declines once it has the source's snapshot.
-				g.snapshotIndexes[replicaID] = min(delegated.snapshotIndex, g.getAppliedIndex())
-			} else if g.recordSnapshotResult(replicaID, err); err != nil {
+			if g.recordSnapshotResult(replicaID, err); err != nil {
 				g.snapshotIndexes[replicaID] = g.getAppliedIndex()
 			}
 			g.replica.ReportSnapshot(replicaID, status)
@@ -122,7 +119,7 @@ func (g *Group) recordSnapshotResult(replicaID uint64, err error) {
 	g.logger.Log(g.ctx, level, "snapshot was not installed", "to_replica", replicaID, "failure_count", g.snapshotFailureCount, "error", err)
 }
 
-func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotHeader) error {
+func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
 	select {
 	case g.host.snapshotSlots <- struct{}{}:
 		defer func() { <-g.host.snapshotSlots }()
@@ -150,14 +147,10 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotH
 		return err
 	}
 	log, _ := config.Log.GetState(g.id)
-	if leaderOffer != nil {
-		// The replica will continue from the leader's log.
-		log.Base = raftlog.Position{Term: leaderOffer.LogBaseTerm, Index: leaderOffer.LogBaseIndex}
-	}
 	header := &pb.SnapshotHeader{
 		ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: nodeID, GroupId: g.id.Group, ToReplicaId: replicaID,
 		AppliedTerm: snapshot.Applied.Term, AppliedIndex: snapshot.Applied.Index, State: snapshot.State,
-		LogBaseTerm: log.Base.Term, LogBaseIndex: log.Base.Index, BulkBytes: snapshot.BulkBytes,
+		LogBaseTerm: log.Base.Term, LogBaseIndex: log.Base.Index,
 	}
 	// The status of the stream, which Recv returns, explains a failed Send.
 	_ = stream.Send(&pb.SnapshotChunk{Header: header})
@@ -165,10 +158,22 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotH
 	if err != nil {
 		return ignoreEOF(err)
 	}
-	if receipt.SourceNodeId != 0 {
-		return g.delegateSnapshot(receipt.SourceNodeId, header)
+	appliedIndex := snapshot.Applied.Index
+	if receipt.IsFetching {
+		g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = math.MaxUint64 })
+		appliedIndex, err = snapshot.AwaitBulk(func() (err error) {
+			for receipt.GetIsFetching() {
+				stallTimer.Reset(snapshotStallTimeout)
+				receipt, err = stream.Recv()
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
 	}
-	err = g.writeSnapshot(snapshot, replicaID, receipt.ResumeToken, func(chunk []byte) error {
+	g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = appliedIndex })
+	err = snapshot.WriteChunks(func(chunk []byte) error {
 		stallTimer.Reset(snapshotStallTimeout)
 		return stream.Send(&pb.SnapshotChunk{Data: chunk})
 	})
@@ -178,18 +183,6 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64, leaderOffer *pb.SnapshotH
 	_ = stream.Send(&pb.SnapshotChunk{IsLast: true})
 	_, err = stream.Recv()
 	return ignoreEOF(err)
-}
-
-func (g *Group) writeSnapshot(snapshot *Snapshot, replicaID uint64, resumeToken []byte, send func([]byte) error) (err error) {
-	appliedIndex := snapshot.Applied.Index
-	if snapshot.WriteBulk != nil {
-		g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = math.MaxUint64 })
-		if appliedIndex, err = snapshot.WriteBulk(resumeToken, send); err != nil {
-			return err
-		}
-	}
-	g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = appliedIndex })
-	return snapshot.WriteChunks(send)
 }
 
 // needsSnapshot reports whether appends cannot bring the header's replica up to date. A leader
@@ -218,17 +211,16 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 		return err
 	}
 	sink, err := host.config.Owner.ReceiveSnapshot(header)
-	if redirect, isRedirect := errors.AsType[*SourceRedirect](err); isRedirect {
-		return stream.Send(&pb.RaftReceipt{SourceNodeId: redirect.NodeID})
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer sink.Close()
-	receipt := &pb.RaftReceipt{}
-	if resumable, isResumable := sink.(ResumableSink); isResumable {
-		receipt.ResumeToken = resumable.GetResumeToken()
+	if bulkSink, hasBulk := sink.(BulkSink); hasBulk {
+		if err := fetchBulk(bulkSink, stream); err != nil {
+			return err
+		}
 	}
-	if err := stream.Send(receipt); err != nil {
+	if err := stream.Send(&pb.RaftReceipt{}); err != nil {
 		return err
 	}
 	for {
@@ -242,6 +234,22 @@ func (s *Service) TransferSnapshot(stream grpc.BidiStreamingServer[pb.SnapshotCh
 			return err
 		}
 	}
+}
+
+// fetchBulk keeps the sender's stall timer from expiring while sink makes progress.
+func fetchBulk(sink BulkSink, stream grpc.BidiStreamingServer[pb.SnapshotChunk, pb.RaftReceipt]) error {
+	var mutex queue.LongMutex
+	var reportTime time.Time
+	reportProgress := func() {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(reportTime) >= bulkReportInterval {
+			// A failure ends the context of the stream.
+			reportTime, _ = time.Now(), stream.Send(&pb.RaftReceipt{IsFetching: true})
+		}
+	}
+	reportProgress()
+	return sink.FetchBulk(stream.Context(), reportProgress)
 }
 
 // SnapshotChunkBytes is the size at which a snapshot should start another chunk.

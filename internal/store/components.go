@@ -4,17 +4,21 @@ import (
 	"cmp"
 	"context"
 
+	"google.golang.org/grpc"
+
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/reshard"
 	"github.com/cutwater/cutwater/internal/store/server"
+	"github.com/cutwater/cutwater/internal/store/shipping"
 	"github.com/cutwater/cutwater/internal/store/snapshot"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -36,6 +40,10 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 	s.pipeline = commit.NewPipeline(ctx, commit.Config{
 		ProposeAll: func(proposals []multiraft.Proposal) { s.host.ProposeAll(proposals) }, GetSchedule: router.GetSchedule, Tasks: &s.tasks,
 	})
+	peers := &shipping.Client{
+		ResolveAddress: s.ResolveAddress,
+		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
+	}
 	s.replicas = replica.NewSet(ctx, replica.Config{
 		NodeID: n.GetID(), StoreName: n.Name, Engine: s.engine, Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, ListLogs: n.ListLogs,
 		NewLeader: func(r *replica.Replica, term uint64) replica.Leader {
@@ -46,7 +54,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		MayBeLastCopy:       s.mayBeLastCopy,
 		CheckTransferTarget: s.checkTransferTarget,
 	})
-	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, IsLost: s.IsLost})
+	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers})
 	s.leaders = leader.NewSet(ctx, leader.Config{
 		Replicas: s.replicas, Engine: s.engine, Pipeline: s.pipeline, Admission: s.admission, Router: router, Events: &s.events, Tasks: &s.tasks,
 		ConfirmAll: func(confirmations []multiraft.Confirmation) { s.host.ConfirmAll(confirmations) },
@@ -73,6 +81,7 @@ func (s *store) startServer() {
 	})
 	service.PublishMetrics(s.node.Monitor)
 	pb.RegisterStoreServer(s.node.Server, service)
+	pb.RegisterFilesServer(s.node.Server, &shipping.Service{NodeID: s.node.GetID(), Engine: s.engine, FindShard: s.replicas.FindStoredShard})
 	pb.RegisterRegistryRelayServer(s.node.Server, s.router.StartRegistryRelay(s.node.GetID()))
 	s.node.Serve()
 }

@@ -84,7 +84,6 @@ func (s *slowState) publishTo(m *monitor.Monitor) {
 // applySlowStores forces elections in the shards of the slow stores, unless this is one. The
 // coordinator would transfer a few at a time, with messages that cross the slow link.
 func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
-	h.snapshots.SetSlowNodes(response.SlowNodeIds)
 	if cause := response.SlowCause; cause != "" {
 		if h.slow.cause.Swap(&cause) == nil {
 			h.node.Logger.Warn("store is slow; its followers force elections", "cause", cause)

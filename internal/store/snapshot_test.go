@@ -26,10 +26,11 @@ func (f *fixture) openSnapshot() *multiraft.Snapshot {
 }
 
 func (f *fixture) offerSnapshot(snapshot *multiraft.Snapshot) (multiraft.SnapshotSink, error) {
-	return f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: snapshot.State, BulkBytes: snapshot.BulkBytes})
+	return f.ReceiveSnapshot(&pb.SnapshotHeader{GroupId: 1, ToReplicaId: 1, State: snapshot.State})
 }
 
-// transferSnapshot sends the first shard to its own store, with a call of intercept before each chunk.
+// transferSnapshot sends the first shard to its own store, which has all its files. It calls
+// intercept before each chunk.
 func (f *fixture) transferSnapshot(intercept func(chunk []byte) error) error {
 	snapshot := f.openSnapshot()
 	defer snapshot.Close()
@@ -42,7 +43,7 @@ func (f *fixture) transferSnapshot(intercept func(chunk []byte) error) error {
 		}
 		return sink.WriteChunk(chunk)
 	}
-	if _, err = snapshot.WriteBulk(sink.(multiraft.ResumableSink).GetResumeToken(), send); err == nil {
+	if _, err = snapshot.AwaitBulk(skipBulk); err == nil {
 		err = snapshot.WriteChunks(send)
 	}
 	if err != nil {
@@ -50,6 +51,8 @@ func (f *fixture) transferSnapshot(intercept func(chunk []byte) error) error {
 	}
 	return sink.Install()
 }
+
+func skipBulk() error { return nil }
 
 func passChunk([]byte) error { return nil }
 
@@ -71,21 +74,14 @@ func (f *fixture) writeFiles(byteCount int, rows ...string) {
 	}
 }
 
-func TestBrokenSnapshotStreamLeavesSenderRunningAndResumes(t *testing.T) {
+func TestBrokenSnapshotStreamLeavesSenderRunning(t *testing.T) {
 	f := startFixture(t)
 	f.writeFiles(10_000, "a", "b", "c")
 	f.setCells("x", "d")
 	expected := f.listVersions("a")
-	// The needed files, and the three chunks of each of two.
-	require.ErrorIs(t, f.transferSnapshot(failAfterChunks(7)), io.EOF)
+	require.ErrorIs(t, f.transferSnapshot(failAfterChunks(2)), io.EOF)
 	require.NoError(t, f.ctx.Err())
-	f.waitForFileCount(3 + 2)
-	sentBytes := 0
-	require.NoError(t, f.transferSnapshot(func(chunk []byte) error {
-		sentBytes += len(chunk)
-		return nil
-	}))
-	require.InDelta(t, 10_000, sentBytes, 1000)
+	require.NoError(t, f.transferSnapshot(passChunk))
 	f.waitForFileCount(4)
 	require.Equal(t, expected, f.listVersions("a"))
 }
@@ -100,7 +96,7 @@ func TestInterruptedSnapshotLeavesNoFileOnceItExpires(t *testing.T) {
 		f.snapshots.DiscardIdleTransfers(0)
 		f.waitForFileCount(1)
 	}
-	require.Greater(t, chunkCount, 6)
+	require.Greater(t, chunkCount, 3)
 }
 
 func TestPowerLossAtEachStepOfTransferLeavesOldOrNewReplica(t *testing.T) {
@@ -143,45 +139,48 @@ func TestPowerLossAtEachStepOfTransferLeavesOldOrNewReplica(t *testing.T) {
 
 // The bulk has a cell and a delta of which the source later keeps no trace: neither the
 // tombstone, nor a rollup of the zero sum.
-func TestCollectionBetweenPassesOfTransferRevivesNothing(t *testing.T) {
+func TestCollectionBetweenAttemptsOfTransferRevivesNothing(t *testing.T) {
 	f := startFixture(t)
 	addToCounter := func(delta int64) {
 		f.applyCommand("b", f.newCommit("b", rowcodec.OperationAdd, string(rowcodec.Vector{delta}.AppendEncoded(nil))))
 	}
 	addToCounter(5)
 	f.writeFiles(10, "a")
-	collect := sync.OnceFunc(func() {
-		addToCounter(-5)
-		f.applyCommand("a", f.newCommit("a", rowcodec.OperationDelete, ""))
-		f.setCells("collected", "c")
-		f.advanceSafePoint("a")
-		lateCommit := f.newCommit("d", rowcodec.OperationSet, "late")
-		f.setCells("flushed", "e")
-		require.NoError(t, collectGarbage(f.getReplica("a")))
-		f.applyCommand("d", lateCommit)
-	})
-	require.NoError(t, f.transferSnapshot(func(data []byte) error {
-		var chunk pb.ShardChunk
-		require.NoError(t, chunk.UnmarshalVT(data))
-		if chunk.GetFileEnd() != nil {
-			collect()
-		}
-		return nil
-	}))
+	require.ErrorIs(t, f.transferSnapshot(failAfterChunks(2)), io.EOF)
+	addToCounter(-5)
+	f.applyCommand("a", f.newCommit("a", rowcodec.OperationDelete, ""))
+	f.setCells("collected", "c")
+	f.advanceSafePoint("a")
+	lateCommit := f.newCommit("d", rowcodec.OperationSet, "late")
+	f.setCells("flushed", "e")
+	require.NoError(t, collectGarbage(f.getReplica("a")))
+	f.applyCommand("d", lateCommit)
+	require.NoError(t, f.transferSnapshot(passChunk))
 	f.cyclePower()
 	require.Equal(t, []string{"c=collected", "d=late", "e=flushed"}, f.listVersions("a"))
 }
 
+// receiveLargeRunList receives a snapshot that has state, and needs an unknown file of 1 MiB.
+func (f *fixture) receiveLargeRunList(state *pb.ShardState) error {
+	sink, err := f.offerSnapshot(&multiraft.Snapshot{State: pb.MustMarshal(state)})
+	require.NoError(f.t, err)
+	defer sink.Close()
+	list := pb.MustMarshal(&pb.RunList{Files: []*pb.RunFile{{Id: []byte("unknown"), DiskBytes: 1 << 20}}})
+	require.NoError(f.t, sink.WriteChunk(pb.MustMarshal(&pb.ShardChunk{Content: &pb.ShardChunk_RunList{RunList: list}})))
+	return sink.WriteChunk(pb.MustMarshal(&pb.ShardChunk{Content: &pb.ShardChunk_Checkpoint{Checkpoint: &pb.TransferCheckpoint{State: state}}}))
+}
+
 func TestLaggingCopyIsDestroyedOnlyIfThatMakesRoomForItsSnapshot(t *testing.T) {
 	f := startFixture(t)
+	loggedState := f.getReplica("a").GetState()
 	f.writeFiles(1<<20, "a")
-	snapshot := f.openSnapshot()
 	// A voter's snapshot leaves 8 MiB.
+	f.setAvailableBytes(8<<20 + 1000)
+	require.ErrorIs(t, f.receiveLargeRunList(loggedState), diskspace.ErrNoSpace)
 	for _, availableBytes := range []int64{7 << 20, 8<<20 + 1000} {
 		require.NotNil(t, f.getReplica("a"))
 		f.setAvailableBytes(availableBytes)
-		_, err := f.offerSnapshot(snapshot)
-		require.ErrorIs(t, err, diskspace.ErrNoSpace)
+		require.ErrorIs(t, f.receiveLargeRunList(f.getReplica("a").GetState()), diskspace.ErrNoSpace)
 	}
 	require.Nil(t, f.getReplica("a"))
 	require.False(t, f.IsRemoved(raftlog.ID{Group: 1, Replica: 1}))
@@ -210,7 +209,7 @@ func TestSnapshotThatTheLogHasPassedIsNotInstalled(t *testing.T) {
 	sink, err := f.offerSnapshot(snapshot)
 	require.NoError(t, err)
 	defer sink.Close()
-	_, err = snapshot.WriteBulk(nil, sink.WriteChunk)
+	_, err = snapshot.AwaitBulk(skipBulk)
 	require.NoError(t, err)
 	require.NoError(t, snapshot.WriteChunks(sink.WriteChunk))
 	f.setCells("x", "a")
@@ -234,7 +233,7 @@ func TestRunListOfLongKeysIsSentInParts(t *testing.T) {
 		require.NoError(t, f.getReplica("a").WriteCheckpoint())
 	}
 	require.NoError(t, collectGarbage(f.getReplica("a")))
-	require.Greater(t, storage.EncodeRuns(f.engine.Catalog.GetRuns(1)).SizeVT(), 2*multiraft.SnapshotChunkBytes)
+	require.Greater(t, storage.EncodeRuns(f.engine.Catalog.GetRuns(1).BuildManifest()).SizeVT(), 2*multiraft.SnapshotChunkBytes)
 
 	require.NoError(t, f.transferSnapshot(func(data []byte) error {
 		require.Less(t, len(data), 2*multiraft.SnapshotChunkBytes)

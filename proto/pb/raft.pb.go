@@ -277,11 +277,8 @@ func (x *RaftBatch) GetIsLastFragment() bool {
 
 type RaftReceipt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the answer to a snapshot's header: what the receiver has kept of earlier transfers,
-	// as defined by the state machine.
-	ResumeToken []byte `protobuf:"bytes,1,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
-	// If set, the receiver refuses the snapshot, since it has a part of this node's.
-	SourceNodeId  uint64 `protobuf:"fixed64,2,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	// In an answer to a snapshot's header: the receiver is fetching the bulk, and will answer again.
+	IsFetching    bool `protobuf:"varint,3,opt,name=is_fetching,json=isFetching,proto3" json:"is_fetching,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,116 +313,11 @@ func (*RaftReceipt) Descriptor() ([]byte, []int) {
 	return file_cutwater_raft_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *RaftReceipt) GetResumeToken() []byte {
+func (x *RaftReceipt) GetIsFetching() bool {
 	if x != nil {
-		return x.ResumeToken
+		return x.IsFetching
 	}
-	return nil
-}
-
-func (x *RaftReceipt) GetSourceNodeId() uint64 {
-	if x != nil {
-		return x.SourceNodeId
-	}
-	return 0
-}
-
-type DelegateSnapshotRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The header that the target has refused, without its state.
-	Offer         *SnapshotHeader `protobuf:"bytes,1,opt,name=offer,proto3" json:"offer,omitempty"`
-	SourceNodeId  uint64          `protobuf:"fixed64,2,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DelegateSnapshotRequest) Reset() {
-	*x = DelegateSnapshotRequest{}
-	mi := &file_cutwater_raft_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DelegateSnapshotRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DelegateSnapshotRequest) ProtoMessage() {}
-
-func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DelegateSnapshotRequest.ProtoReflect.Descriptor instead.
-func (*DelegateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *DelegateSnapshotRequest) GetOffer() *SnapshotHeader {
-	if x != nil {
-		return x.Offer
-	}
-	return nil
-}
-
-func (x *DelegateSnapshotRequest) GetSourceNodeId() uint64 {
-	if x != nil {
-		return x.SourceNodeId
-	}
-	return 0
-}
-
-type DelegateSnapshotResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The target will need the entries after this index.
-	SnapshotIndex uint64 `protobuf:"varint,1,opt,name=snapshot_index,json=snapshotIndex,proto3" json:"snapshot_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DelegateSnapshotResponse) Reset() {
-	*x = DelegateSnapshotResponse{}
-	mi := &file_cutwater_raft_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DelegateSnapshotResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DelegateSnapshotResponse) ProtoMessage() {}
-
-func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DelegateSnapshotResponse.ProtoReflect.Descriptor instead.
-func (*DelegateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *DelegateSnapshotResponse) GetSnapshotIndex() uint64 {
-	if x != nil {
-		return x.SnapshotIndex
-	}
-	return 0
+	return false
 }
 
 // RaftMessage is a raftpb.Message with its group, a recovery message or a probe.
@@ -462,7 +354,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_cutwater_raft_proto_msgTypes[6]
+	mi := &file_cutwater_raft_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +366,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[6]
+	mi := &file_cutwater_raft_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +379,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftMessage) GetGroupId() uint64 {
@@ -635,7 +527,7 @@ type PendingRounds struct {
 
 func (x *PendingRounds) Reset() {
 	*x = PendingRounds{}
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +539,7 @@ func (x *PendingRounds) String() string {
 func (*PendingRounds) ProtoMessage() {}
 
 func (x *PendingRounds) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[7]
+	mi := &file_cutwater_raft_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +552,7 @@ func (x *PendingRounds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRounds.ProtoReflect.Descriptor instead.
 func (*PendingRounds) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PendingRounds) GetConfirmedRoundId() uint64 {
@@ -693,7 +585,7 @@ type AcceptedRound struct {
 
 func (x *AcceptedRound) Reset() {
 	*x = AcceptedRound{}
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +597,7 @@ func (x *AcceptedRound) String() string {
 func (*AcceptedRound) ProtoMessage() {}
 
 func (x *AcceptedRound) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[8]
+	mi := &file_cutwater_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +610,7 @@ func (x *AcceptedRound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptedRound.ProtoReflect.Descriptor instead.
 func (*AcceptedRound) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptedRound) GetRoundId() uint64 {
@@ -770,7 +662,7 @@ type Probe struct {
 
 func (x *Probe) Reset() {
 	*x = Probe{}
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -782,7 +674,7 @@ func (x *Probe) String() string {
 func (*Probe) ProtoMessage() {}
 
 func (x *Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[9]
+	mi := &file_cutwater_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -795,7 +687,7 @@ func (x *Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Probe.ProtoReflect.Descriptor instead.
 func (*Probe) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Probe) GetRoundId() uint64 {
@@ -831,7 +723,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +735,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[10]
+	mi := &file_cutwater_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +748,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -900,7 +792,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_cutwater_raft_proto_msgTypes[11]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +804,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[11]
+	mi := &file_cutwater_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +817,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -971,7 +863,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_cutwater_raft_proto_msgTypes[12]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +875,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[12]
+	mi := &file_cutwater_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +888,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -1101,10 +993,8 @@ type SnapshotHeader struct {
 	// Defined by the state machine.
 	State []byte `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	// The last entry that the sender's log has dropped. A receiver that has it needs no snapshot.
-	LogBaseTerm  uint64 `protobuf:"varint,8,opt,name=log_base_term,json=logBaseTerm,proto3" json:"log_base_term,omitempty"`
-	LogBaseIndex uint64 `protobuf:"varint,9,opt,name=log_base_index,json=logBaseIndex,proto3" json:"log_base_index,omitempty"`
-	// About how much disk space the snapshot needs.
-	BulkBytes     int64  `protobuf:"varint,10,opt,name=bulk_bytes,json=bulkBytes,proto3" json:"bulk_bytes,omitempty"`
+	LogBaseTerm   uint64 `protobuf:"varint,8,opt,name=log_base_term,json=logBaseTerm,proto3" json:"log_base_term,omitempty"`
+	LogBaseIndex  uint64 `protobuf:"varint,9,opt,name=log_base_index,json=logBaseIndex,proto3" json:"log_base_index,omitempty"`
 	FromNodeId    uint64 `protobuf:"fixed64,11,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1112,7 +1002,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_cutwater_raft_proto_msgTypes[13]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1014,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[13]
+	mi := &file_cutwater_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1027,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotHeader) GetClusterId() uint64 {
@@ -1203,13 +1093,6 @@ func (x *SnapshotHeader) GetLogBaseIndex() uint64 {
 	return 0
 }
 
-func (x *SnapshotHeader) GetBulkBytes() int64 {
-	if x != nil {
-		return x.BulkBytes
-	}
-	return 0
-}
-
 func (x *SnapshotHeader) GetFromNodeId() uint64 {
 	if x != nil {
 		return x.FromNodeId
@@ -1228,7 +1111,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_cutwater_raft_proto_msgTypes[14]
+	mi := &file_cutwater_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1123,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[14]
+	mi := &file_cutwater_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1136,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetHeader() *SnapshotHeader {
@@ -1297,7 +1180,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_cutwater_raft_proto_msgTypes[15]
+	mi := &file_cutwater_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1192,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_raft_proto_msgTypes[15]
+	mi := &file_cutwater_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1205,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_cutwater_raft_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_raft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeIdentity) GetFormatVersion() uint32 {
@@ -1406,15 +1289,10 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\fhas_received\x18\x05 \x01(\bR\vhasReceived\x12*\n" +
 	"\x11received_flush_id\x18\x06 \x01(\x04R\x0freceivedFlushId\x12\x1a\n" +
 	"\bfragment\x18\x14 \x01(\fR\bfragment\x12(\n" +
-	"\x10is_last_fragment\x18\x15 \x01(\bR\x0eisLastFragment\"V\n" +
-	"\vRaftReceipt\x12!\n" +
-	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\x12$\n" +
-	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"o\n" +
-	"\x17DelegateSnapshotRequest\x12.\n" +
-	"\x05offer\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x05offer\x12$\n" +
-	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\"A\n" +
-	"\x18DelegateSnapshotResponse\x12%\n" +
-	"\x0esnapshot_index\x18\x01 \x01(\x04R\rsnapshotIndex\"\xaa\x05\n" +
+	"\x10is_last_fragment\x18\x15 \x01(\bR\x0eisLastFragment\":\n" +
+	"\vRaftReceipt\x12\x1f\n" +
+	"\vis_fetching\x18\x03 \x01(\bR\n" +
+	"isFetchingJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xaa\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1477,7 +1355,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x0fhas_lost_writes\x18) \x01(\bR\rhasLostWrites\x12?\n" +
 	"\x1chas_command_after_membership\x18* \x01(\bR\x19hasCommandAfterMembership\x12D\n" +
 	"\x12recent_memberships\x18\xac\x02 \x03(\v2\x14.cutwater.MembershipR\x11recentMemberships\x12/\n" +
-	"\x13has_applied_command\x18\xad\x02 \x01(\bR\x11hasAppliedCommandJ\x04\b(\x10)\"\xf5\x02\n" +
+	"\x13has_applied_command\x18\xad\x02 \x01(\bR\x11hasAppliedCommandJ\x04\b(\x10)\"\xdc\x02\n" +
 	"\x0eSnapshotHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1c\n" +
@@ -1489,12 +1367,10 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05state\x18\a \x01(\fR\x05state\x12\"\n" +
 	"\rlog_base_term\x18\b \x01(\x04R\vlogBaseTerm\x12$\n" +
-	"\x0elog_base_index\x18\t \x01(\x04R\flogBaseIndex\x12\x1d\n" +
-	"\n" +
-	"bulk_bytes\x18\n" +
-	" \x01(\x03R\tbulkBytes\x12 \n" +
+	"\x0elog_base_index\x18\t \x01(\x04R\flogBaseIndex\x12 \n" +
 	"\ffrom_node_id\x18\v \x01(\x06R\n" +
-	"fromNodeId\"n\n" +
+	"fromNodeIdJ\x04\b\n" +
+	"\x10\v\"n\n" +
 	"\rSnapshotChunk\x120\n" +
 	"\x06header\x18\x01 \x01(\v2\x18.cutwater.SnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
@@ -1510,11 +1386,10 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"generation\x12!\n" +
 	"\vincarnation\x18\x83\x01 \x01(\x04R\vincarnation\x12 \n" +
 	"\bchecksum\x18\x82\x01 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
-	"\t_checksum2\xe2\x01\n" +
+	"\t_checksum2\x87\x01\n" +
 	"\x04Raft\x127\n" +
 	"\aDeliver\x12\x13.cutwater.RaftBatch\x1a\x15.cutwater.RaftReceipt(\x01\x12F\n" +
-	"\x10TransferSnapshot\x12\x17.cutwater.SnapshotChunk\x1a\x15.cutwater.RaftReceipt(\x010\x01\x12Y\n" +
-	"\x10DelegateSnapshot\x12!.cutwater.DelegateSnapshotRequest\x1a\".cutwater.DelegateSnapshotResponseB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\x10TransferSnapshot\x12\x17.cutwater.SnapshotChunk\x1a\x15.cutwater.RaftReceipt(\x010\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_raft_proto_rawDescOnce sync.Once
@@ -1528,49 +1403,44 @@ func file_cutwater_raft_proto_rawDescGZIP() []byte {
 	return file_cutwater_raft_proto_rawDescData
 }
 
-var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cutwater_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cutwater_raft_proto_goTypes = []any{
-	(*Member)(nil),                   // 0: cutwater.Member
-	(*Membership)(nil),               // 1: cutwater.Membership
-	(*RaftBatch)(nil),                // 2: cutwater.RaftBatch
-	(*RaftReceipt)(nil),              // 3: cutwater.RaftReceipt
-	(*DelegateSnapshotRequest)(nil),  // 4: cutwater.DelegateSnapshotRequest
-	(*DelegateSnapshotResponse)(nil), // 5: cutwater.DelegateSnapshotResponse
-	(*RaftMessage)(nil),              // 6: cutwater.RaftMessage
-	(*PendingRounds)(nil),            // 7: cutwater.PendingRounds
-	(*AcceptedRound)(nil),            // 8: cutwater.AcceptedRound
-	(*Probe)(nil),                    // 9: cutwater.Probe
-	(*RaftEntry)(nil),                // 10: cutwater.RaftEntry
-	(*RecoveryQuery)(nil),            // 11: cutwater.RecoveryQuery
-	(*RecoveryReply)(nil),            // 12: cutwater.RecoveryReply
-	(*SnapshotHeader)(nil),           // 13: cutwater.SnapshotHeader
-	(*SnapshotChunk)(nil),            // 14: cutwater.SnapshotChunk
-	(*NodeIdentity)(nil),             // 15: cutwater.NodeIdentity
+	(*Member)(nil),         // 0: cutwater.Member
+	(*Membership)(nil),     // 1: cutwater.Membership
+	(*RaftBatch)(nil),      // 2: cutwater.RaftBatch
+	(*RaftReceipt)(nil),    // 3: cutwater.RaftReceipt
+	(*RaftMessage)(nil),    // 4: cutwater.RaftMessage
+	(*PendingRounds)(nil),  // 5: cutwater.PendingRounds
+	(*AcceptedRound)(nil),  // 6: cutwater.AcceptedRound
+	(*Probe)(nil),          // 7: cutwater.Probe
+	(*RaftEntry)(nil),      // 8: cutwater.RaftEntry
+	(*RecoveryQuery)(nil),  // 9: cutwater.RecoveryQuery
+	(*RecoveryReply)(nil),  // 10: cutwater.RecoveryReply
+	(*SnapshotHeader)(nil), // 11: cutwater.SnapshotHeader
+	(*SnapshotChunk)(nil),  // 12: cutwater.SnapshotChunk
+	(*NodeIdentity)(nil),   // 13: cutwater.NodeIdentity
 }
 var file_cutwater_raft_proto_depIdxs = []int32{
 	0,  // 0: cutwater.Membership.members:type_name -> cutwater.Member
-	6,  // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
-	13, // 2: cutwater.DelegateSnapshotRequest.offer:type_name -> cutwater.SnapshotHeader
-	10, // 3: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
-	11, // 4: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
-	12, // 5: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
-	9,  // 6: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
-	7,  // 7: cutwater.RaftMessage.pending_rounds:type_name -> cutwater.PendingRounds
-	8,  // 8: cutwater.RaftMessage.accepted_round:type_name -> cutwater.AcceptedRound
-	1,  // 9: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
-	1,  // 10: cutwater.RecoveryReply.recent_memberships:type_name -> cutwater.Membership
-	13, // 11: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
-	2,  // 12: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
-	14, // 13: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
-	4,  // 14: cutwater.Raft.DelegateSnapshot:input_type -> cutwater.DelegateSnapshotRequest
-	3,  // 15: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
-	3,  // 16: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
-	5,  // 17: cutwater.Raft.DelegateSnapshot:output_type -> cutwater.DelegateSnapshotResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	4,  // 1: cutwater.RaftBatch.messages:type_name -> cutwater.RaftMessage
+	8,  // 2: cutwater.RaftMessage.entries:type_name -> cutwater.RaftEntry
+	9,  // 3: cutwater.RaftMessage.recovery_query:type_name -> cutwater.RecoveryQuery
+	10, // 4: cutwater.RaftMessage.recovery_reply:type_name -> cutwater.RecoveryReply
+	7,  // 5: cutwater.RaftMessage.probe:type_name -> cutwater.Probe
+	5,  // 6: cutwater.RaftMessage.pending_rounds:type_name -> cutwater.PendingRounds
+	6,  // 7: cutwater.RaftMessage.accepted_round:type_name -> cutwater.AcceptedRound
+	1,  // 8: cutwater.RecoveryReply.membership:type_name -> cutwater.Membership
+	1,  // 9: cutwater.RecoveryReply.recent_memberships:type_name -> cutwater.Membership
+	11, // 10: cutwater.SnapshotChunk.header:type_name -> cutwater.SnapshotHeader
+	2,  // 11: cutwater.Raft.Deliver:input_type -> cutwater.RaftBatch
+	12, // 12: cutwater.Raft.TransferSnapshot:input_type -> cutwater.SnapshotChunk
+	3,  // 13: cutwater.Raft.Deliver:output_type -> cutwater.RaftReceipt
+	3,  // 14: cutwater.Raft.TransferSnapshot:output_type -> cutwater.RaftReceipt
+	13, // [13:15] is the sub-list for method output_type
+	11, // [11:13] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_raft_proto_init() }
@@ -1578,14 +1448,14 @@ func file_cutwater_raft_proto_init() {
 	if File_cutwater_raft_proto != nil {
 		return
 	}
-	file_cutwater_raft_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cutwater_raft_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_raft_proto_rawDesc), len(file_cutwater_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

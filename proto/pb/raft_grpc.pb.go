@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Raft_Deliver_FullMethodName          = "/cutwater.Raft/Deliver"
 	Raft_TransferSnapshot_FullMethodName = "/cutwater.Raft/TransferSnapshot"
-	Raft_DelegateSnapshot_FullMethodName = "/cutwater.Raft/DelegateSnapshot"
 )
 
 // RaftClient is the client API for Raft service.
@@ -34,9 +33,6 @@ type RaftClient interface {
 	// The receiver answers the first chunk, which holds only the header, to
 	// accept the transfer. It ends the stream once the snapshot is installed.
 	TransferSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotChunk, RaftReceipt], error)
-	// A leader asks the replica that began a transfer to continue it. It repeats
-	// the call until the target has its snapshot, or accepts the leader's.
-	DelegateSnapshot(ctx context.Context, in *DelegateSnapshotRequest, opts ...grpc.CallOption) (*DelegateSnapshotResponse, error)
 }
 
 type raftClient struct {
@@ -73,16 +69,6 @@ func (c *raftClient) TransferSnapshot(ctx context.Context, opts ...grpc.CallOpti
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_TransferSnapshotClient = grpc.BidiStreamingClient[SnapshotChunk, RaftReceipt]
 
-func (c *raftClient) DelegateSnapshot(ctx context.Context, in *DelegateSnapshotRequest, opts ...grpc.CallOption) (*DelegateSnapshotResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(DelegateSnapshotResponse)
-	err := c.cc.Invoke(ctx, Raft_DelegateSnapshot_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // RaftServer is the server API for Raft service.
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
@@ -93,9 +79,6 @@ type RaftServer interface {
 	// The receiver answers the first chunk, which holds only the header, to
 	// accept the transfer. It ends the stream once the snapshot is installed.
 	TransferSnapshot(grpc.BidiStreamingServer[SnapshotChunk, RaftReceipt]) error
-	// A leader asks the replica that began a transfer to continue it. It repeats
-	// the call until the target has its snapshot, or accepts the leader's.
-	DelegateSnapshot(context.Context, *DelegateSnapshotRequest) (*DelegateSnapshotResponse, error)
 	mustEmbedUnimplementedRaftServer()
 }
 
@@ -111,9 +94,6 @@ func (UnimplementedRaftServer) Deliver(grpc.ClientStreamingServer[RaftBatch, Raf
 }
 func (UnimplementedRaftServer) TransferSnapshot(grpc.BidiStreamingServer[SnapshotChunk, RaftReceipt]) error {
 	return status.Error(codes.Unimplemented, "method TransferSnapshot not implemented")
-}
-func (UnimplementedRaftServer) DelegateSnapshot(context.Context, *DelegateSnapshotRequest) (*DelegateSnapshotResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method DelegateSnapshot not implemented")
 }
 func (UnimplementedRaftServer) mustEmbedUnimplementedRaftServer() {}
 func (UnimplementedRaftServer) testEmbeddedByValue()              {}
@@ -150,36 +130,13 @@ func _Raft_TransferSnapshot_Handler(srv interface{}, stream grpc.ServerStream) e
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Raft_TransferSnapshotServer = grpc.BidiStreamingServer[SnapshotChunk, RaftReceipt]
 
-func _Raft_DelegateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(DelegateSnapshotRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RaftServer).DelegateSnapshot(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Raft_DelegateSnapshot_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RaftServer).DelegateSnapshot(ctx, req.(*DelegateSnapshotRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // Raft_ServiceDesc is the grpc.ServiceDesc for Raft service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Raft_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "cutwater.Raft",
 	HandlerType: (*RaftServer)(nil),
-	Methods: []grpc.MethodDesc{
-		{
-			MethodName: "DelegateSnapshot",
-			Handler:    _Raft_DelegateSnapshot_Handler,
-		},
-	},
+	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Deliver",

@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{29, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -950,8 +950,10 @@ func (x *Checkpoint) GetNotificationKeys() [][]byte {
 // RunList names the runs that hold a replica's versions as of its checkpoint, in the
 // order of their partitions.
 type RunList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Runs  []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"`
+	// Empty in data directory version 6 and earlier.
+	Files         []*RunFile `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,83 @@ func (x *RunList) GetRuns() []*Run {
 	return nil
 }
 
+func (x *RunList) GetFiles() []*RunFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+// RunFile is a table.FileDescriptor.
+type RunFile struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Number uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Id     []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// A big-endian bitmap of the builder's sections, or empty for all of them.
+	Sections      []byte `protobuf:"bytes,3,opt,name=sections,proto3" json:"sections,omitempty"`
+	DiskBytes     int64  `protobuf:"varint,4,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunFile) Reset() {
+	*x = RunFile{}
+	mi := &file_cutwater_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunFile) ProtoMessage() {}
+
+func (x *RunFile) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunFile.ProtoReflect.Descriptor instead.
+func (*RunFile) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RunFile) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RunFile) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *RunFile) GetSections() []byte {
+	if x != nil {
+		return x.Sections
+	}
+	return nil
+}
+
+func (x *RunFile) GetDiskBytes() int64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 // Run is the keys [lower, upper) of a run file. Its counts are before compression.
 type Run struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1015,7 +1094,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1106,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[10]
+	mi := &file_cutwater_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1119,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Run) GetFileNumber() uint64 {
@@ -1122,7 +1201,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1213,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[11]
+	mi := &file_cutwater_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1226,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Tombstone) GetReplicaId() uint64 {
@@ -1184,7 +1263,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1275,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1288,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -1252,7 +1331,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1343,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1356,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -1346,7 +1425,7 @@ type VersionSummary struct {
 
 func (x *VersionSummary) Reset() {
 	*x = VersionSummary{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1437,7 @@ func (x *VersionSummary) String() string {
 func (*VersionSummary) ProtoMessage() {}
 
 func (x *VersionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1450,7 @@ func (x *VersionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
 func (*VersionSummary) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VersionSummary) GetFirstRow() []byte {
@@ -1464,7 +1543,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1555,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1568,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -1704,7 +1783,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1795,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1808,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -1777,7 +1856,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1868,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1881,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteCommand) GetCommitTimestamp() uint64 {
@@ -1849,7 +1928,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1940,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1953,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -1931,7 +2010,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2022,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2035,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -2013,7 +2092,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2104,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2117,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -2071,7 +2150,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2162,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2175,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -2143,7 +2222,7 @@ type SpillCommand struct {
 
 func (x *SpillCommand) Reset() {
 	*x = SpillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2234,7 @@ func (x *SpillCommand) String() string {
 func (*SpillCommand) ProtoMessage() {}
 
 func (x *SpillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2247,7 @@ func (x *SpillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
 func (*SpillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SpillCommand) GetObserver() string {
@@ -2223,7 +2302,7 @@ type SpilledRow struct {
 
 func (x *SpilledRow) Reset() {
 	*x = SpilledRow{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +2314,7 @@ func (x *SpilledRow) String() string {
 func (*SpilledRow) ProtoMessage() {}
 
 func (x *SpilledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +2327,7 @@ func (x *SpilledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
 func (*SpilledRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SpilledRow) GetRow() []byte {
@@ -2296,7 +2375,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2387,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2400,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -2348,7 +2427,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2439,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2452,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -2405,7 +2484,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2496,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2509,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -2474,7 +2553,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2565,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2578,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2533,7 +2612,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2624,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2637,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -2588,7 +2667,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2679,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2692,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -2667,7 +2746,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2679,7 +2758,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2692,7 +2771,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -2728,7 +2807,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[31]
+	mi := &file_cutwater_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2819,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[31]
+	mi := &file_cutwater_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2832,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -2787,7 +2866,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[32]
+	mi := &file_cutwater_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2878,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[32]
+	mi := &file_cutwater_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2891,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -2908,9 +2987,16 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"Checkpoint\x12*\n" +
 	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05state\x12*\n" +
 	"\x05locks\x18\x02 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x12+\n" +
-	"\x11notification_keys\x18\x03 \x03(\fR\x10notificationKeys\",\n" +
+	"\x11notification_keys\x18\x03 \x03(\fR\x10notificationKeys\"U\n" +
 	"\aRunList\x12!\n" +
-	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\"\xb9\x02\n" +
+	"\x04runs\x18\x01 \x03(\v2\r.cutwater.RunR\x04runs\x12'\n" +
+	"\x05files\x18\x02 \x03(\v2\x11.cutwater.RunFileR\x05files\"l\n" +
+	"\aRunFile\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
+	"\bsections\x18\x03 \x01(\fR\bsections\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytes\"\xb9\x02\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
 	"fileNumber\x12\x14\n" +
@@ -3083,7 +3169,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -3097,85 +3183,87 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*Gap)(nil),                   // 9: cutwater.Gap
 	(*Checkpoint)(nil),            // 10: cutwater.Checkpoint
 	(*RunList)(nil),               // 11: cutwater.RunList
-	(*Run)(nil),                   // 12: cutwater.Run
-	(*Tombstone)(nil),             // 13: cutwater.Tombstone
-	(*MergeIntent)(nil),           // 14: cutwater.MergeIntent
-	(*LockRecord)(nil),            // 15: cutwater.LockRecord
-	(*VersionSummary)(nil),        // 16: cutwater.VersionSummary
-	(*Command)(nil),               // 17: cutwater.Command
-	(*LockCommand)(nil),           // 18: cutwater.LockCommand
-	(*WriteCommand)(nil),          // 19: cutwater.WriteCommand
-	(*ReleaseCommand)(nil),        // 20: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 21: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 22: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 23: cutwater.BackfillCommand
-	(*SpillCommand)(nil),          // 24: cutwater.SpillCommand
-	(*SpilledRow)(nil),            // 25: cutwater.SpilledRow
-	(*KeyValue)(nil),              // 26: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 27: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 28: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 29: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 30: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 31: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 32: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 33: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 34: cutwater.ImportCommand
-	nil,                           // 35: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 36: cutwater.Membership
+	(*RunFile)(nil),               // 12: cutwater.RunFile
+	(*Run)(nil),                   // 13: cutwater.Run
+	(*Tombstone)(nil),             // 14: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 15: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 16: cutwater.LockRecord
+	(*VersionSummary)(nil),        // 17: cutwater.VersionSummary
+	(*Command)(nil),               // 18: cutwater.Command
+	(*LockCommand)(nil),           // 19: cutwater.LockCommand
+	(*WriteCommand)(nil),          // 20: cutwater.WriteCommand
+	(*ReleaseCommand)(nil),        // 21: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 22: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 23: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 24: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 25: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 26: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 27: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 28: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 29: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 30: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 31: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 32: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 33: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 34: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 35: cutwater.ImportCommand
+	nil,                           // 36: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 37: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	36, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	35, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	37, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	36, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	14, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	14, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	15, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	15, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
-	31, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	32, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
 	9,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
 	8,  // 11: cutwater.ShardState.pending_split:type_name -> cutwater.PendingSplit
-	22, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	23, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
 	7,  // 13: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	15, // 14: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
-	12, // 15: cutwater.RunList.runs:type_name -> cutwater.Run
-	36, // 16: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	2,  // 17: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	2,  // 18: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	16, // 19: cutwater.LockRecord.summary:type_name -> cutwater.VersionSummary
-	18, // 20: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	21, // 21: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 22: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	27, // 23: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	28, // 24: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	29, // 25: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	30, // 26: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	22, // 27: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	23, // 28: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	31, // 29: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	34, // 30: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	24, // 31: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	15, // 32: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	20, // 33: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	19, // 34: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	21, // 35: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
-	26, // 36: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	9,  // 37: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 38: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	25, // 39: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 40: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	14, // 41: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 42: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 43: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	33, // 44: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	32, // 45: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 46: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	16, // 14: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	13, // 15: cutwater.RunList.runs:type_name -> cutwater.Run
+	12, // 16: cutwater.RunList.files:type_name -> cutwater.RunFile
+	37, // 17: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 18: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 19: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	17, // 20: cutwater.LockRecord.summary:type_name -> cutwater.VersionSummary
+	19, // 21: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	22, // 22: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 23: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	28, // 24: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	29, // 25: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	30, // 26: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	31, // 27: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	23, // 28: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	24, // 29: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	32, // 30: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	35, // 31: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	25, // 32: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	16, // 33: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	21, // 34: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	20, // 35: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	22, // 36: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	27, // 37: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	9,  // 38: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 39: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	26, // 40: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 41: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	15, // 42: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 43: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 44: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	34, // 45: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	33, // 46: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 47: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -3184,7 +3272,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[15].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -3204,7 +3292,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,28 +21,253 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ToNodeId      uint64                 `protobuf:"fixed64,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	Shard         *ShardDescriptor       `protobuf:"bytes,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRequest) Reset() {
+	*x = ShardRequest{}
+	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRequest) ProtoMessage() {}
+
+func (x *ShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
+func (*ShardRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ShardRequest) GetToNodeId() uint64 {
+	if x != nil {
+		return x.ToNodeId
+	}
+	return 0
+}
+
+func (x *ShardRequest) GetShard() *ShardDescriptor {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+// FileRequest is a transfer.Request.
+type FileRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *RunFile               `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	FirstSection  uint32                 `protobuf:"varint,2,opt,name=first_section,json=firstSection,proto3" json:"first_section,omitempty"`
+	SectionCount  uint32                 `protobuf:"varint,3,opt,name=section_count,json=sectionCount,proto3" json:"section_count,omitempty"`
+	NeedsIndex    bool                   `protobuf:"varint,4,opt,name=needs_index,json=needsIndex,proto3" json:"needs_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileRequest) Reset() {
+	*x = FileRequest{}
+	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileRequest) ProtoMessage() {}
+
+func (x *FileRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileRequest.ProtoReflect.Descriptor instead.
+func (*FileRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FileRequest) GetFile() *RunFile {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *FileRequest) GetFirstSection() uint32 {
+	if x != nil {
+		return x.FirstSection
+	}
+	return 0
+}
+
+func (x *FileRequest) GetSectionCount() uint32 {
+	if x != nil {
+		return x.SectionCount
+	}
+	return 0
+}
+
+func (x *FileRequest) GetNeedsIndex() bool {
+	if x != nil {
+		return x.NeedsIndex
+	}
+	return false
+}
+
+// FileChunk is a part of a manifest, an index block or a section.
+type FileChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast        bool                   `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileChunk) Reset() {
+	*x = FileChunk{}
+	mi := &file_cutwater_transfer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileChunk) ProtoMessage() {}
+
+func (x *FileChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
+func (*FileChunk) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FileChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *FileChunk) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
+// ShardManifest has the runs of a replica at its stored checkpoint.
+type ShardManifest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AppliedTerm   uint64                 `protobuf:"varint,1,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Runs          *RunList               `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardManifest) Reset() {
+	*x = ShardManifest{}
+	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardManifest) ProtoMessage() {}
+
+func (x *ShardManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardManifest.ProtoReflect.Descriptor instead.
+func (*ShardManifest) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ShardManifest) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *ShardManifest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ShardManifest) GetRuns() *RunList {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 // ShardChunk is the data of a SnapshotChunk between stores. A transfer is
 //
-//	(needed_files file...)... runs... checkpoint entries...
+//	run_list... checkpoint entries...
 //
-// A file is the resumed_file of a finished copy, or
-//
-//	(file_index... file_start | resumed_file) sections... file_end
-//
-// A chunk without content shows that the sender is computing a digest.
+// The receiver reads the files of the runs through the service Files.
 type ShardChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Content:
 	//
-	//	*ShardChunk_NeededFiles
-	//	*ShardChunk_Sections
-	//	*ShardChunk_FileEnd
+	//	*ShardChunk_RunList
 	//	*ShardChunk_Checkpoint
 	//	*ShardChunk_Entries
-	//	*ShardChunk_Runs
-	//	*ShardChunk_FileIndex
-	//	*ShardChunk_FileStart
-	//	*ShardChunk_ResumedFile
 	Content       isShardChunk_Content `protobuf_oneof:"content"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -50,7 +275,7 @@ type ShardChunk struct {
 
 func (x *ShardChunk) Reset() {
 	*x = ShardChunk{}
-	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	mi := &file_cutwater_transfer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -62,7 +287,7 @@ func (x *ShardChunk) String() string {
 func (*ShardChunk) ProtoMessage() {}
 
 func (x *ShardChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	mi := &file_cutwater_transfer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -75,7 +300,7 @@ func (x *ShardChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChunk.ProtoReflect.Descriptor instead.
 func (*ShardChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{0}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardChunk) GetContent() isShardChunk_Content {
@@ -85,28 +310,10 @@ func (x *ShardChunk) GetContent() isShardChunk_Content {
 	return nil
 }
 
-func (x *ShardChunk) GetNeededFiles() *SectionSet {
+func (x *ShardChunk) GetRunList() []byte {
 	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_NeededFiles); ok {
-			return x.NeededFiles
-		}
-	}
-	return nil
-}
-
-func (x *ShardChunk) GetSections() []byte {
-	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_Sections); ok {
-			return x.Sections
-		}
-	}
-	return nil
-}
-
-func (x *ShardChunk) GetFileEnd() *FileEnd {
-	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_FileEnd); ok {
-			return x.FileEnd
+		if x, ok := x.Content.(*ShardChunk_RunList); ok {
+			return x.RunList
 		}
 	}
 	return nil
@@ -130,57 +337,13 @@ func (x *ShardChunk) GetEntries() []byte {
 	return nil
 }
 
-func (x *ShardChunk) GetRuns() *RunList {
-	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_Runs); ok {
-			return x.Runs
-		}
-	}
-	return nil
-}
-
-func (x *ShardChunk) GetFileIndex() []byte {
-	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_FileIndex); ok {
-			return x.FileIndex
-		}
-	}
-	return nil
-}
-
-func (x *ShardChunk) GetFileStart() *FileStart {
-	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_FileStart); ok {
-			return x.FileStart
-		}
-	}
-	return nil
-}
-
-func (x *ShardChunk) GetResumedFile() *ResumedFile {
-	if x != nil {
-		if x, ok := x.Content.(*ShardChunk_ResumedFile); ok {
-			return x.ResumedFile
-		}
-	}
-	return nil
-}
-
 type isShardChunk_Content interface {
 	isShardChunk_Content()
 }
 
-type ShardChunk_NeededFiles struct {
-	NeededFiles *SectionSet `protobuf:"bytes,1,opt,name=needed_files,json=neededFiles,proto3,oneof"`
-}
-
-type ShardChunk_Sections struct {
-	// The next bytes of a run file.
-	Sections []byte `protobuf:"bytes,2,opt,name=sections,proto3,oneof"`
-}
-
-type ShardChunk_FileEnd struct {
-	FileEnd *FileEnd `protobuf:"bytes,3,opt,name=file_end,json=fileEnd,proto3,oneof"`
+type ShardChunk_RunList struct {
+	// The next bytes of an encoded RunList.
+	RunList []byte `protobuf:"bytes,10,opt,name=run_list,json=runList,proto3,oneof"`
 }
 
 type ShardChunk_Checkpoint struct {
@@ -192,360 +355,11 @@ type ShardChunk_Entries struct {
 	Entries []byte `protobuf:"bytes,5,opt,name=entries,proto3,oneof"`
 }
 
-type ShardChunk_Runs struct {
-	// The next part of the list of runs, which have the sender's file numbers.
-	Runs *RunList `protobuf:"bytes,6,opt,name=runs,proto3,oneof"`
-}
-
-type ShardChunk_FileIndex struct {
-	// The next bytes of the index of the file that file_start then names.
-	FileIndex []byte `protobuf:"bytes,7,opt,name=file_index,json=fileIndex,proto3,oneof"`
-}
-
-type ShardChunk_FileStart struct {
-	FileStart *FileStart `protobuf:"bytes,8,opt,name=file_start,json=fileStart,proto3,oneof"`
-}
-
-type ShardChunk_ResumedFile struct {
-	ResumedFile *ResumedFile `protobuf:"bytes,9,opt,name=resumed_file,json=resumedFile,proto3,oneof"`
-}
-
-func (*ShardChunk_NeededFiles) isShardChunk_Content() {}
-
-func (*ShardChunk_Sections) isShardChunk_Content() {}
-
-func (*ShardChunk_FileEnd) isShardChunk_Content() {}
+func (*ShardChunk_RunList) isShardChunk_Content() {}
 
 func (*ShardChunk_Checkpoint) isShardChunk_Content() {}
 
 func (*ShardChunk_Entries) isShardChunk_Content() {}
-
-func (*ShardChunk_Runs) isShardChunk_Content() {}
-
-func (*ShardChunk_FileIndex) isShardChunk_Content() {}
-
-func (*ShardChunk_FileStart) isShardChunk_Content() {}
-
-func (*ShardChunk_ResumedFile) isShardChunk_Content() {}
-
-// SectionSet is an lsm.SectionSet.
-type SectionSet struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sections      map[uint64][]byte      `protobuf:"bytes,2,rep,name=sections,proto3" json:"sections,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SectionSet) Reset() {
-	*x = SectionSet{}
-	mi := &file_cutwater_transfer_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SectionSet) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SectionSet) ProtoMessage() {}
-
-func (x *SectionSet) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SectionSet.ProtoReflect.Descriptor instead.
-func (*SectionSet) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *SectionSet) GetSections() map[uint64][]byte {
-	if x != nil {
-		return x.Sections
-	}
-	return nil
-}
-
-// FileInventory is an lsm.Inventory, and the resume token of a store.
-type FileInventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         map[uint64]*HeldFile   `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileInventory) Reset() {
-	*x = FileInventory{}
-	mi := &file_cutwater_transfer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileInventory) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileInventory) ProtoMessage() {}
-
-func (x *FileInventory) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileInventory.ProtoReflect.Descriptor instead.
-func (*FileInventory) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *FileInventory) GetFiles() map[uint64]*HeldFile {
-	if x != nil {
-		return x.Files
-	}
-	return nil
-}
-
-// HeldFile is an lsm.HeldFile.
-type HeldFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sections      []byte                 `protobuf:"bytes,1,opt,name=sections,proto3" json:"sections,omitempty"`
-	SectionCount  uint32                 `protobuf:"varint,2,opt,name=section_count,json=sectionCount,proto3" json:"section_count,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	IsFinished    bool                   `protobuf:"varint,4,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeldFile) Reset() {
-	*x = HeldFile{}
-	mi := &file_cutwater_transfer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeldFile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeldFile) ProtoMessage() {}
-
-func (x *HeldFile) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeldFile.ProtoReflect.Descriptor instead.
-func (*HeldFile) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *HeldFile) GetSections() []byte {
-	if x != nil {
-		return x.Sections
-	}
-	return nil
-}
-
-func (x *HeldFile) GetSectionCount() uint32 {
-	if x != nil {
-		return x.SectionCount
-	}
-	return 0
-}
-
-func (x *HeldFile) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-func (x *HeldFile) GetIsFinished() bool {
-	if x != nil {
-		return x.IsFinished
-	}
-	return false
-}
-
-// FileStart is an lsm.FileHeader.
-type FileStart struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	FileNumber uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
-	Sections   []byte                 `protobuf:"bytes,2,opt,name=sections,proto3" json:"sections,omitempty"`
-	// The last part of the index.
-	FileIndex     []byte `protobuf:"bytes,3,opt,name=file_index,json=fileIndex,proto3" json:"file_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileStart) Reset() {
-	*x = FileStart{}
-	mi := &file_cutwater_transfer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileStart) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileStart) ProtoMessage() {}
-
-func (x *FileStart) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileStart.ProtoReflect.Descriptor instead.
-func (*FileStart) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *FileStart) GetFileNumber() uint64 {
-	if x != nil {
-		return x.FileNumber
-	}
-	return 0
-}
-
-func (x *FileStart) GetSections() []byte {
-	if x != nil {
-		return x.Sections
-	}
-	return nil
-}
-
-func (x *FileStart) GetFileIndex() []byte {
-	if x != nil {
-		return x.FileIndex
-	}
-	return nil
-}
-
-// ResumedFile keeps the receiver's copy of a file, if that has the digest.
-type ResumedFile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileNumber    uint64                 `protobuf:"varint,1,opt,name=file_number,json=fileNumber,proto3" json:"file_number,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ResumedFile) Reset() {
-	*x = ResumedFile{}
-	mi := &file_cutwater_transfer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ResumedFile) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ResumedFile) ProtoMessage() {}
-
-func (x *ResumedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ResumedFile.ProtoReflect.Descriptor instead.
-func (*ResumedFile) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ResumedFile) GetFileNumber() uint64 {
-	if x != nil {
-		return x.FileNumber
-	}
-	return 0
-}
-
-func (x *ResumedFile) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
-type FileEnd struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The digest of the whole copy.
-	Digest        []byte `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FileEnd) Reset() {
-	*x = FileEnd{}
-	mi := &file_cutwater_transfer_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FileEnd) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FileEnd) ProtoMessage() {}
-
-func (x *FileEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FileEnd.ProtoReflect.Descriptor instead.
-func (*FileEnd) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *FileEnd) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
 
 // TransferCheckpoint is what a transfer installs, with the runs that precede it.
 type TransferCheckpoint struct {
@@ -557,7 +371,7 @@ type TransferCheckpoint struct {
 
 func (x *TransferCheckpoint) Reset() {
 	*x = TransferCheckpoint{}
-	mi := &file_cutwater_transfer_proto_msgTypes[7]
+	mi := &file_cutwater_transfer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -569,7 +383,7 @@ func (x *TransferCheckpoint) String() string {
 func (*TransferCheckpoint) ProtoMessage() {}
 
 func (x *TransferCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[7]
+	mi := &file_cutwater_transfer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -582,7 +396,7 @@ func (x *TransferCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCheckpoint.ProtoReflect.Descriptor instead.
 func (*TransferCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TransferCheckpoint) GetState() *ShardState {
@@ -596,55 +410,39 @@ var File_cutwater_transfer_proto protoreflect.FileDescriptor
 
 const file_cutwater_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"\xb8\x03\n" +
+	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"]\n" +
+	"\fShardRequest\x12\x1c\n" +
 	"\n" +
-	"ShardChunk\x129\n" +
-	"\fneeded_files\x18\x01 \x01(\v2\x14.cutwater.SectionSetH\x00R\vneededFiles\x12\x1c\n" +
-	"\bsections\x18\x02 \x01(\fH\x00R\bsections\x12.\n" +
-	"\bfile_end\x18\x03 \x01(\v2\x11.cutwater.FileEndH\x00R\afileEnd\x12>\n" +
+	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\x12/\n" +
+	"\x05shard\x18\x02 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\"\x9f\x01\n" +
+	"\vFileRequest\x12%\n" +
+	"\x04file\x18\x01 \x01(\v2\x11.cutwater.RunFileR\x04file\x12#\n" +
+	"\rfirst_section\x18\x02 \x01(\rR\ffirstSection\x12#\n" +
+	"\rsection_count\x18\x03 \x01(\rR\fsectionCount\x12\x1f\n" +
+	"\vneeds_index\x18\x04 \x01(\bR\n" +
+	"needsIndex\"8\n" +
+	"\tFileChunk\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"~\n" +
+	"\rShardManifest\x12!\n" +
+	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12%\n" +
+	"\x04runs\x18\x03 \x01(\v2\x11.cutwater.RunListR\x04runs\"\x9c\x01\n" +
+	"\n" +
+	"ShardChunk\x12\x1b\n" +
+	"\brun_list\x18\n" +
+	" \x01(\fH\x00R\arunList\x12>\n" +
 	"\n" +
 	"checkpoint\x18\x04 \x01(\v2\x1c.cutwater.TransferCheckpointH\x00R\n" +
 	"checkpoint\x12\x1a\n" +
-	"\aentries\x18\x05 \x01(\fH\x00R\aentries\x12'\n" +
-	"\x04runs\x18\x06 \x01(\v2\x11.cutwater.RunListH\x00R\x04runs\x12\x1f\n" +
-	"\n" +
-	"file_index\x18\a \x01(\fH\x00R\tfileIndex\x124\n" +
-	"\n" +
-	"file_start\x18\b \x01(\v2\x13.cutwater.FileStartH\x00R\tfileStart\x12:\n" +
-	"\fresumed_file\x18\t \x01(\v2\x15.cutwater.ResumedFileH\x00R\vresumedFileB\t\n" +
-	"\acontent\"\x8f\x01\n" +
-	"\n" +
-	"SectionSet\x12>\n" +
-	"\bsections\x18\x02 \x03(\v2\".cutwater.SectionSet.SectionsEntryR\bsections\x1a;\n" +
-	"\rSectionsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\xa3\x01\n" +
-	"\rFileInventory\x128\n" +
-	"\x05files\x18\x03 \x03(\v2\".cutwater.FileInventory.FilesEntryR\x05files\x1aL\n" +
-	"\n" +
-	"FilesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.cutwater.HeldFileR\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x84\x01\n" +
-	"\bHeldFile\x12\x1a\n" +
-	"\bsections\x18\x01 \x01(\fR\bsections\x12#\n" +
-	"\rsection_count\x18\x02 \x01(\rR\fsectionCount\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1f\n" +
-	"\vis_finished\x18\x04 \x01(\bR\n" +
-	"isFinished\"g\n" +
-	"\tFileStart\x12\x1f\n" +
-	"\vfile_number\x18\x01 \x01(\x04R\n" +
-	"fileNumber\x12\x1a\n" +
-	"\bsections\x18\x02 \x01(\fR\bsections\x12\x1d\n" +
-	"\n" +
-	"file_index\x18\x03 \x01(\fR\tfileIndex\"F\n" +
-	"\vResumedFile\x12\x1f\n" +
-	"\vfile_number\x18\x01 \x01(\x04R\n" +
-	"fileNumber\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\fR\x06digest\"-\n" +
-	"\aFileEnd\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digestJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"F\n" +
+	"\aentries\x18\x05 \x01(\fH\x00R\aentriesB\t\n" +
+	"\acontentJ\x04\b\x01\x10\x04J\x04\b\x06\x10\n" +
+	"\"F\n" +
 	"\x12TransferCheckpoint\x12*\n" +
-	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05stateJ\x04\b\x02\x10\x03B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05stateJ\x04\b\x02\x10\x032\x81\x01\n" +
+	"\x05Files\x12>\n" +
+	"\rWatchManifest\x12\x16.cutwater.ShardRequest\x1a\x13.cutwater.FileChunk0\x01\x128\n" +
+	"\bReadFile\x12\x15.cutwater.FileRequest\x1a\x13.cutwater.FileChunk0\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_transfer_proto_rawDescOnce sync.Once
@@ -658,37 +456,34 @@ func file_cutwater_transfer_proto_rawDescGZIP() []byte {
 	return file_cutwater_transfer_proto_rawDescData
 }
 
-var file_cutwater_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cutwater_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cutwater_transfer_proto_goTypes = []any{
-	(*ShardChunk)(nil),         // 0: cutwater.ShardChunk
-	(*SectionSet)(nil),         // 1: cutwater.SectionSet
-	(*FileInventory)(nil),      // 2: cutwater.FileInventory
-	(*HeldFile)(nil),           // 3: cutwater.HeldFile
-	(*FileStart)(nil),          // 4: cutwater.FileStart
-	(*ResumedFile)(nil),        // 5: cutwater.ResumedFile
-	(*FileEnd)(nil),            // 6: cutwater.FileEnd
-	(*TransferCheckpoint)(nil), // 7: cutwater.TransferCheckpoint
-	nil,                        // 8: cutwater.SectionSet.SectionsEntry
-	nil,                        // 9: cutwater.FileInventory.FilesEntry
-	(*RunList)(nil),            // 10: cutwater.RunList
-	(*ShardState)(nil),         // 11: cutwater.ShardState
+	(*ShardRequest)(nil),       // 0: cutwater.ShardRequest
+	(*FileRequest)(nil),        // 1: cutwater.FileRequest
+	(*FileChunk)(nil),          // 2: cutwater.FileChunk
+	(*ShardManifest)(nil),      // 3: cutwater.ShardManifest
+	(*ShardChunk)(nil),         // 4: cutwater.ShardChunk
+	(*TransferCheckpoint)(nil), // 5: cutwater.TransferCheckpoint
+	(*ShardDescriptor)(nil),    // 6: cutwater.ShardDescriptor
+	(*RunFile)(nil),            // 7: cutwater.RunFile
+	(*RunList)(nil),            // 8: cutwater.RunList
+	(*ShardState)(nil),         // 9: cutwater.ShardState
 }
 var file_cutwater_transfer_proto_depIdxs = []int32{
-	1,  // 0: cutwater.ShardChunk.needed_files:type_name -> cutwater.SectionSet
-	6,  // 1: cutwater.ShardChunk.file_end:type_name -> cutwater.FileEnd
-	7,  // 2: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
-	10, // 3: cutwater.ShardChunk.runs:type_name -> cutwater.RunList
-	4,  // 4: cutwater.ShardChunk.file_start:type_name -> cutwater.FileStart
-	5,  // 5: cutwater.ShardChunk.resumed_file:type_name -> cutwater.ResumedFile
-	8,  // 6: cutwater.SectionSet.sections:type_name -> cutwater.SectionSet.SectionsEntry
-	9,  // 7: cutwater.FileInventory.files:type_name -> cutwater.FileInventory.FilesEntry
-	11, // 8: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
-	3,  // 9: cutwater.FileInventory.FilesEntry.value:type_name -> cutwater.HeldFile
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6, // 0: cutwater.ShardRequest.shard:type_name -> cutwater.ShardDescriptor
+	7, // 1: cutwater.FileRequest.file:type_name -> cutwater.RunFile
+	8, // 2: cutwater.ShardManifest.runs:type_name -> cutwater.RunList
+	5, // 3: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
+	9, // 4: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
+	0, // 5: cutwater.Files.WatchManifest:input_type -> cutwater.ShardRequest
+	1, // 6: cutwater.Files.ReadFile:input_type -> cutwater.FileRequest
+	2, // 7: cutwater.Files.WatchManifest:output_type -> cutwater.FileChunk
+	2, // 8: cutwater.Files.ReadFile:output_type -> cutwater.FileChunk
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_transfer_proto_init() }
@@ -697,16 +492,10 @@ func file_cutwater_transfer_proto_init() {
 		return
 	}
 	file_cutwater_shard_proto_init()
-	file_cutwater_transfer_proto_msgTypes[0].OneofWrappers = []any{
-		(*ShardChunk_NeededFiles)(nil),
-		(*ShardChunk_Sections)(nil),
-		(*ShardChunk_FileEnd)(nil),
+	file_cutwater_transfer_proto_msgTypes[4].OneofWrappers = []any{
+		(*ShardChunk_RunList)(nil),
 		(*ShardChunk_Checkpoint)(nil),
 		(*ShardChunk_Entries)(nil),
-		(*ShardChunk_Runs)(nil),
-		(*ShardChunk_FileIndex)(nil),
-		(*ShardChunk_FileStart)(nil),
-		(*ShardChunk_ResumedFile)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -714,9 +503,9 @@ func file_cutwater_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_transfer_proto_rawDesc), len(file_cutwater_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   6,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_cutwater_transfer_proto_goTypes,
 		DependencyIndexes: file_cutwater_transfer_proto_depIdxs,

@@ -202,19 +202,12 @@ func NewPartitionedTree(t *testing.T) (*Fixture, *lsm.Tree) {
 	return f, tree
 }
 
-// FinishTransfer returns the partitions that receiver makes of the view.
-func FinishTransfer(t require.TestingT, sender *transfer.Sender, receiver *transfer.Receiver, view *lsm.View) lsm.Partitions {
-	require.NoError(t, sender.SendRuns(view.Partitions.ListRuns()))
-	descriptors := make([]lsm.PartitionDescriptor, len(view.Partitions))
-	for index, partition := range view.Partitions {
-		descriptors[index].Lower = partition.Lower
-		for _, run := range partition.Runs {
-			descriptors[index].Runs = append(descriptors[index].Runs, run.RunDescriptor)
-		}
-	}
-	require.NoError(t, receiver.OpenPartitions(descriptors, LowestKey))
-	require.NoError(t, view.VisitUnflushed(receiver.AddEntry))
-	partitions, err := receiver.Finish(HighestKey)
+// CopyPartitions returns the partitions that receiver makes of those of tree.
+func CopyPartitions(t require.TestingT, tree *lsm.Tree, receiver *transfer.Receiver) lsm.Partitions {
+	manifest := tree.GetPartitions().BuildManifest()
+	receiver.SelectFiles(manifest.Files)
+	require.NoError(t, receiver.FetchFiles(context.Background(), transfer.FetchOptions{Sources: []transfer.Source{transfer.LocalSource{Directory: tree.Directory}}}))
+	partitions, err := receiver.OpenPartitions(manifest.Partitions)
 	require.NoError(t, err)
 	return partitions
 }

@@ -2,11 +2,9 @@ package table
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"slices"
 	"strconv"
@@ -16,95 +14,86 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
-// ErrIncompleteTransfer is wrapped by the error for a run whose file has not been received,
-// or not been verified against the sender's.
+// ErrIncompleteTransfer is wrapped by the error for a file that no peer has sent intact.
 var ErrIncompleteTransfer = errors.New("transfer is incomplete")
 
-// recordDirectorySuffix and Options.Path form the directory with a record for each Copy:
+// recordDirectorySuffix and Options.Path form the directory with the records of copies:
 //
-//	record: block of (tree ID, node ID, sender's file number, bitmap length: uvarints | bitmap | file index)
+//	record: block of (0 | file ID | tree ID, bitmap length: uvarints | bitmap | file index)
 //
-// A record only says what its file may be. The digest is always computed from the file's bytes,
-// so a stale or damaged record costs a repeated file, and nothing else.
+// A record of data directory version 6 starts with another byte, and is deleted.
 const recordDirectorySuffix = "-received"
 
-// Origin identifies the sender of a Receiver's files.
-type Origin struct{ TreeID, NodeID uint64 }
-
-// FileHeader begins the copy of the sections in a bitmap, of the sender's file with Number.
-type FileHeader struct {
-	Number              uint64
-	Sections, FileIndex []byte
-}
-
-// Copy is a run file that has some sections of a sender's file, or a prefix of those.
+// Copy is a run file that is being received. It consists of whole sections with valid checksums.
 type Copy struct {
-	Origin Origin
-	Header FileHeader
-	// SectionCount is the number of whole sections. It is valid after LoadDigest.
-	SectionCount int
+	// TreeID is zero unless the copy has a record, and so outlives the process.
+	TreeID  uint64
+	Content Content
 
-	// layout has the local file number, and the sections of header.FileIndex.
+	fileIndex []byte
+	// layout has the local file number, and the sections of fileIndex.
 	layout *File
 	writer *Writer
-	// digest covers the index and the first SectionCount sections. It is nil after a restart, until
-	// readStoredSections. sectionHash covers the bytes from the end of those sections to endOffset.
-	digest, sectionHash hash.Hash
-	endOffset           int64
-	// runs is nil until the file is whole and durable. From then on it is never written.
-	runs Runs
+	// sectionCount is the number of written sections, or -1 from a restart until CountSections.
+	sectionCount int
 }
 
-// NewCopyDigest starts the digest of a copy, which continues with the SHA-256 of each section.
-func NewCopyDigest(fileIndex []byte) hash.Hash {
-	digest, indexDigest := sha256.New(), sha256.Sum256(fileIndex)
-	digest.Write(indexDigest[:])
-	return digest
-}
-
-func (d *Directory) newCopy(writer *Writer, origin Origin, header FileHeader) *Copy {
-	c := &Copy{Origin: origin, Header: header, layout: &File{directory: d, Number: writer.number}, writer: writer, sectionHash: sha256.New()}
-	c.layout.decodeFileIndex(header.FileIndex)
+func (d *Directory) newCopy(writer *Writer, treeID uint64, content Content, fileIndex []byte) *Copy {
+	c := &Copy{TreeID: treeID, Content: content, fileIndex: fileIndex, layout: &File{directory: d, Number: writer.number}, writer: writer}
+	c.layout.decodeFileIndex(fileIndex)
 	return c
 }
 
-// GetRecordDirectory returns the directory with the record of each Copy.
+// GetRecordDirectory returns the directory with the records of copies.
 func (d *Directory) GetRecordDirectory() string { return d.Options.Path + recordDirectorySuffix }
 
 func (d *Directory) getRecordPath(number uint64) string {
 	return d.Options.FS.PathJoin(d.GetRecordDirectory(), strconv.FormatUint(number, 10))
 }
 
-// CreateCopy returns an empty copy with a durable record.
-func (d *Directory) CreateCopy(ctx context.Context, origin Origin, header FileHeader) (*Copy, error) {
-	c := d.newCopy(d.CreateFile(ctx, 0), origin, header)
-	c.digest = NewCopyDigest(header.FileIndex)
-	var record []byte
-	for _, field := range []uint64{origin.TreeID, origin.NodeID, header.Number, uint64(len(header.Sections))} {
-		record = binary.AppendUvarint(record, field)
+// CreateCopy returns an empty copy, for the index block of File.SelectSections.
+func (d *Directory) CreateCopy(ctx context.Context, treeID uint64, content Content, indexBlock []byte) (*Copy, error) {
+	if len(indexBlock) <= blockTrailerBytes || verifyBlock(indexBlock) != nil {
+		return nil, fmt.Errorf("%w: the index of file %s is empty or damaged", ErrIncompleteTransfer, content.ID)
 	}
-	record = sealBlock(slices.Concat(record, header.Sections, header.FileIndex), 0, encodingPlain)
-	if err := c.writer.requestSpace(int64(len(record))); err != nil {
+	content.Sections = slices.Clone(content.Sections)
+	c := d.newCopy(d.CreateFile(ctx, 0), treeID, content, slices.Clone(indexBlock[:len(indexBlock)-blockTrailerBytes]))
+	if treeID == 0 {
+		return c, nil
+	}
+	if err := c.writeRecord(); err != nil {
+		c.Remove()
 		return nil, err
+	}
+	return c, nil
+}
+
+// writeRecord makes the record and the name of the file durable.
+func (c *Copy) writeRecord() error {
+	d := c.layout.directory
+	record := binary.AppendUvarint(binary.AppendUvarint(append([]byte{0}, c.Content.ID[:]...), c.TreeID), uint64(len(c.Content.Sections)))
+	record = sealBlock(slices.Concat(record, c.Content.Sections, c.fileIndex), 0, encodingPlain)
+	if err := c.writer.requestSpace(int64(len(record))); err != nil {
+		return err
 	}
 	output, err := d.Options.FS.Create(d.getRecordPath(c.layout.Number), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	_, err = output.Write(record)
 	if err = errors.Join(err, output.SyncData(), output.Close(), d.recordHandle.Sync()); err != nil {
-		return nil, err
+		return err
 	}
-	if c.writer.writeBytes(nil); c.writer.err == nil {
-		c.writer.err = d.handle.Sync()
+	if c.writer.writeBytes(nil); c.writer.err != nil {
+		return c.writer.err
 	}
-	return c, c.writer.err
+	return d.handle.Sync()
 }
 
 // OpenCopies returns the copies that earlier processes did not remove, and deletes the invalid records.
 func (d *Directory) OpenCopies(ctx context.Context) (copies []*Copy, err error) {
 	names, err := d.Options.FS.List(d.GetRecordDirectory())
-	for _, name := range names {
+	for _, name := range slices.Sorted(slices.Values(names)) {
 		number, parseError := strconv.ParseUint(name, 10, 64)
 		if parseError != nil || name != strconv.FormatUint(number, 10) {
 			continue
@@ -112,7 +101,8 @@ func (d *Directory) OpenCopies(ctx context.Context) (copies []*Copy, err error) 
 		if c := d.openCopy(ctx, number); c != nil {
 			copies = append(copies, c)
 		} else {
-			err = errors.Join(err, d.Options.FS.Remove(d.getRecordPath(number)))
+			// The record must not return once another file has its number.
+			err = errors.Join(err, d.Options.FS.Remove(d.getRecordPath(number)), d.recordHandle.Sync())
 		}
 	}
 	return copies, err
@@ -129,22 +119,20 @@ func (d *Directory) openCopy(ctx context.Context, number uint64) *Copy {
 		return nil
 	}
 	record, err := io.ReadAll(input)
-	if errors.Join(err, input.Close()) != nil || verifyBlock(record) != nil {
+	if errors.Join(err, input.Close()) != nil || verifyBlock(record) != nil || record[0] != 0 {
 		return nil
 	}
-	record = record[:len(record)-blockTrailerBytes]
-	var fields [4]int
-	for index := range fields {
-		fields[index], record = kv.CutUvarint(record)
-	}
+	id := FileID(record[1:])
+	treeID, rest := kv.CutUvarint(record[1+len(id) : len(record)-blockTrailerBytes])
+	bitmapLength, rest := kv.CutUvarint(rest)
 	writer := d.CreateFile(ctx, 0)
 	writer.number = number
-	header := FileHeader{Number: uint64(fields[2]), Sections: record[:fields[3]], FileIndex: record[fields[3]:]}
-	c := d.newCopy(writer, Origin{uint64(fields[0]), uint64(fields[1])}, header)
+	c := d.newCopy(writer, uint64(treeID), Content{id, rest[:bitmapLength]}, rest[bitmapLength:])
 	// A file cannot be truncated, and its footer must be at its end.
-	if info.Size() > c.getSectionOffset(len(c.layout.sections))+int64(len(header.FileIndex))+blockTrailerBytes+footerBytes {
+	if info.Size() > c.getSectionOffset(len(c.layout.sections))+int64(len(c.fileIndex))+blockTrailerBytes+footerBytes {
 		return nil
 	}
+	c.sectionCount = -1
 	writer.setCountedBytes(info.Size())
 	return c
 }
@@ -155,44 +143,36 @@ func (c *Copy) getSectionOffset(sectionCount int) int64 {
 		return 0
 	}
 	last := &c.layout.sections[sectionCount-1]
-	return last.offset + int64(last.dataLength+last.indexLength)
+	return last.offset + int64(last.getLength())
 }
 
 // GetNumber returns the number of the local file.
 func (c *Copy) GetNumber() uint64 { return c.layout.Number }
 
 // HasAllSections reports whether only Finish remains.
-func (c *Copy) HasAllSections() bool { return c.SectionCount == len(c.layout.sections) }
+func (c *Copy) HasAllSections() bool { return c.sectionCount == len(c.layout.sections) }
 
-// IsFinished reports whether Finish has succeeded in this process.
-func (c *Copy) IsFinished() bool { return c.runs != nil }
-
-// LoadDigest returns the digest of the file index and the whole sections. After a restart, the
-// first call reads them.
-func (c *Copy) LoadDigest() []byte {
-	if c.digest == nil {
-		c.readStoredSections()
+// CountSections returns the number of stored sections. After a restart the first call reads them,
+// up to the first that is missing or damaged.
+func (c *Copy) CountSections() int {
+	if c.sectionCount >= 0 {
+		return c.sectionCount
 	}
-	return c.digest.Sum(nil)
-}
-
-// readStoredSections computes the digest of the sections before the first missing or damaged one.
-func (c *Copy) readStoredSections() {
 	d := c.layout.directory
-	c.digest = NewCopyDigest(c.Header.FileIndex)
+	c.sectionCount = 0
 	handle, err := d.Options.FS.Open(d.GetPath(c.layout.Number))
 	if err != nil {
-		return
+		return 0
 	}
 	defer func() { _ = handle.Close() }()
 	c.layout.handle = handle
-	for buffer := []byte(nil); c.SectionCount < len(c.layout.sections) && c.writer.ctx.Err() == nil; c.SectionCount++ {
-		if buffer, err = c.layout.readVerifiedSection(&c.layout.sections[c.SectionCount], buffer); err != nil {
-			return
+	for buffer := []byte(nil); !c.HasAllSections() && c.writer.ctx.Err() == nil; c.sectionCount++ {
+		if buffer, err = c.layout.ReadSection(&c.layout.sections[c.sectionCount], buffer); err != nil {
+			break
 		}
-		sectionDigest := sha256.Sum256(buffer)
-		c.digest.Write(sectionDigest[:])
+		_, _ = c.writer.hash.Write(buffer)
 	}
+	return c.sectionCount
 }
 
 // offsetFile writes from an offset on, whatever the length of the file.
@@ -203,17 +183,18 @@ type offsetFile struct {
 
 func (f offsetFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
 
-// ResumeWriting continues an unfinished copy after its last whole section.
-func (c *Copy) ResumeWriting() error {
-	d := c.layout.directory
+// ResumeWriting prepares for the bytes after the last stored section.
+func (c *Copy) ResumeWriting(policy WritePolicy) error {
+	if c.writer.policy = policy; c.writer.output != nil {
+		return nil
+	}
+	d, offset := c.layout.directory, c.getSectionOffset(c.CountSections())
 	output, err := d.Options.FS.OpenReadWrite(d.GetPath(c.layout.Number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	c.endOffset = c.getSectionOffset(c.SectionCount)
-	c.sectionHash.Reset()
-	c.writer.output = offsetFile{output, io.NewOffsetWriter(output, c.endOffset)}
-	c.writer.setCountedBytes(c.endOffset)
+	c.writer.output = offsetFile{output, io.NewOffsetWriter(output, offset)}
+	c.writer.setCountedBytes(offset)
 	return nil
 }
 
@@ -221,60 +202,62 @@ func (c *Copy) ResumeWriting() error {
 func (c *Copy) SuspendWriting() bool {
 	output := c.writer.output
 	c.writer.output = nil
-	return output != nil && errors.Join(output.SyncData(), output.Close()) == nil && (c.writer.err == nil || errors.Is(c.writer.err, context.Canceled))
+	return (output == nil || errors.Join(output.SyncData(), output.Close()) == nil) && (c.writer.err == nil || errors.Is(c.writer.err, context.Canceled))
 }
 
-// AppendSections writes the next bytes of the sender's sections, and may modify data.
-func (c *Copy) AppendSections(data []byte) error {
-	if c.endOffset+int64(len(data)) > c.getSectionOffset(len(c.layout.sections)) {
-		return fmt.Errorf("%w: file %d is longer than its index", ErrIncompleteTransfer, c.Header.Number)
+// AppendSection checks and writes the next section, and may modify data.
+func (c *Copy) AppendSection(data []byte) error {
+	if c.HasAllSections() {
+		return fmt.Errorf("%w: file %s is longer than its index", ErrIncompleteTransfer, c.Content.ID)
 	}
-	// The digest precedes the write, which may modify data.
-	sectionCount, sectionDigests := c.SectionCount, []byte(nil)
-	for rest := data; len(rest) > 0; {
-		sectionEnd := c.getSectionOffset(sectionCount + 1)
-		length := min(int64(len(rest)), sectionEnd-c.endOffset)
-		c.sectionHash.Write(rest[:length])
-		if rest, c.endOffset = rest[length:], c.endOffset+length; c.endOffset == sectionEnd {
-			sectionCount, sectionDigests = sectionCount+1, c.sectionHash.Sum(sectionDigests)
-			c.sectionHash.Reset()
-		}
+	if s := &c.layout.sections[c.sectionCount]; len(data) != s.getLength() || c.layout.verifySection(s, data) != nil {
+		return fmt.Errorf("%w: section %d of file %s arrived damaged", ErrIncompleteTransfer, c.sectionCount, c.Content.ID)
 	}
 	if c.writer.writeBytes(data); c.writer.err == nil {
-		c.SectionCount = sectionCount
-		c.digest.Write(sectionDigests)
+		c.sectionCount++
 	}
 	return c.writer.err
 }
 
-// Finish writes the index and the footer, and makes the file durable.
-func (c *Copy) Finish() (err error) {
-	// A failure of Finish deletes the file.
+// Finish writes the index and the footer, and returns the durable file, which the caller must release.
+func (c *Copy) Finish() (*File, error) {
+	// A failure of the writer deletes the file.
 	if err := c.writer.ctx.Err(); err != nil {
-		return err
+		return nil, err
 	}
-	c.writer.fileIndex = slices.Clone(c.Header.FileIndex)
-	c.runs, err = c.writer.Finish(nil, nil)
-	c.writer.fileIndex = nil
-	return err
+	c.writer.fileIndex, c.writer.copied = slices.Clone(c.fileIndex), &c.Content
+	runs, err := c.writer.Finish(nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	return runs[0].File, nil
 }
 
-// GetDiskBytes returns the size of the file.
-func (c *Copy) GetDiskBytes() int64 {
-	if c.runs != nil {
-		return c.runs[0].File.DiskBytes
+// identifyContent names the bytes that w has written. It fails w if they are not the file that it copies.
+func (w *Writer) identifyContent() Content {
+	written := Content{ID: w.hash.Sum128().Bytes()}
+	if w.copied == nil {
+		return written
 	}
-	return c.writer.countedBytes
+	if w.err == nil && w.copied.IsWhole() && !w.copied.ID.IsAssigned() && w.copied.ID != written.ID {
+		w.err = fmt.Errorf("%w: the copy of file %s has the hash %s", ErrIncompleteTransfer, w.copied.ID, written.ID)
+	}
+	return *w.copied
 }
 
-// Remove deletes the record, and the file unless a tree uses it.
+// GetDiskBytes returns the size of an unfinished copy.
+func (c *Copy) GetDiskBytes() int64 { return c.writer.countedBytes }
+
+// RemoveRecord is Remove after Finish has succeeded.
+func (c *Copy) RemoveRecord() {
+	if d := c.layout.directory; c.TreeID != 0 {
+		// OpenCopies deletes a record that remains.
+		_ = d.Options.FS.Remove(d.getRecordPath(c.layout.Number))
+	}
+}
+
+// Remove deletes an unfinished copy.
 func (c *Copy) Remove() {
-	d := c.layout.directory
-	// OpenCopies deletes a record that remains.
-	_ = d.Options.FS.Remove(d.getRecordPath(c.layout.Number))
-	if c.runs != nil {
-		c.runs.Release()
-	} else {
-		c.writer.Abort()
-	}
+	c.RemoveRecord()
+	c.writer.Abort()
 }

@@ -61,8 +61,9 @@ type Directory struct {
 
 	mutex sync.Mutex
 	// files is nil once the directory is closed.
-	files    map[uint64]*File
-	removals sync.WaitGroup
+	files     map[uint64]*File
+	filesByID map[FileID][]*File
+	removals  sync.WaitGroup
 }
 
 // OpenDirectory opens or creates a directory; the caller syncs its parent. Open all
@@ -71,7 +72,7 @@ func OpenDirectory(options Options) (d *Directory, err error) {
 	options.SectionBytes, options.PartitionBytes = cmp.Or(options.SectionBytes, 256<<10), cmp.Or(options.PartitionBytes, 2<<30)
 	// A partition is sampled and split between blocks, and so needs many.
 	options.BlockBytes = cmp.Or(options.BlockBytes, int(min(max(options.PartitionBytes/256, 4<<10), 32<<10)))
-	d = &Directory{Options: options, files: map[uint64]*File{}}
+	d = &Directory{Options: options, files: map[uint64]*File{}, filesByID: map[FileID][]*File{}}
 	groupCacheBytes := options.CacheBytes / groupCacheDivisor
 	d.groups, d.cache.capacityBytes = newGroupCache(groupCacheBytes), options.CacheBytes-groupCacheBytes
 	if err := errors.Join(options.FS.MkdirAll(options.Path, 0o700), options.FS.MkdirAll(d.GetRecordDirectory(), 0o700)); err != nil {
@@ -186,6 +187,7 @@ func (d *Directory) releaseFile(f *File) {
 	defer d.mutex.Unlock()
 	if d.files != nil {
 		delete(d.files, f.Number)
+		d.unindexFile(f)
 		d.removals.Go(func() {
 			d.cache.removeFile(f)
 			_ = f.handle.Close()

@@ -3,12 +3,10 @@ package table
 import (
 	"bytes"
 	"container/list"
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -35,6 +33,7 @@ type File struct {
 	// The file is deleted when referenceCount reaches zero.
 	referenceCount atomic.Int64
 	sections       []Section
+	content        Content
 }
 
 // Section is an entry of the file index.
@@ -44,9 +43,6 @@ type Section struct {
 	dataLength, indexLength int
 	usage                   kv.Usage
 	maxTimestamp            uint64
-
-	// digest is nil until ReadSection.
-	digest atomic.Pointer[[sha256.Size]byte]
 
 	// The remaining fields belong to the indexCache.
 	index        atomic.Pointer[sectionIndex]
@@ -172,8 +168,8 @@ func (f *File) measureBelow(key []byte) (usage kv.Usage, err error) {
 // Release drops a reference. The last one deletes the file.
 func (f *File) Release() { f.directory.releaseFile(f) }
 
-// RetainIfReferenced adds a reference, unless the last one has been released.
-func (f *File) RetainIfReferenced() bool {
+// retainIfReferenced adds a reference, unless the last one has been released.
+func (f *File) retainIfReferenced() bool {
 	for {
 		if count := f.referenceCount.Load(); count == 0 || f.referenceCount.CompareAndSwap(count, count+1) {
 			return count > 0
@@ -181,45 +177,27 @@ func (f *File) RetainIfReferenced() bool {
 	}
 }
 
-// SelectSections returns the sections in bitmap, and the index of a file that consists of them.
-func (f *File) SelectSections(bitmap []byte) (sections []*Section, fileIndex []byte) {
-	bits := new(big.Int).SetBytes(bitmap)
-	for number := range f.sections {
-		if bits.Bit(number) != 0 {
-			sections, fileIndex = append(sections, &f.sections[number]), f.sections[number].appendIndexEntry(fileIndex)
-		}
-	}
-	return sections, fileIndex
-}
-
-// readVerifiedSection checks every block, so that damage does not spread to another replica.
-func (f *File) readVerifiedSection(s *Section, buffer []byte) ([]byte, error) {
+// ReadSection returns the stored bytes of a section, in buffer if they fit. It checks every
+// block, so that damage does not spread to another replica.
+func (f *File) ReadSection(s *Section, buffer []byte) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], s.dataLength+s.indexLength)[:s.dataLength+s.indexLength]
 	if err := f.readAt(buffer, s.offset); err != nil {
 		return nil, err
 	}
+	return buffer, f.verifySection(s, buffer)
+}
+
+func (f *File) verifySection(s *Section, buffer []byte) error {
 	payload, err := openBlock(buffer[s.dataLength:])
 	if err != nil {
-		return nil, f.newCorruptionError(s.offset+int64(s.dataLength), err)
+		return f.newCorruptionError(s.offset+int64(s.dataLength), err)
 	}
 	index := newSectionIndex(payload)
 	for block := range index.countBlocks() {
 		start, end := index.getBlockExtent(block)
 		if err := verifyBlock(buffer[start:end]); err != nil {
-			return nil, f.newCorruptionError(s.offset+int64(start), err)
+			return f.newCorruptionError(s.offset+int64(start), err)
 		}
 	}
-	return buffer, nil
+	return nil
 }
-
-// ReadSection returns the stored bytes of a section, in buffer if they fit.
-func (f *File) ReadSection(s *Section, buffer []byte) ([]byte, error) {
-	buffer, err := f.readVerifiedSection(s, buffer)
-	if err == nil && s.GetDigest() == nil {
-		s.digest.Store(new(sha256.Sum256(buffer)))
-	}
-	return buffer, err
-}
-
-// GetDigest returns the SHA-256 of the stored bytes, or nil before the first ReadSection.
-func (s *Section) GetDigest() *[sha256.Size]byte { return s.digest.Load() }

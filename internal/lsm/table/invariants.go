@@ -51,7 +51,7 @@ func (a *addedEntries) checkFile(f *File) {
 // them. It bypasses the caches.
 func (f *File) checkSection(number int, digest *kv.Digest) error {
 	s, schema := &f.sections[number], &f.directory.Options.Schema
-	data, err := f.readVerifiedSection(s, nil)
+	data, err := f.ReadSection(s, nil)
 	if err != nil {
 		return err
 	}

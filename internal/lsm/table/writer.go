@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/invariants"
@@ -66,6 +67,9 @@ type Writer struct {
 	maxTimestamp           uint64
 
 	fileIndex []byte
+	// hash covers the written bytes. copied is nil unless they are those of a Copy.
+	hash   xxh3.Hasher
+	copied *Content
 	// added is kept only if invariants are enabled.
 	added addedEntries
 }
@@ -143,6 +147,7 @@ func (w *Writer) writeBytes(data []byte) {
 	}
 	if w.err == nil {
 		w.setCountedBytes(w.countedBytes + int64(len(data)))
+		_, _ = w.hash.Write(data) // It never fails. The write may modify data.
 		_, w.err = w.output.Write(data)
 	}
 	if w.unsyncedBytes += len(data); w.err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
@@ -190,7 +195,9 @@ func (w *Writer) Finish(lower, upper []byte) (Runs, error) {
 		return nil, nil
 	}
 	block := sealBlock(w.fileIndex, 0, encodingPlain)
-	if w.writeBytes(binary.LittleEndian.AppendUint32(block, uint32(len(block)))); w.err == nil {
+	w.writeBytes(binary.LittleEndian.AppendUint32(block, uint32(len(block))))
+	content := w.identifyContent()
+	if w.err == nil {
 		w.err = errors.Join(w.output.SyncData(), w.output.Close(), w.directory.handle.Sync())
 		w.output = nil
 	}
@@ -200,10 +207,13 @@ func (w *Writer) Finish(lower, upper []byte) (Runs, error) {
 	}
 	defer w.setCountedBytes(0)
 	runs, err := w.directory.OpenRuns([]RunDescriptor{{FileNumber: w.number, Lower: lower, Upper: upper, Summary: w.summary}})
-	if invariants.Enabled && err == nil {
+	if err != nil {
+		return nil, err
+	}
+	if runs[0].File.SetContent(content); invariants.Enabled {
 		w.added.checkFile(runs[0].File)
 	}
-	return runs, err
+	return runs, nil
 }
 
 // Abort discards the file.

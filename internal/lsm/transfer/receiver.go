@@ -1,243 +1,136 @@
 package transfer
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
-// Receiver stores the files of a Sender, and then builds the partitions of a view from
-// them. It outlives a failed sender and its own process, so that the next sender resumes. It
-// needs one caller at a time.
+// Receiver collects the files of a manifest. It keeps them across failed attempts and changes of
+// that manifest. It needs one caller at a time.
 type Receiver struct {
+	// TreeID is zero if the files are not to outlive the process.
+	TreeID uint64
+
 	ctx       context.Context
 	directory *lsm.Directory
-	origin    table.Origin
-	// copies is by the sender's file number.
-	copies map[uint64]*receivedFile
-	// open is nil between two files, and entries is nil until OpenPartitions.
-	open    *receivedFile
-	entries *lsm.FlushWriter
+	files     []*selectedFile
 }
 
-type receivedFile struct {
-	*table.Copy
-	// isVerified is set once the current sender has shown the digest of the whole file.
-	isVerified bool
+// selectedFile has neither a copy nor a file until its first bytes arrive.
+type selectedFile struct {
+	table.FileDescriptor
+	received *table.Copy
+	// file is retained. It is the finished copy, or a file that the directory already had.
+	file *table.File
+}
+
+func (f *selectedFile) releaseFile() {
+	switch {
+	case f.file != nil && f.received != nil:
+		f.received.RemoveRecord()
+		f.file.Release()
+	case f.file != nil:
+		f.file.Release()
+	case f.received != nil:
+		f.received.Remove()
+	}
+	f.file, f.received = nil, nil
 }
 
 // NewReceiver returns a receiver without files. Cancelling ctx makes its writes fail.
-func NewReceiver(ctx context.Context, d *lsm.Directory) *Receiver {
-	return &Receiver{ctx: ctx, directory: d, copies: map[uint64]*receivedFile{}}
+func NewReceiver(ctx context.Context, d *lsm.Directory, treeID uint64) *Receiver {
+	return &Receiver{TreeID: treeID, ctx: ctx, directory: d}
 }
 
-// OpenReceivers returns the receivers that earlier processes did not close, at most one for each tree.
+// OpenReceivers returns the receivers that earlier processes did not close, one for each tree.
 // It must follow the opening of all stored runs, since it deletes all other files.
-func OpenReceivers(ctx context.Context, d *lsm.Directory) ([]*Receiver, error) {
+func OpenReceivers(ctx context.Context, d *lsm.Directory) (receivers []*Receiver, err error) {
 	copies, err := d.OpenCopies(ctx)
-	receiversByTree := map[uint64]*Receiver{}
 	for _, c := range copies {
-		r := cmp.Or(receiversByTree[c.Origin.TreeID], NewReceiver(ctx, d))
-		receiversByTree[c.Origin.TreeID] = r
-		r.addStoredCopy(&receivedFile{Copy: c})
-	}
-	return slices.Collect(maps.Values(receiversByTree)), errors.Join(err, d.RemoveUnusedFiles(copies...))
-}
-
-// addStoredCopy prefers the later of two conflicting copies, since a crash can undo a deletion.
-func (r *Receiver) addStoredCopy(c *receivedFile) {
-	for _, other := range r.copies {
-		if other.Origin == c.Origin && other.Header.Number != c.Header.Number {
-			continue
+		index := slices.IndexFunc(receivers, func(r *Receiver) bool { return r.TreeID == c.TreeID })
+		if index < 0 {
+			index = len(receivers)
+			receivers = append(receivers, NewReceiver(ctx, d, c.TreeID))
 		}
-		if other.GetNumber() > c.GetNumber() {
-			c.Remove()
-			return
+		receivers[index].files = append(receivers[index].files, &selectedFile{FileDescriptor: table.FileDescriptor{Content: c.Content}, received: c})
+	}
+	return receivers, errors.Join(err, d.RemoveUnusedFiles(copies...))
+}
+
+// SelectFiles sets the files that FetchFiles is to provide, and releases all others. It retains
+// those that the directory already has.
+func (r *Receiver) SelectFiles(needed []table.FileDescriptor) {
+	previous := map[table.FileID][]*selectedFile{}
+	for _, f := range r.files {
+		previous[f.ID] = append(previous[f.ID], f)
+	}
+	selected := make([]*selectedFile, len(needed))
+	for index, descriptor := range needed {
+		f, candidates := &selectedFile{FileDescriptor: descriptor}, previous[descriptor.ID]
+		if found := slices.IndexFunc(candidates, func(old *selectedFile) bool { return old.received != nil && old.received.Content.Covers(f.Content) }); found >= 0 {
+			f.received, f.file = candidates[found].received, candidates[found].file
+			*candidates[found] = selectedFile{}
+		} else {
+			f.file = r.directory.FindFile(f.Content)
 		}
-		r.removeCopy(other)
+		selected[index] = f
 	}
-	r.origin, r.copies[c.Header.Number] = c.Origin, c
+	r.Close()
+	r.files = selected
 }
 
-func (r *Receiver) removeCopy(c *receivedFile) {
-	c.Remove()
-	delete(r.copies, c.Header.Number)
+// HasAllFiles reports whether FetchFiles has nothing to do.
+func (r *Receiver) HasAllFiles() bool {
+	return !slices.ContainsFunc(r.files, func(f *selectedFile) bool { return f.file == nil })
 }
 
-// GetOrigin returns the sender of the files.
-func (r *Receiver) GetOrigin() table.Origin { return r.origin }
-
-// BeginTransfer prepares for a sender, and returns the argument of its NewSender. It deletes the
-// files of another origin. After a restart it reads the others.
-func (r *Receiver) BeginTransfer(origin table.Origin) Inventory {
-	if r.Suspend(); origin != r.origin {
-		r.Close()
-	}
-	r.origin = origin
-	inventory := Inventory{}
-	for number, c := range r.copies {
-		digest := c.LoadDigest()
-		inventory[number] = HeldFile{Sections: c.Header.Sections, SectionCount: c.SectionCount, Digest: digest, IsFinished: c.IsFinished()}
-	}
-	return inventory
-}
-
-// GetDiskBytes returns the size of the files.
-func (r *Receiver) GetDiskBytes() (byteCount int64) {
-	for _, c := range r.copies {
-		byteCount += c.GetDiskBytes()
-	}
-	return byteCount
-}
-
-// SelectFiles implements FileSink.
-func (r *Receiver) SelectFiles(needed SectionSet) error {
-	if r.open != nil {
-		return fmt.Errorf("%w: file %d has no end", table.ErrIncompleteTransfer, r.open.Header.Number)
-	}
-	for number, c := range r.copies {
-		if !coversSections(c.Header.Sections, needed[number]) {
-			r.removeCopy(c)
+// MeasureFiles returns the size of the selected sections that have yet to arrive, and of those that
+// the directory already had.
+func (r *Receiver) MeasureFiles() (missingBytes, reusedBytes int64) {
+	for _, f := range r.files {
+		switch {
+		case f.file == nil && f.received == nil:
+			missingBytes += f.DiskBytes
+		case f.file == nil:
+			missingBytes += max(f.DiskBytes-f.received.GetDiskBytes(), 0)
+		case f.received == nil:
+			reusedBytes += f.DiskBytes
 		}
 	}
-	return nil
+	return missingBytes, reusedBytes
 }
 
-// ReportProgress implements FileSink.
-func (r *Receiver) ReportProgress() error { return nil }
-
-// StartFile implements FileSink.
-func (r *Receiver) StartFile(header table.FileHeader) (err error) {
-	if r.open != nil || len(header.FileIndex) == 0 {
-		return fmt.Errorf("%w: file %d is empty, or precedes the end of another", table.ErrIncompleteTransfer, header.Number)
+// OpenPartitions opens descriptors, which have the file numbers of SelectFiles. The caller must
+// release the result.
+func (r *Receiver) OpenPartitions(descriptors []lsm.PartitionDescriptor) (lsm.Partitions, error) {
+	filesByNumber := map[uint64]*table.File{}
+	for _, f := range r.files {
+		filesByNumber[f.Number] = f.file
 	}
-	if c := r.copies[header.Number]; c != nil {
-		r.removeCopy(c)
-	}
-	header.Sections, header.FileIndex = slices.Clone(header.Sections), slices.Clone(header.FileIndex)
-	created, err := r.directory.CreateCopy(r.ctx, r.origin, header)
-	if created != nil {
-		r.open = &receivedFile{Copy: created}
-		r.copies[header.Number] = r.open
-	}
-	return err
-}
-
-// ResumeFile implements FileSink.
-func (r *Receiver) ResumeFile(number uint64, digest []byte) error {
-	c := r.copies[number]
-	if r.open != nil || c == nil || !bytes.Equal(digest, c.LoadDigest()) {
-		return fmt.Errorf("%w: no copy of file %d has the digest %x", table.ErrIncompleteTransfer, number, digest)
-	}
-	if c.isVerified = c.IsFinished(); c.isVerified {
-		return nil
-	}
-	r.open = c
-	return c.ResumeWriting()
-}
-
-var errNoOpenFile = fmt.Errorf("%w: the start of a file is missing", table.ErrIncompleteTransfer)
-
-// WriteSections implements FileSink.
-func (r *Receiver) WriteSections(data []byte) error {
-	if r.open == nil {
-		return errNoOpenFile
-	}
-	return r.open.AppendSections(data)
-}
-
-// FinishFile implements FileSink.
-func (r *Receiver) FinishFile(digest []byte) error {
-	c := r.open
-	if c == nil {
-		return errNoOpenFile
-	}
-	if !c.HasAllSections() || !bytes.Equal(digest, c.LoadDigest()) {
-		r.open = nil
-		r.removeCopy(c)
-		return fmt.Errorf("%w: the copy of file %d does not have the digest %x", table.ErrIncompleteTransfer, c.Header.Number, digest)
-	}
-	if err := c.Finish(); err != nil {
-		return err
-	}
-	r.open, c.isVerified = nil, true
-	return nil
-}
-
-// OpenPartitions takes the partitions whose runs Sender.SendRuns has sent, with the sender's file
-// numbers, which it replaces. The keys of the view are at or above lower.
-func (r *Receiver) OpenPartitions(descriptors []lsm.PartitionDescriptor, lower []byte) error {
-	r.discardEntries()
-	for _, descriptor := range descriptors {
-		for index := range descriptor.Runs {
-			run := &descriptor.Runs[index]
-			c := r.copies[run.FileNumber]
-			if c == nil || !c.isVerified {
-				return fmt.Errorf("%w: file %d is missing", table.ErrIncompleteTransfer, run.FileNumber)
+	descriptors = slices.Clone(descriptors)
+	for partitionIndex := range descriptors {
+		runs := slices.Clone(descriptors[partitionIndex].Runs)
+		for index := range runs {
+			f := filesByNumber[runs[index].FileNumber]
+			if f == nil {
+				return nil, fmt.Errorf("%w: file %d is missing", table.ErrIncompleteTransfer, runs[index].FileNumber)
 			}
-			run.FileNumber = c.GetNumber()
+			runs[index].FileNumber = f.Number
 		}
+		descriptors[partitionIndex].Runs = runs
 	}
-	partitions, err := r.directory.OpenPartitions(descriptors)
-	r.entries = r.directory.NewFlushWriter(r.ctx, table.SnapshotPolicy, partitions, lower)
-	return err
+	return r.directory.OpenPartitions(descriptors)
 }
 
-var errNoPartitions = fmt.Errorf("%w: the partitions are missing", table.ErrIncompleteTransfer)
-
-// AddEntry takes the entries of lsm.View.VisitUnflushed, after OpenPartitions.
-func (r *Receiver) AddEntry(key, value []byte) error {
-	if r.entries == nil {
-		return errNoPartitions
-	}
-	return r.entries.AddEntry(key, value)
-}
-
-// Finish returns durable partitions with all keys of the view, which are below upper.
-// The caller must release them.
-func (r *Receiver) Finish(upper []byte) (lsm.Partitions, error) {
-	if r.entries == nil {
-		return nil, errNoPartitions
-	}
-	flushed, err := r.entries.FinishFlush(upper)
-	if err != nil {
-		return nil, err
-	}
-	partitions := r.entries.Partitions.AddRuns(flushed)
-	r.entries = nil
-	return partitions, nil
-}
-
-// Suspend ends the transfer of one sender. The copies of its files remain, for the next to verify.
-func (r *Receiver) Suspend() {
-	if r.open != nil && !r.open.SuspendWriting() {
-		r.removeCopy(r.open)
-	}
-	r.open = nil
-	r.discardEntries()
-	for _, c := range r.copies {
-		c.isVerified = false
-	}
-}
-
-func (r *Receiver) discardEntries() {
-	if r.entries != nil {
-		r.entries.Abort()
-		r.entries.Partitions.Release()
-	}
-	r.entries = nil
-}
-
-// Close deletes the files that the result of Finish does not use.
+// Close deletes the received files that no run uses. The receiver may be used again.
 func (r *Receiver) Close() {
-	r.open = nil
-	r.discardEntries()
-	_ = r.SelectFiles(nil)
+	for _, f := range r.files {
+		f.releaseFile()
+	}
+	r.files = nil
 }

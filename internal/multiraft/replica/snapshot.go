@@ -3,9 +3,6 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
-
-	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // seedAbsentVoter asks for a snapshot although the group has no leader. If a majority
@@ -22,12 +19,6 @@ func (r *Replica) seedAbsentVoter(replicaID uint64) {
 func (r *Replica) ReportSnapshot(replicaID uint64, status raft.SnapshotStatus) {
 	r.node.ReportSnapshot(replicaID, status)
 	r.markChanged()
-}
-
-// CanServeSnapshot reports whether the replica's state can replace the snapshot that its leader has offered.
-func (r *Replica) CanServeSnapshot(offer *pb.SnapshotHeader) bool {
-	return r.status.GetLeaderNodeID() == offer.FromNodeId && r.recovery.IsCaughtUp() && r.membership.FindReplica(offer.ToReplicaId) != nil &&
-		r.appliedIndex >= offer.AppliedIndex && r.log.HasPosition(raftlog.Position{Term: offer.AppliedTerm, Index: offer.AppliedIndex})
 }
 
 // LimitTruncation lowers index to the last entry that no live follower of a leader needs.

@@ -32,6 +32,7 @@ const (
 	Merge
 	Move
 	Snapshot
+	CatchUpByte
 	kindCount
 )
 
@@ -54,6 +55,7 @@ var descriptions = [kindCount]struct{ name, help string }{
 	Merge:              {"merges", "Shard merges."},
 	Move:               {"moves", "Completed moves of a replica."},
 	Snapshot:           {"snapshots_installed", "Raft snapshots installed."},
+	CatchUpByte:        {"catch_up_bytes", "Size of the files and entries received for snapshots."},
 }
 
 var observerEventHelp = map[string]string{

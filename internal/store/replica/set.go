@@ -128,3 +128,11 @@ func (s *Set) ListStoredShards() (shards []*storage.Shard) {
 	}
 	return shards
 }
+
+// FindStoredShard returns the Storage of the result of FindShardReplica, or nil.
+func (s *Set) FindStoredShard(shard *pb.ShardDescriptor) *storage.Shard {
+	if r := s.FindShardReplica(shard); r != nil {
+		return r.Storage
+	}
+	return nil
+}

@@ -1,4 +1,4 @@
-// Package snapshot sends a replica to another store as its files, and resumes interrupted transfers.
+// Package snapshot copies a replica to another store, which fetches only the files that it lacks.
 package snapshot
 
 import (
@@ -15,6 +15,8 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/store/shipping"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -26,7 +28,7 @@ type Target interface {
 	// CheckSnapshot fails if a snapshot with state cannot become the replica id now.
 	CheckSnapshot(id raftlog.ID, state *pb.ShardState) error
 	// FreeSpaceForSnapshot is called when the disk lacks lackingBytes for a snapshot.
-	FreeSpaceForSnapshot(shard *pb.ShardDescriptor, lackingBytes int64)
+	FreeSpaceForSnapshot(state *pb.ShardState, lackingBytes int64)
 	// InstallSnapshot makes a received snapshot durable, and starts its replica.
 	InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error
 }
@@ -35,8 +37,7 @@ type Target interface {
 type Config struct {
 	Engine *storage.Engine
 	Target Target
-	// IsLost reports whether a store's disk is permanently lost.
-	IsLost func(nodeID uint64) bool
+	Peers  *shipping.Client
 }
 
 // Receiver receives the snapshots of one store.
@@ -55,9 +56,6 @@ func NewReceiver(ctx context.Context, config Config) *Receiver {
 // LoadTransfers takes the result of storage.Engine.Open. It must precede ReceiveSnapshot.
 func (r *Receiver) LoadTransfers(transfers []*transfer.Receiver) { r.staged.addSuspended(transfers) }
 
-// SetSlowNodes records the stores that the coordinator counts as slow.
-func (r *Receiver) SetSlowNodes(nodeIDs []uint64) { r.staged.setSlowNodes(nodeIDs) }
-
 // DiscardIdleTransfers deletes the files of the transfers that have received nothing for lifetime.
 func (r *Receiver) DiscardIdleTransfers(lifetime time.Duration) { r.staged.discardIdle(lifetime) }
 
@@ -65,21 +63,23 @@ func (r *Receiver) DiscardIdleTransfers(lifetime time.Duration) { r.staged.disca
 // them in place of whatever the store held for those rows.
 type transferSink struct {
 	*Receiver
-	id raftlog.ID
+	id         raftlog.ID
+	fromNodeID uint64
 	// checkpoint has the state of the header, until the sender's final one arrives.
-	checkpoint   *pb.Checkpoint
-	staging      *staging
-	resumeToken  []byte
-	disk         *diskspace.Budget
-	diskPriority diskspace.Priority
-	// fileIndex and runList collect the parts in which they arrive.
-	fileIndex []byte
-	runList   pb.RunList
+	checkpoint *pb.Checkpoint
+	staging    *staging
+	// requestContext ends with the transfer.
+	requestContext context.Context
+	diskPriority   diskspace.Priority
+	// runList collects the parts in which it arrives.
+	runList []byte
+	// entries is nil until the sender's checkpoint. It retains its partitions.
+	entries *lsm.FlushWriter
 }
 
 // ReceiveSnapshot implements multiraft.Owner.
 func (r *Receiver) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSink, error) {
-	sink := &transferSink{Receiver: r, checkpoint: &pb.Checkpoint{State: &pb.ShardState{}}}
+	sink := &transferSink{Receiver: r, fromNodeID: header.FromNodeId, checkpoint: &pb.Checkpoint{State: &pb.ShardState{}}}
 	sink.id, _ = multiraft.GetSnapshotTarget(header)
 	if err := sink.checkpoint.State.UnmarshalVT(header.State); err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func (r *Receiver) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.Snapsho
 		return nil, err
 	}
 	// A voter may use the headroom: full disks keep a short log, and it must catch up there too.
-	sink.disk, sink.diskPriority = r.Engine.Disk, diskspace.Reclamation
+	sink.diskPriority = diskspace.Reclamation
 	if sink.checkpoint.State.Shard.Membership.FindReplica(sink.id.Replica).GetIsLearner() {
 		sink.diskPriority = diskspace.Background
 	}
@@ -97,42 +97,20 @@ func (r *Receiver) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.Snapsho
 	default:
 		return nil, fmt.Errorf("store is receiving too many snapshots; the limit is %d", maxConcurrentSnapshots)
 	}
-	if err := sink.beginStaging(header.FromNodeId, header.BulkBytes); err != nil {
-		sink.Close()
+	ctx, cancel := context.WithCancel(r.ctx)
+	staged, err := r.staged.beginTransfer(transfer.NewReceiver(r.ctx, r.Engine.Directory, sink.id.Group), cancel)
+	if err != nil {
+		cancel()
+		<-r.slots
 		return nil, err
 	}
+	sink.staging, sink.requestContext = staged, ctx
 	return sink, nil
 }
 
-func (sink *transferSink) beginStaging(fromNodeID uint64, bulkBytes int64) (err error) {
-	origin := table.Origin{TreeID: sink.id.Group, NodeID: fromNodeID}
-	canResume := func(nodeID uint64) bool {
-		return sink.checkpoint.State.Shard.Membership.FindNode(nodeID) != nil && !sink.IsLost(nodeID)
-	}
-	var missingBytes int64
-	if sink.staging, missingBytes, err = sink.staged.beginTransfer(origin, bulkBytes, transfer.NewReceiver(sink.ctx, sink.Engine.Directory), canResume); err != nil {
-		return err
-	}
-	if err := sink.disk.CheckSpace(sink.diskPriority, missingBytes); err != nil {
-		sink.staging.discardFiles()
-		sink.Target.FreeSpaceForSnapshot(sink.checkpoint.State.Shard, bulkBytes-sink.disk.GetSpareBytes(sink.diskPriority))
-		return err
-	}
-	return sink.useReceiver(0, func(receiver *transfer.Receiver) error {
-		sink.resumeToken = pb.MustMarshal(encodeInventory(receiver.BeginTransfer(origin)))
-		return nil
-	})
-}
-
-// GetResumeToken implements multiraft.ResumableSink.
-func (sink *transferSink) GetResumeToken() []byte { return sink.resumeToken }
-
 // useReceiver deletes the received files if the disk is full.
-func (sink *transferSink) useReceiver(byteCount int, use func(*transfer.Receiver) error) error {
-	err := sink.disk.CheckSpace(sink.diskPriority, int64(byteCount))
-	if err == nil {
-		err = sink.staging.useReceiver(byteCount, use)
-	}
+func (sink *transferSink) useReceiver(use func(*transfer.Receiver) error) error {
+	err := sink.staging.useReceiver(use)
 	if errors.Is(err, diskspace.ErrNoSpace) {
 		sink.staging.discardFiles()
 	}
@@ -145,38 +123,49 @@ func (sink *transferSink) WriteChunk(data []byte) error {
 	if err := chunk.UnmarshalVTUnsafe(data); err != nil {
 		return err
 	}
-	return sink.useReceiver(len(data), func(receiver *transfer.Receiver) (err error) {
+	sink.Engine.Events.Record(events.CatchUpByte, len(data))
+	return sink.useReceiver(func(receiver *transfer.Receiver) error {
 		switch content := chunk.Content.(type) {
-		case nil:
-			sink.staging.recordProgress()
-		case *pb.ShardChunk_NeededFiles:
-			err = receiver.SelectFiles(content.NeededFiles.Sections)
-		case *pb.ShardChunk_FileIndex:
-			sink.fileIndex = append(sink.fileIndex, content.FileIndex...)
-		case *pb.ShardChunk_FileStart:
-			start := content.FileStart
-			sink.fileIndex, err = nil, receiver.StartFile(table.FileHeader{Number: start.FileNumber, Sections: start.Sections, FileIndex: append(sink.fileIndex, start.FileIndex...)})
-		case *pb.ShardChunk_ResumedFile:
-			err = receiver.ResumeFile(content.ResumedFile.FileNumber, content.ResumedFile.Digest)
-		case *pb.ShardChunk_Sections:
-			err = receiver.WriteSections(content.Sections)
-			sink.staging.recordProgress()
-		case *pb.ShardChunk_FileEnd:
-			err = receiver.FinishFile(content.FileEnd.Digest)
-		case *pb.ShardChunk_Runs:
-			sink.runList.Runs = append(sink.runList.Runs, content.Runs.CloneVT().Runs...)
+		case *pb.ShardChunk_RunList:
+			sink.runList = append(sink.runList, content.RunList...)
 		case *pb.ShardChunk_Checkpoint:
-			final := content.Checkpoint.CloneVT()
-			lower, _ := storage.GetDataSpan(final.State.Shard)
-			sink.checkpoint.State, err = final.State, receiver.OpenPartitions(storage.DecodeRuns(&sink.runList), lower)
+			sink.checkpoint.State = content.Checkpoint.State.CloneVT()
+			return sink.openRuns(receiver)
 		case *pb.ShardChunk_Entries:
-			return sink.addEntries(receiver, content.Entries)
+			return sink.addEntries(content.Entries)
 		}
-		return sink.Engine.CheckError(err)
+		return nil
 	})
 }
 
-func (sink *transferSink) addEntries(receiver *transfer.Receiver, chunk []byte) error {
+var errChunkOrder = errors.New("a snapshot needs exactly one checkpoint, before its entries")
+
+// openRuns first fetches the files that were added since the last pass of FetchBulk.
+func (sink *transferSink) openRuns(receiver *transfer.Receiver) error {
+	if sink.entries != nil {
+		return errChunkOrder
+	}
+	var list pb.RunList
+	if err := list.UnmarshalVT(sink.runList); err != nil {
+		return err
+	}
+	manifest := storage.DecodeRuns(&list)
+	if _, err := sink.fetchFiles(receiver, manifest.Files, func() {}); err != nil {
+		return err
+	}
+	partitions, err := receiver.OpenPartitions(manifest.Partitions)
+	if err != nil {
+		return sink.Engine.CheckError(err)
+	}
+	lower, _ := storage.GetDataSpan(sink.checkpoint.State.Shard)
+	sink.entries = sink.Engine.Directory.NewFlushWriter(sink.ctx, table.WritePolicy{Priority: sink.diskPriority}, partitions, lower)
+	return nil
+}
+
+func (sink *transferSink) addEntries(chunk []byte) error {
+	if sink.entries == nil {
+		return errChunkOrder
+	}
 	for len(chunk) > 0 {
 		key, value, rest, err := cutEntry(chunk)
 		if err != nil {
@@ -189,7 +178,7 @@ func (sink *transferSink) addEntries(receiver *transfer.Receiver, chunk []byte) 
 		case mvcc.Keyspace(key[0]) == mvcc.KeyspaceNotifications:
 			sink.checkpoint.NotificationKeys = append(sink.checkpoint.NotificationKeys, bytes.Clone(key))
 		default:
-			err = sink.Engine.CheckError(receiver.AddEntry(key, value))
+			err = sink.Engine.CheckError(sink.entries.AddEntry(key, value))
 		}
 		if err != nil {
 			return err
@@ -201,27 +190,34 @@ func (sink *transferSink) addEntries(receiver *transfer.Receiver, chunk []byte) 
 
 // Install implements multiraft.SnapshotSink.
 func (sink *transferSink) Install() error {
-	err := sink.useReceiver(0, sink.installPartitions)
+	err := sink.useReceiver(sink.installPartitions)
 	if err == nil {
 		sink.staging.discardFiles()
 	}
 	return err
 }
 
-func (sink *transferSink) installPartitions(receiver *transfer.Receiver) error {
+func (sink *transferSink) installPartitions(*transfer.Receiver) error {
+	if sink.entries == nil {
+		return errChunkOrder
+	}
 	_, upper := storage.GetDataSpan(sink.checkpoint.State.Shard)
-	runs, err := receiver.Finish(upper)
+	flushed, err := sink.entries.FinishFlush(upper)
 	if err != nil {
 		return sink.Engine.CheckError(err)
 	}
+	runs := sink.entries.Partitions.AddRuns(flushed)
+	sink.entries = nil
 	defer runs.Release()
 	return sink.Target.InstallSnapshot(sink.id, sink.checkpoint, runs)
 }
 
 // Close implements multiraft.SnapshotSink.
 func (sink *transferSink) Close() {
-	if sink.staging != nil {
-		sink.staging.suspendTransfer()
+	if sink.entries != nil {
+		sink.entries.Abort()
+		sink.entries.Partitions.Release()
 	}
+	sink.staging.suspendTransfer()
 	<-sink.slots
 }

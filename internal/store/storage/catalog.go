@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -59,15 +57,40 @@ func getRecordID(shardID uint64, kind RecordKind) raftlog.ID {
 func openCatalog(log *raftlog.Log, directory *lsm.Directory) (c *Catalog, err error) {
 	c = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
 	for _, shardID := range c.ListShards(RecordRuns) {
-		var list pb.RunList
-		if err = c.ReadRecord(shardID, RecordRuns, &list); err == nil {
-			c.runs[shardID], err = directory.OpenPartitions(DecodeRuns(&list))
-		}
-		if err != nil {
+		if err := c.openRuns(shardID, directory); err != nil {
 			return nil, errors.Join(fmt.Errorf("open the runs of shard %d: %w", shardID, err), c.log.Close())
 		}
 	}
 	return c, nil
+}
+
+func (c *Catalog) openRuns(shardID uint64, directory *lsm.Directory) (err error) {
+	var list pb.RunList
+	if err := c.ReadRecord(shardID, RecordRuns, &list); err != nil {
+		return err
+	}
+	manifest := DecodeRuns(&list)
+	if c.runs[shardID], err = directory.OpenPartitions(manifest.Partitions); err != nil {
+		return err
+	}
+	contents := map[uint64]table.Content{}
+	for _, file := range manifest.Files {
+		contents[file.Number] = file.Content
+	}
+	for _, run := range c.runs[shardID].ListRuns() {
+		if run.File.GetContent().ID != (table.FileID{}) {
+			continue
+		}
+		content, exists := contents[run.FileNumber]
+		if !exists {
+			content.ID = table.NewAssignedFileID()
+		}
+		run.File.SetContent(content)
+	}
+	if len(list.Files) > 0 || len(list.Runs) == 0 {
+		return nil
+	}
+	return c.Commit(new(CatalogEdit).PutRuns(shardID, c.runs[shardID]))
 }
 
 func (c *Catalog) close() error {
@@ -144,7 +167,7 @@ func (e *CatalogEdit) PutRuns(shardID uint64, runs lsm.Partitions) *CatalogEdit 
 		e.runs = map[uint64]lsm.Partitions{}
 	}
 	e.runs[shardID] = runs
-	e.putRecord(shardID, RecordRuns, EncodeRuns(runs))
+	e.putRecord(shardID, RecordRuns, EncodeRuns(lsm.Manifest{Partitions: runs.DescribeRuns(), Files: runs.ListRuns().DescribeFiles()}))
 	return e
 }
 
@@ -162,47 +185,4 @@ func (e *CatalogEdit) RemoveReplica(shardID uint64, tombstone *pb.Tombstone) *Ca
 	e.removed = append(e.removed, shardID)
 	e.putRecord(shardID, RecordTombstone, tombstone)
 	return e
-}
-
-// EncodeRuns returns the form in which the catalog and snapshots hold partitions.
-func EncodeRuns(partitions lsm.Partitions) *pb.RunList {
-	list := &pb.RunList{}
-	var lower, upper []byte
-	for _, partition := range partitions {
-		for index, run := range partition.Runs {
-			total, uncollected := run.Summary.Total, run.Summary.Uncollected
-			stored := &pb.Run{
-				FileNumber: run.FileNumber, KeyCount: total.KeyCount, ByteCount: total.ByteCount,
-				UncollectedKeyCount: uncollected.KeyCount, UncollectedByteCount: uncollected.ByteCount, Digest: uint64(run.Digest),
-			}
-			if index == 0 {
-				stored.PartitionLower = partition.Lower
-			}
-			if !bytes.Equal(run.Lower, lower) || !bytes.Equal(run.Upper, upper) {
-				lower, upper = run.Lower, run.Upper
-				stored.Lower, stored.Upper = lower, upper
-			}
-			list.Runs = append(list.Runs, stored)
-		}
-	}
-	return list
-}
-
-// DecodeRuns makes one partition of a list of format version 3, which names none.
-func DecodeRuns(list *pb.RunList) (partitions []lsm.PartitionDescriptor) {
-	var lower, upper []byte
-	for _, run := range list.Runs {
-		if len(run.PartitionLower) > 0 || len(partitions) == 0 {
-			partitions = append(partitions, lsm.PartitionDescriptor{Lower: run.PartitionLower})
-		}
-		if len(run.Upper) > 0 {
-			lower, upper = run.Lower, run.Upper
-		}
-		last := &partitions[len(partitions)-1]
-		last.Runs = append(last.Runs, table.RunDescriptor{FileNumber: run.FileNumber, Lower: lower, Upper: upper, Digest: kv.Digest(run.Digest), Summary: kv.Summary{
-			Total:       kv.Usage{KeyCount: run.KeyCount, ByteCount: run.ByteCount},
-			Uncollected: kv.Usage{KeyCount: run.UncollectedKeyCount, ByteCount: run.UncollectedByteCount},
-		}})
-	}
-	return partitions
 }

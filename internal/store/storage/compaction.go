@@ -83,6 +83,7 @@ func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compac
 		return 0, err
 	}
 	return droppedCount, s.installJob(ctx, func() error {
+		defer s.publishManifest()
 		return planned.Install(func(runs lsm.Partitions) error {
 			return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs))
 		})

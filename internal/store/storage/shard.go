@@ -36,6 +36,8 @@ type Shard struct {
 	// wait for the source to apply.
 	catalogMutex queue.LongMutex
 	storedState  atomic.Pointer[pb.ShardState]
+	// manifest is nil once the shard is closed.
+	manifest atomic.Pointer[publishedManifest]
 	// rangeContext ends when the replica stops or its range changes.
 	rangeContext context.Context
 	cancelRange  context.CancelFunc
@@ -61,6 +63,7 @@ func (e *Engine) OpenShard(storedState *pb.ShardState, source Source) *Shard {
 	s := &Shard{Tree: e.Directory.NewTree(partitions), id: storedState.Shard.Id, engine: e, source: source}
 	s.rangeContext, s.cancelRange = context.WithCancel(context.Background())
 	s.storedState.Store(storedState)
+	s.publishManifest()
 	return s
 }
 
@@ -83,6 +86,7 @@ func (s *Shard) StoreCheckpoint(c Checkpoint) error {
 	if s.Tree.HasFlushed(c.Mark) {
 		return nil
 	}
+	defer s.publishManifest()
 	return s.flushTree(c, func(runs lsm.Partitions) error {
 		return s.engine.Catalog.Commit(new(CatalogEdit).PutReplica(c.Checkpoint, runs))
 	})
@@ -147,6 +151,7 @@ func (s *Shard) StoreNewRange(c Checkpoint, changeRuns RangeChange) error {
 	})
 	if err == nil {
 		s.Tree.Replace(next)
+		s.publishManifest()
 	}
 	return err
 }
@@ -161,5 +166,6 @@ func (s *Shard) Close() {
 	s.CancelJobs()
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
+	s.replaceManifest(nil)
 	s.Tree.Close()
 }

@@ -1,6 +1,7 @@
 package sharding
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -63,26 +65,33 @@ func TestTransferKeepsReceivedFilesAcrossFaults(t *testing.T) {
 func TestTransferResumesWithinFile(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.StartTransferFixture(t)
-		byteCount, brokenCount := f.CountFileBytes(), new(atomic.Int64)
-		var firstAttemptBytes atomic.Int64
-		allowFileEnds := f.AddFilter(func(m fixture.Message) bool {
-			if m.DecodeShardChunk().GetFileEnd() == nil {
-				return false
+		const sectionCount, sectionBytes = 4, 1 << 20
+		_, err := f.Client.Update(f.Ctx, func(transaction client.ReadWriter) error {
+			for index := range sectionCount {
+				transaction.Set(client.Key{Table: "large", Row: fmt.Sprint(index), Column: fixture.PlainColumn}, []byte(fixture.NewIncompressibleValue(sectionBytes-1<<10)))
 			}
-			// The chunks before this one arrive.
-			time.Sleep(50 * time.Millisecond)
-			firstAttemptBytes.CompareAndSwap(0, byteCount.Load())
-			brokenCount.Add(1)
-			return true
+			return nil
 		})
-		request := fixture.NewMove(fixture.FirstShardID, f.GetStoreID(f.StoreNodes[1]), f.GetStoreID(f.Target))
-		move := fixture.StartCall(func() error { return f.CallRow(fixture.LeftRow, request) })
-		f.WaitUntil("the connection has broken three times", func() bool { return brokenCount.Load() >= 3 })
-		totalBytes := byteCount.Load()
-		allowFileEnds()
-		require.NoError(t, <-move)
-		f.RequireRowsOnTarget("before")
-		require.Less(t, totalBytes, 2*firstAttemptBytes.Load(), "bytes of the first file sent in three attempts")
+		require.NoError(t, err)
+		f.WriteRows("after")
+		var streamSectionCount, deliveredCount, brokenCount atomic.Int64
+		f.AddFilter(func(m fixture.Message) bool {
+			switch {
+			case m.FileRequest != nil && m.From == f.Target.Name:
+				streamSectionCount.Store(0)
+			case m.To != f.Target.Name || len(m.FileChunk.GetData()) < sectionBytes/2:
+			case streamSectionCount.Add(1) > 1:
+				brokenCount.Add(1)
+				return true
+			default:
+				deliveredCount.Add(1)
+			}
+			return false
+		})
+		f.MoveReplica(fixture.LeftRow, f.StoreNodes[1], f.Target)
+		require.GreaterOrEqual(t, brokenCount.Load(), int64(sectionCount-2))
+		require.EqualValues(t, sectionCount, deliveredCount.Load())
+		f.RequireRowsOnTarget("before", "after")
 	})
 }
 

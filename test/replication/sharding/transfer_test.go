@@ -53,7 +53,7 @@ func TestTransferResumesAfterEachBrokenConnection(t *testing.T) {
 			if m.Chunk.GetHeader() != nil {
 				fileCount.Store(0)
 			}
-			if m.DecodeShardChunk().GetFileEnd() == nil || fileCount.Add(1) <= 2 {
+			if m.FileRequest == nil || m.From != f.Target.Name || fileCount.Add(1) <= 2 {
 				return false
 			}
 			// The chunks before this one arrive.
@@ -71,7 +71,7 @@ func TestTransferResumesAfterEachBrokenConnection(t *testing.T) {
 func TestTransferSurvivesPowerLossOfEitherEndAtEachStep(t *testing.T) {
 	t.Parallel()
 	for stepName, isStep := range map[string]func(fixture.Message) bool{
-		"first file": func(m fixture.Message) bool { return m.DecodeShardChunk().GetFileEnd() != nil },
+		"first file": func(m fixture.Message) bool { return len(m.FileChunk.GetData()) >= fixture.TransferValueBytes },
 		"checkpoint": func(m fixture.Message) bool { return m.DecodeShardChunk().GetCheckpoint() != nil },
 		"last chunk": func(m fixture.Message) bool { return m.Chunk.GetIsLast() },
 	} {
@@ -80,7 +80,8 @@ func TestTransferSurvivesPowerLossOfEitherEndAtEachStep(t *testing.T) {
 				clustertest.RunInVirtualTime(t, func(t *testing.T) {
 					f := fixture.StartTransferFixture(t)
 					failing := map[string]*clustertest.Node{"source": f.StoreNodes[0], "target": f.Target}[endName]
-					removeFilter, attemptCount := f.AddFilter(isStep), f.CountMessages(isStep)
+					isTargetStep := func(m fixture.Message) bool { return m.To == f.Target.Name && isStep(m) }
+					removeFilter, attemptCount := f.AddFilter(isTargetStep), f.CountMessages(isTargetStep)
 					request := fixture.NewMove(fixture.FirstShardID, f.GetStoreID(f.StoreNodes[1]), f.GetStoreID(f.Target))
 					move := fixture.StartCall(func() error { return f.CallRow(fixture.LeftRow, request) })
 					f.WaitUntil("the transfer has reached the step twice", func() bool { return attemptCount.Load() >= 2 })

@@ -1,0 +1,26 @@
+package lsm
+
+import "github.com/cutwater/cutwater/internal/lsm/table"
+
+// Manifest is the form in which Partitions are stored or sent. Files has each file number of the runs.
+type Manifest struct {
+	Partitions []PartitionDescriptor
+	Files      []table.FileDescriptor
+}
+
+// DescribeRuns returns the argument of Directory.OpenPartitions.
+func (p Partitions) DescribeRuns() []PartitionDescriptor {
+	descriptors := make([]PartitionDescriptor, len(p))
+	for index, partition := range p {
+		descriptors[index].Lower = partition.Lower
+		for _, run := range partition.Runs {
+			descriptors[index].Runs = append(descriptors[index].Runs, run.RunDescriptor)
+		}
+	}
+	return descriptors
+}
+
+// BuildManifest returns what another directory needs to have the same partitions.
+func (p Partitions) BuildManifest() Manifest {
+	return Manifest{p.DescribeRuns(), p.ListRuns().DescribeUsedSections()}
+}
