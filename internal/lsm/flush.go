@@ -62,12 +62,17 @@ func (t *Tree) getFrozenView(mark Mark) *View {
 }
 
 // InstallFlush replaces the memtables up to mark by flushed, whose references it takes over. Those
-// runs must have the same entries, and each must be within one of the current partitions.
+// runs must have the same entries.
 func (t *Tree) InstallFlush(mark Mark, flushed table.Runs, commit Commit) error {
 	if invariants.Enabled {
 		t.checkFlush(mark, flushed)
 	}
-	return t.switchPartitions(t.GetPartitions().AddRuns(flushed), flushed, int(mark)-t.flushedCount, commit)
+	parts, err := t.GetPartitions().CutRuns(flushed)
+	if err != nil {
+		flushed.Release()
+		return err
+	}
+	return t.switchPartitions(t.GetPartitions().AddRuns(parts), flushed, int(mark)-t.flushedCount, commit)
 }
 
 // FlushWriter writes the entries of a memtable to one file, however many partitions they

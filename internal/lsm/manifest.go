@@ -1,6 +1,9 @@
 package lsm
 
-import "github.com/cutwater/cutwater/internal/lsm/table"
+import (
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+)
 
 // Manifest is the form in which Partitions are stored or sent. Files has each file number of the runs.
 type Manifest struct {
@@ -23,4 +26,15 @@ func (p Partitions) DescribeRuns() []PartitionDescriptor {
 // BuildManifest returns what another directory needs to have the same partitions.
 func (p Partitions) BuildManifest() Manifest {
 	return Manifest{p.DescribeRuns(), p.ListRuns().DescribeUsedSections()}
+}
+
+// GetPartitionSpan returns the keys of the partition at index, in a tree with those of treeSpan.
+func (m Manifest) GetPartitionSpan(index int, treeSpan kv.Span) kv.Span {
+	if index > 0 {
+		treeSpan.Lower = m.Partitions[index].Lower
+	}
+	if index+1 < len(m.Partitions) {
+		treeSpan.Upper = m.Partitions[index+1].Lower
+	}
+	return treeSpan
 }

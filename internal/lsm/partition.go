@@ -93,6 +93,33 @@ func (p Partitions) AddRuns(runs table.Runs) Partitions {
 	return p
 }
 
+// CutRuns cuts runs at the boundaries of p, for AddRuns. The result uses their references.
+func (p Partitions) CutRuns(runs table.Runs) (parts table.Runs, err error) {
+	for _, run := range runs {
+		for rest := (table.Runs{run}); len(rest) > 0; {
+			below := rest
+			if upper := p.getUpper(p.FindPartition(rest[0].Lower)); upper == nil {
+				rest = nil
+			} else if below, rest, err = rest.Split(upper); err != nil {
+				return nil, err
+			}
+			parts = append(parts, below...)
+		}
+	}
+	return parts, nil
+}
+
+// MoveRuns returns a copy of p in which runs are in f, which must have their entries.
+func (p Partitions) MoveRuns(runs table.Runs, f *table.File) Partitions {
+	p = slices.Clone(p)
+	for _, run := range runs {
+		partition, moved := &p[p.FindPartition(run.Lower)], *run
+		moved.FileNumber, moved.File, partition.Runs = f.Number, f, slices.Clone(partition.Runs)
+		partition.Runs[slices.Index(partition.Runs, run)] = &moved
+	}
+	return p
+}
+
 // Split returns the keys below boundary, which must not be inside a row, and the others.
 // It reads a few sections of the one partition that it cuts, and writes nothing.
 func (p Partitions) Split(boundary []byte) (left, right Partitions, err error) {

@@ -45,7 +45,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
 	}
 	s.replicas = replica.NewSet(ctx, replica.Config{
-		NodeID: n.GetID(), StoreName: n.Name, Engine: s.engine, Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, ListLogs: n.ListLogs,
+		NodeID: n.GetID(), StoreName: n.Name, Engine: s.engine, Peers: peers, Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, ListLogs: n.ListLogs,
 		NewLeader: func(r *replica.Replica, term uint64) replica.Leader {
 			return s.leaders.NewLeader(r, term, s.dispatcher.LoadQueues(r))
 		},

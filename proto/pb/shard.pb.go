@@ -1998,8 +1998,10 @@ type MaintenanceCommand struct {
 	ClearedNotificationKeys [][]byte               `protobuf:"bytes,2,rep,name=cleared_notification_keys,json=clearedNotificationKeys,proto3" json:"cleared_notification_keys,omitempty"`
 	// If not zero, the command has no effect once the safe point is above it.
 	ReadTimestamp uint64 `protobuf:"varint,3,opt,name=read_timestamp,json=readTimestamp,proto3" json:"read_timestamp,omitempty"`
-	// Each replica starts a checkpoint, so that a split then has little to flush.
+	// Each replica takes a checkpoint after this entry.
 	StartsCheckpoint bool `protobuf:"varint,4,opt,name=starts_checkpoint,json=startsCheckpoint,proto3" json:"starts_checkpoint,omitempty"`
+	// Followers install the leader's file for that checkpoint, instead of building it.
+	ShipsFlush bool `protobuf:"varint,41,opt,name=ships_flush,json=shipsFlush,proto3" json:"ships_flush,omitempty"`
 	// If not empty, these replace the gaps of the state.
 	Gaps []*Gap `protobuf:"bytes,5,rep,name=gaps,proto3" json:"gaps,omitempty"`
 	// Ends the pending split with this index.
@@ -2062,6 +2064,13 @@ func (x *MaintenanceCommand) GetReadTimestamp() uint64 {
 func (x *MaintenanceCommand) GetStartsCheckpoint() bool {
 	if x != nil {
 		return x.StartsCheckpoint
+	}
+	return false
+}
+
+func (x *MaintenanceCommand) GetShipsFlush() bool {
+	if x != nil {
+		return x.ShipsFlush
 	}
 	return false
 }
@@ -3073,12 +3082,14 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x03 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x04 \x01(\fR\x03end\x12\x1f\n" +
 	"\vis_decision\x18\x05 \x01(\bR\n" +
-	"isDecision\"\xa9\x02\n" +
+	"isDecision\"\xca\x02\n" +
 	"\x12MaintenanceCommand\x12,\n" +
 	"\arollups\x18\x01 \x03(\v2\x12.cutwater.KeyValueR\arollups\x12:\n" +
 	"\x19cleared_notification_keys\x18\x02 \x03(\fR\x17clearedNotificationKeys\x12%\n" +
 	"\x0eread_timestamp\x18\x03 \x01(\x04R\rreadTimestamp\x12+\n" +
-	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\x12!\n" +
+	"\x11starts_checkpoint\x18\x04 \x01(\bR\x10startsCheckpoint\x12\x1f\n" +
+	"\vships_flush\x18) \x01(\bR\n" +
+	"shipsFlush\x12!\n" +
 	"\x04gaps\x18\x05 \x03(\v2\r.cutwater.GapR\x04gaps\x122\n" +
 	"\x15confirmed_split_index\x18( \x01(\x04R\x13confirmedSplitIndex\"Q\n" +
 	"\x15RemoveObserverCommand\x12\x1a\n" +

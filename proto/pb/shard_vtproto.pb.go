@@ -750,6 +750,7 @@ func (m *MaintenanceCommand) CloneVT() *MaintenanceCommand {
 	r := new(MaintenanceCommand)
 	r.ReadTimestamp = m.ReadTimestamp
 	r.StartsCheckpoint = m.StartsCheckpoint
+	r.ShipsFlush = m.ShipsFlush
 	r.ConfirmedSplitIndex = m.ConfirmedSplitIndex
 	if rhs := m.Rollups; rhs != nil {
 		tmpContainer := make([]*KeyValue, len(rhs))
@@ -2278,6 +2279,9 @@ func (this *MaintenanceCommand) EqualVT(that *MaintenanceCommand) bool {
 		}
 	}
 	if this.ConfirmedSplitIndex != that.ConfirmedSplitIndex {
+		return false
+	}
+	if this.ShipsFlush != that.ShipsFlush {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4409,6 +4413,18 @@ func (m *MaintenanceCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShipsFlush {
+		i--
+		if m.ShipsFlush {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.ConfirmedSplitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedSplitIndex))
 		i--
@@ -6003,6 +6019,9 @@ func (m *MaintenanceCommand) SizeVT() (n int) {
 	}
 	if m.ConfirmedSplitIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedSplitIndex))
+	}
+	if m.ShipsFlush {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10881,6 +10900,26 @@ func (m *MaintenanceCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShipsFlush", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShipsFlush = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17287,6 +17326,26 @@ func (m *MaintenanceCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShipsFlush", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ShipsFlush = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

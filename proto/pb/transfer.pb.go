@@ -21,6 +21,94 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SharedCheckpointRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Replica       *ShardRequest          `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedCheckpointRequest) Reset() {
+	*x = SharedCheckpointRequest{}
+	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedCheckpointRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedCheckpointRequest) ProtoMessage() {}
+
+func (x *SharedCheckpointRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedCheckpointRequest.ProtoReflect.Descriptor instead.
+func (*SharedCheckpointRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SharedCheckpointRequest) GetReplica() *ShardRequest {
+	if x != nil {
+		return x.Replica
+	}
+	return nil
+}
+
+func (x *SharedCheckpointRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+type SharedCheckpointResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedCheckpointResponse) Reset() {
+	*x = SharedCheckpointResponse{}
+	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedCheckpointResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedCheckpointResponse) ProtoMessage() {}
+
+func (x *SharedCheckpointResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedCheckpointResponse.ProtoReflect.Descriptor instead.
+func (*SharedCheckpointResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{1}
+}
+
 type ShardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ToNodeId      uint64                 `protobuf:"fixed64,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
@@ -31,7 +119,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	mi := &file_cutwater_transfer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +131,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[0]
+	mi := &file_cutwater_transfer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +144,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{0}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ShardRequest) GetToNodeId() uint64 {
@@ -86,7 +174,7 @@ type FileRequest struct {
 
 func (x *FileRequest) Reset() {
 	*x = FileRequest{}
-	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	mi := &file_cutwater_transfer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +186,7 @@ func (x *FileRequest) String() string {
 func (*FileRequest) ProtoMessage() {}
 
 func (x *FileRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[1]
+	mi := &file_cutwater_transfer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +199,7 @@ func (x *FileRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRequest.ProtoReflect.Descriptor instead.
 func (*FileRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{1}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FileRequest) GetFile() *RunFile {
@@ -153,7 +241,7 @@ type FileChunk struct {
 
 func (x *FileChunk) Reset() {
 	*x = FileChunk{}
-	mi := &file_cutwater_transfer_proto_msgTypes[2]
+	mi := &file_cutwater_transfer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +253,7 @@ func (x *FileChunk) String() string {
 func (*FileChunk) ProtoMessage() {}
 
 func (x *FileChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[2]
+	mi := &file_cutwater_transfer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +266,7 @@ func (x *FileChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileChunk.ProtoReflect.Descriptor instead.
 func (*FileChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{2}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileChunk) GetData() []byte {
@@ -197,17 +285,20 @@ func (x *FileChunk) GetIsLast() bool {
 
 // ShardManifest has the runs of a replica at its stored checkpoint.
 type ShardManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AppliedTerm   uint64                 `protobuf:"varint,1,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex  uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Runs          *RunList               `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedTerm  uint64                 `protobuf:"varint,1,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64                 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Runs         *RunList               `protobuf:"bytes,3,opt,name=runs,proto3" json:"runs,omitempty"`
+	// The last few of each, the oldest first.
+	Flushes       []*Flush            `protobuf:"bytes,4,rep,name=flushes,proto3" json:"flushes,omitempty"`
+	Changes       []*CompactionChange `protobuf:"bytes,5,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardManifest) Reset() {
 	*x = ShardManifest{}
-	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	mi := &file_cutwater_transfer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +310,7 @@ func (x *ShardManifest) String() string {
 func (*ShardManifest) ProtoMessage() {}
 
 func (x *ShardManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[3]
+	mi := &file_cutwater_transfer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +323,7 @@ func (x *ShardManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardManifest.ProtoReflect.Descriptor instead.
 func (*ShardManifest) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardManifest) GetAppliedTerm() uint64 {
@@ -256,6 +347,159 @@ func (x *ShardManifest) GetRuns() *RunList {
 	return nil
 }
 
+func (x *ShardManifest) GetFlushes() []*Flush {
+	if x != nil {
+		return x.Flushes
+	}
+	return nil
+}
+
+func (x *ShardManifest) GetChanges() []*CompactionChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// Flush has the versions of the log entries after previous_index, up to applied_index.
+type Flush struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PreviousIndex uint64                 `protobuf:"varint,1,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	AppliedTerm   uint64                 `protobuf:"varint,2,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64                 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Runs          *RunList               `protobuf:"bytes,4,opt,name=runs,proto3" json:"runs,omitempty"`
+	// The kv.Digest of the versions that those entries have repeated.
+	DuplicateDigest uint64 `protobuf:"fixed64,5,opt,name=duplicate_digest,json=duplicateDigest,proto3" json:"duplicate_digest,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Flush) Reset() {
+	*x = Flush{}
+	mi := &file_cutwater_transfer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Flush) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Flush) ProtoMessage() {}
+
+func (x *Flush) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Flush.ProtoReflect.Descriptor instead.
+func (*Flush) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Flush) GetPreviousIndex() uint64 {
+	if x != nil {
+		return x.PreviousIndex
+	}
+	return 0
+}
+
+func (x *Flush) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *Flush) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *Flush) GetRuns() *RunList {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *Flush) GetDuplicateDigest() uint64 {
+	if x != nil {
+		return x.DuplicateDigest
+	}
+	return 0
+}
+
+// CompactionChange is a compaction.Change.
+type CompactionChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lower         []byte                 `protobuf:"bytes,1,opt,name=lower,proto3" json:"lower,omitempty"`
+	Upper         []byte                 `protobuf:"bytes,2,opt,name=upper,proto3" json:"upper,omitempty"`
+	RemovedDigest uint64                 `protobuf:"fixed64,3,opt,name=removed_digest,json=removedDigest,proto3" json:"removed_digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactionChange) Reset() {
+	*x = CompactionChange{}
+	mi := &file_cutwater_transfer_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactionChange) ProtoMessage() {}
+
+func (x *CompactionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_transfer_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactionChange.ProtoReflect.Descriptor instead.
+func (*CompactionChange) Descriptor() ([]byte, []int) {
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CompactionChange) GetLower() []byte {
+	if x != nil {
+		return x.Lower
+	}
+	return nil
+}
+
+func (x *CompactionChange) GetUpper() []byte {
+	if x != nil {
+		return x.Upper
+	}
+	return nil
+}
+
+func (x *CompactionChange) GetRemovedDigest() uint64 {
+	if x != nil {
+		return x.RemovedDigest
+	}
+	return 0
+}
+
 // ShardChunk is the data of a SnapshotChunk between stores. A transfer is
 //
 //	run_list... checkpoint entries...
@@ -275,7 +519,7 @@ type ShardChunk struct {
 
 func (x *ShardChunk) Reset() {
 	*x = ShardChunk{}
-	mi := &file_cutwater_transfer_proto_msgTypes[4]
+	mi := &file_cutwater_transfer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +531,7 @@ func (x *ShardChunk) String() string {
 func (*ShardChunk) ProtoMessage() {}
 
 func (x *ShardChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[4]
+	mi := &file_cutwater_transfer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +544,7 @@ func (x *ShardChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardChunk.ProtoReflect.Descriptor instead.
 func (*ShardChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardChunk) GetContent() isShardChunk_Content {
@@ -371,7 +615,7 @@ type TransferCheckpoint struct {
 
 func (x *TransferCheckpoint) Reset() {
 	*x = TransferCheckpoint{}
-	mi := &file_cutwater_transfer_proto_msgTypes[5]
+	mi := &file_cutwater_transfer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +627,7 @@ func (x *TransferCheckpoint) String() string {
 func (*TransferCheckpoint) ProtoMessage() {}
 
 func (x *TransferCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_transfer_proto_msgTypes[5]
+	mi := &file_cutwater_transfer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +640,7 @@ func (x *TransferCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCheckpoint.ProtoReflect.Descriptor instead.
 func (*TransferCheckpoint) Descriptor() ([]byte, []int) {
-	return file_cutwater_transfer_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_transfer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TransferCheckpoint) GetState() *ShardState {
@@ -410,7 +654,12 @@ var File_cutwater_transfer_proto protoreflect.FileDescriptor
 
 const file_cutwater_transfer_proto_rawDesc = "" +
 	"\n" +
-	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"]\n" +
+	"\x17cutwater/transfer.proto\x12\bcutwater\x1a\x14cutwater/shard.proto\"j\n" +
+	"\x17SharedCheckpointRequest\x120\n" +
+	"\areplica\x18\x01 \x01(\v2\x16.cutwater.ShardRequestR\areplica\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x02 \x01(\x04R\tlastIndex\"\x1a\n" +
+	"\x18SharedCheckpointResponse\"]\n" +
 	"\fShardRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x06R\btoNodeId\x12/\n" +
@@ -423,11 +672,23 @@ const file_cutwater_transfer_proto_rawDesc = "" +
 	"needsIndex\"8\n" +
 	"\tFileChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\x02 \x01(\bR\x06isLast\"~\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xdf\x01\n" +
 	"\rShardManifest\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12%\n" +
-	"\x04runs\x18\x03 \x01(\v2\x11.cutwater.RunListR\x04runs\"\x9c\x01\n" +
+	"\x04runs\x18\x03 \x01(\v2\x11.cutwater.RunListR\x04runs\x12)\n" +
+	"\aflushes\x18\x04 \x03(\v2\x0f.cutwater.FlushR\aflushes\x124\n" +
+	"\achanges\x18\x05 \x03(\v2\x1a.cutwater.CompactionChangeR\achanges\"\xc8\x01\n" +
+	"\x05Flush\x12%\n" +
+	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x12!\n" +
+	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12%\n" +
+	"\x04runs\x18\x04 \x01(\v2\x11.cutwater.RunListR\x04runs\x12)\n" +
+	"\x10duplicate_digest\x18\x05 \x01(\x06R\x0fduplicateDigest\"e\n" +
+	"\x10CompactionChange\x12\x14\n" +
+	"\x05lower\x18\x01 \x01(\fR\x05lower\x12\x14\n" +
+	"\x05upper\x18\x02 \x01(\fR\x05upper\x12%\n" +
+	"\x0eremoved_digest\x18\x03 \x01(\x06R\rremovedDigest\"\x9c\x01\n" +
 	"\n" +
 	"ShardChunk\x12\x1b\n" +
 	"\brun_list\x18\n" +
@@ -439,10 +700,11 @@ const file_cutwater_transfer_proto_rawDesc = "" +
 	"\acontentJ\x04\b\x01\x10\x04J\x04\b\x06\x10\n" +
 	"\"F\n" +
 	"\x12TransferCheckpoint\x12*\n" +
-	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05stateJ\x04\b\x02\x10\x032\x81\x01\n" +
+	"\x05state\x18\x01 \x01(\v2\x14.cutwater.ShardStateR\x05stateJ\x04\b\x02\x10\x032\xdd\x01\n" +
 	"\x05Files\x12>\n" +
 	"\rWatchManifest\x12\x16.cutwater.ShardRequest\x1a\x13.cutwater.FileChunk0\x01\x128\n" +
-	"\bReadFile\x12\x15.cutwater.FileRequest\x1a\x13.cutwater.FileChunk0\x01B'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\bReadFile\x12\x15.cutwater.FileRequest\x1a\x13.cutwater.FileChunk0\x01\x12Z\n" +
+	"\x11RequestCheckpoint\x12!.cutwater.SharedCheckpointRequest\x1a\".cutwater.SharedCheckpointResponseB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_transfer_proto_rawDescOnce sync.Once
@@ -456,34 +718,44 @@ func file_cutwater_transfer_proto_rawDescGZIP() []byte {
 	return file_cutwater_transfer_proto_rawDescData
 }
 
-var file_cutwater_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cutwater_transfer_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cutwater_transfer_proto_goTypes = []any{
-	(*ShardRequest)(nil),       // 0: cutwater.ShardRequest
-	(*FileRequest)(nil),        // 1: cutwater.FileRequest
-	(*FileChunk)(nil),          // 2: cutwater.FileChunk
-	(*ShardManifest)(nil),      // 3: cutwater.ShardManifest
-	(*ShardChunk)(nil),         // 4: cutwater.ShardChunk
-	(*TransferCheckpoint)(nil), // 5: cutwater.TransferCheckpoint
-	(*ShardDescriptor)(nil),    // 6: cutwater.ShardDescriptor
-	(*RunFile)(nil),            // 7: cutwater.RunFile
-	(*RunList)(nil),            // 8: cutwater.RunList
-	(*ShardState)(nil),         // 9: cutwater.ShardState
+	(*SharedCheckpointRequest)(nil),  // 0: cutwater.SharedCheckpointRequest
+	(*SharedCheckpointResponse)(nil), // 1: cutwater.SharedCheckpointResponse
+	(*ShardRequest)(nil),             // 2: cutwater.ShardRequest
+	(*FileRequest)(nil),              // 3: cutwater.FileRequest
+	(*FileChunk)(nil),                // 4: cutwater.FileChunk
+	(*ShardManifest)(nil),            // 5: cutwater.ShardManifest
+	(*Flush)(nil),                    // 6: cutwater.Flush
+	(*CompactionChange)(nil),         // 7: cutwater.CompactionChange
+	(*ShardChunk)(nil),               // 8: cutwater.ShardChunk
+	(*TransferCheckpoint)(nil),       // 9: cutwater.TransferCheckpoint
+	(*ShardDescriptor)(nil),          // 10: cutwater.ShardDescriptor
+	(*RunFile)(nil),                  // 11: cutwater.RunFile
+	(*RunList)(nil),                  // 12: cutwater.RunList
+	(*ShardState)(nil),               // 13: cutwater.ShardState
 }
 var file_cutwater_transfer_proto_depIdxs = []int32{
-	6, // 0: cutwater.ShardRequest.shard:type_name -> cutwater.ShardDescriptor
-	7, // 1: cutwater.FileRequest.file:type_name -> cutwater.RunFile
-	8, // 2: cutwater.ShardManifest.runs:type_name -> cutwater.RunList
-	5, // 3: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
-	9, // 4: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
-	0, // 5: cutwater.Files.WatchManifest:input_type -> cutwater.ShardRequest
-	1, // 6: cutwater.Files.ReadFile:input_type -> cutwater.FileRequest
-	2, // 7: cutwater.Files.WatchManifest:output_type -> cutwater.FileChunk
-	2, // 8: cutwater.Files.ReadFile:output_type -> cutwater.FileChunk
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: cutwater.SharedCheckpointRequest.replica:type_name -> cutwater.ShardRequest
+	10, // 1: cutwater.ShardRequest.shard:type_name -> cutwater.ShardDescriptor
+	11, // 2: cutwater.FileRequest.file:type_name -> cutwater.RunFile
+	12, // 3: cutwater.ShardManifest.runs:type_name -> cutwater.RunList
+	6,  // 4: cutwater.ShardManifest.flushes:type_name -> cutwater.Flush
+	7,  // 5: cutwater.ShardManifest.changes:type_name -> cutwater.CompactionChange
+	12, // 6: cutwater.Flush.runs:type_name -> cutwater.RunList
+	9,  // 7: cutwater.ShardChunk.checkpoint:type_name -> cutwater.TransferCheckpoint
+	13, // 8: cutwater.TransferCheckpoint.state:type_name -> cutwater.ShardState
+	2,  // 9: cutwater.Files.WatchManifest:input_type -> cutwater.ShardRequest
+	3,  // 10: cutwater.Files.ReadFile:input_type -> cutwater.FileRequest
+	0,  // 11: cutwater.Files.RequestCheckpoint:input_type -> cutwater.SharedCheckpointRequest
+	4,  // 12: cutwater.Files.WatchManifest:output_type -> cutwater.FileChunk
+	4,  // 13: cutwater.Files.ReadFile:output_type -> cutwater.FileChunk
+	1,  // 14: cutwater.Files.RequestCheckpoint:output_type -> cutwater.SharedCheckpointResponse
+	12, // [12:15] is the sub-list for method output_type
+	9,  // [9:12] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_transfer_proto_init() }
@@ -492,7 +764,7 @@ func file_cutwater_transfer_proto_init() {
 		return
 	}
 	file_cutwater_shard_proto_init()
-	file_cutwater_transfer_proto_msgTypes[4].OneofWrappers = []any{
+	file_cutwater_transfer_proto_msgTypes[8].OneofWrappers = []any{
 		(*ShardChunk_RunList)(nil),
 		(*ShardChunk_Checkpoint)(nil),
 		(*ShardChunk_Entries)(nil),
@@ -503,7 +775,7 @@ func file_cutwater_transfer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_transfer_proto_rawDesc), len(file_cutwater_transfer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

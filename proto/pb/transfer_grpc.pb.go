@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Files_WatchManifest_FullMethodName = "/cutwater.Files/WatchManifest"
-	Files_ReadFile_FullMethodName      = "/cutwater.Files/ReadFile"
+	Files_WatchManifest_FullMethodName     = "/cutwater.Files/WatchManifest"
+	Files_ReadFile_FullMethodName          = "/cutwater.Files/ReadFile"
+	Files_RequestCheckpoint_FullMethodName = "/cutwater.Files/RequestCheckpoint"
 )
 
 // FilesClient is the client API for Files service.
@@ -34,6 +35,8 @@ type FilesClient interface {
 	// Sends the index block, if requested, and then each section. It fails with
 	// NOT_FOUND if the store has no file with all of the sections.
 	ReadFile(ctx context.Context, in *FileRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FileChunk], error)
+	// Has a leader start a shared checkpoint, unless its log has one after last_index.
+	RequestCheckpoint(ctx context.Context, in *SharedCheckpointRequest, opts ...grpc.CallOption) (*SharedCheckpointResponse, error)
 }
 
 type filesClient struct {
@@ -82,6 +85,16 @@ func (c *filesClient) ReadFile(ctx context.Context, in *FileRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Files_ReadFileClient = grpc.ServerStreamingClient[FileChunk]
 
+func (c *filesClient) RequestCheckpoint(ctx context.Context, in *SharedCheckpointRequest, opts ...grpc.CallOption) (*SharedCheckpointResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SharedCheckpointResponse)
+	err := c.cc.Invoke(ctx, Files_RequestCheckpoint_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FilesServer is the server API for Files service.
 // All implementations must embed UnimplementedFilesServer
 // for forward compatibility.
@@ -93,6 +106,8 @@ type FilesServer interface {
 	// Sends the index block, if requested, and then each section. It fails with
 	// NOT_FOUND if the store has no file with all of the sections.
 	ReadFile(*FileRequest, grpc.ServerStreamingServer[FileChunk]) error
+	// Has a leader start a shared checkpoint, unless its log has one after last_index.
+	RequestCheckpoint(context.Context, *SharedCheckpointRequest) (*SharedCheckpointResponse, error)
 	mustEmbedUnimplementedFilesServer()
 }
 
@@ -108,6 +123,9 @@ func (UnimplementedFilesServer) WatchManifest(*ShardRequest, grpc.ServerStreamin
 }
 func (UnimplementedFilesServer) ReadFile(*FileRequest, grpc.ServerStreamingServer[FileChunk]) error {
 	return status.Error(codes.Unimplemented, "method ReadFile not implemented")
+}
+func (UnimplementedFilesServer) RequestCheckpoint(context.Context, *SharedCheckpointRequest) (*SharedCheckpointResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RequestCheckpoint not implemented")
 }
 func (UnimplementedFilesServer) mustEmbedUnimplementedFilesServer() {}
 func (UnimplementedFilesServer) testEmbeddedByValue()               {}
@@ -152,13 +170,36 @@ func _Files_ReadFile_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Files_ReadFileServer = grpc.ServerStreamingServer[FileChunk]
 
+func _Files_RequestCheckpoint_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SharedCheckpointRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FilesServer).RequestCheckpoint(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Files_RequestCheckpoint_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FilesServer).RequestCheckpoint(ctx, req.(*SharedCheckpointRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Files_ServiceDesc is the grpc.ServiceDesc for Files service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
 var Files_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "cutwater.Files",
 	HandlerType: (*FilesServer)(nil),
-	Methods:     []grpc.MethodDesc{},
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "RequestCheckpoint",
+			Handler:    _Files_RequestCheckpoint_Handler,
+		},
+	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "WatchManifest",

@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/nonce"
 )
 
@@ -96,6 +97,11 @@ func (f *File) SelectSections(content Content) (sections []*Section, indexBlock 
 		}
 	}
 	return sections, sealBlock(indexBlock, 0, encodingPlain)
+}
+
+// GetSectionShare returns the share of the sections that may have keys in span.
+func (f *File) GetSectionShare(span kv.Span) float64 {
+	return float64(f.findSection(span.Upper)-f.findSection(span.Lower)+1) / float64(len(f.sections))
 }
 
 // FileDescriptor tells what the file with a local number holds.

@@ -233,6 +233,31 @@ func (c *Copy) Finish() (*File, error) {
 	return runs[0].File, nil
 }
 
+// CopySections returns a new file with content, which f must cover. The caller must release it.
+func (f *File) CopySections(ctx context.Context, content Content, policy WritePolicy) (_ *File, err error) {
+	sections, indexBlock := f.SelectSections(content)
+	c, err := f.directory.CreateCopy(ctx, 0, content, indexBlock)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			c.Remove()
+		}
+	}()
+	c.writer.policy = policy
+	var buffer []byte
+	for _, section := range sections {
+		if buffer, err = f.ReadSection(section, buffer); err != nil {
+			return nil, err
+		}
+		if err := c.AppendSection(buffer); err != nil {
+			return nil, err
+		}
+	}
+	return c.Finish()
+}
+
 // identifyContent names the bytes that w has written. It fails w if they are not the file that it copies.
 func (w *Writer) identifyContent() Content {
 	written := Content{ID: w.hash.Sum128().Bytes()}

@@ -33,9 +33,11 @@ type FetchOptions struct {
 type sourceState struct {
 	Source
 	sectionCount int
-	lacksFile    map[*selectedFile]bool
-	file         *selectedFile
-	err          error
+	// sectionDuration is that of the last request that did not end a file, or zero.
+	sectionDuration time.Duration
+	lacksFile       map[*selectedFile]bool
+	file            *selectedFile
+	err             error
 }
 
 // FetchFiles makes the selected files durable. Its error wraps table.ErrIncompleteTransfer if
@@ -51,7 +53,10 @@ func (r *Receiver) FetchFiles(ctx context.Context, options FetchOptions) (err er
 	waiting := slices.DeleteFunc(slices.Clone(r.files), func(f *selectedFile) bool { return f.file != nil })
 	idle, results, runningCount := slices.Clone(sources), make(chan *sourceState), 0
 	for {
-		// The source that has been idle longest chooses first, so a slow one cannot keep the last file.
+		// Untried sources choose first, and then the fastest, so a slow one cannot keep the last file.
+		slices.SortStableFunc(idle, func(first, second *sourceState) int {
+			return cmp.Compare(first.sectionDuration, second.sectionDuration)
+		})
 		idle = slices.DeleteFunc(idle, func(s *sourceState) bool {
 			index := slices.IndexFunc(waiting, func(f *selectedFile) bool { return !s.lacksFile[f] })
 			if index < 0 || err != nil {
@@ -114,8 +119,8 @@ func (r *Receiver) requestSections(ctx context.Context, s *sourceState, options 
 	case f.received == nil || f.received.CountSections() == request.FirstSection:
 		err = fmt.Errorf("%w: the source sent no section of file %s", table.ErrIncompleteTransfer, f.ID)
 	default:
-		growth := min(requestDuration.Seconds()/time.Since(startTime).Seconds(), 4)
-		s.sectionCount = min(max(int(growth*float64(s.sectionCount)), 1), maxSectionCount)
+		s.sectionDuration = max(time.Since(startTime)/time.Duration(s.sectionCount), 1)
+		s.sectionCount = min(max(int(requestDuration/s.sectionDuration), 1), 4*s.sectionCount, maxSectionCount)
 	}
 	if err != nil {
 		f.suspendCopy()

@@ -33,6 +33,8 @@ const (
 	Move
 	Snapshot
 	CatchUpByte
+	ShippedByte
+	RejectedFile
 	kindCount
 )
 
@@ -56,6 +58,8 @@ var descriptions = [kindCount]struct{ name, help string }{
 	Move:               {"moves", "Completed moves of a replica."},
 	Snapshot:           {"snapshots_installed", "Raft snapshots installed."},
 	CatchUpByte:        {"catch_up_bytes", "Size of the files and entries received for snapshots."},
+	ShippedByte:        {"shipped_bytes", "Size of the flushes and compactions received from leaders."},
+	RejectedFile:       {"rejected_files", "Files of leaders whose entries differed from those of the store's replica."},
 }
 
 var observerEventHelp = map[string]string{

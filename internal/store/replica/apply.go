@@ -26,6 +26,8 @@ type applier struct {
 	effects []Effect
 	// hasFinishedRestore is set from the last step of a restore until the publication.
 	hasFinishedRestore bool
+	// checkpointCommand is not nil if the current entry starts a shared checkpoint.
+	checkpointCommand *pb.MaintenanceCommand
 }
 
 // Apply implements multiraft.StateMachine.
@@ -36,6 +38,7 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	r.Storage.Tree.ExpectReads(r.IsLeader())
+	r.follower.CheckLeader()
 	a, previous := &applier{Replica: r}, r.GetState()
 	a.copyState()
 	for index := range entries {
@@ -51,6 +54,9 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 		if err != nil {
 			r.isAbandoned = true
 			return err
+		}
+		if a.checkpointCommand != nil {
+			a.queueCheckpoint()
 		}
 	}
 	a.publishState()
@@ -187,7 +193,7 @@ func (a *applier) applyMaintenance(command *pb.MaintenanceCommand) error {
 		a.state.PendingSplit = nil
 	}
 	if command.StartsCheckpoint {
-		a.Storage.RequestCheckpoint()
+		a.checkpointCommand = command
 	}
 	return nil
 }

@@ -36,6 +36,36 @@ func (r *Replica) WriteCheckpoint() error {
 	return r.Storage.StoreCheckpoint(c)
 }
 
+// RequestSharedCheckpoint implements storage.Source.
+func (r *Replica) RequestSharedCheckpoint() bool {
+	// The log of a frozen shard ends with its merge.
+	if state := r.GetState(); len(state.Shard.Membership.Members) == 1 || state.Freeze != nil {
+		return false
+	}
+	l := r.leader.Load()
+	if l == nil {
+		return r.follower.RequestCheckpoint(r.set.ctx)
+	}
+	if l.isProposingCheckpoint.CompareAndSwap(false, true) {
+		go func() {
+			defer l.isProposingCheckpoint.Store(false)
+			// The caller has a timeout for the checkpoint.
+			_ = l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true, ShipsFlush: true})
+		}()
+	}
+	return true
+}
+
+// queueCheckpoint takes the shared checkpoint of the entry that has just been applied.
+func (a *applier) queueCheckpoint() {
+	a.publishState()
+	isShipped := a.checkpointCommand.ShipsFlush && a.Storage.Tree.GetStatus().ActiveBytes > 0
+	a.Storage.QueueCheckpoint(a.freezeCheckpoint(a.state), isShipped)
+	a.follower.ReportCheckpoint()
+	a.checkpointCommand = nil
+	a.copyState()
+}
+
 // changeRange runs the change of a split or a merge under the lifecycle lock. It flushes the
 // preceding entries first: a flush waits for disk space, which only a holder of that lock frees.
 func (a *applier) changeRange(change func() error) error {
@@ -76,6 +106,7 @@ func (a *applier) storeNewRange(changeRuns storage.RangeChange) error {
 func (r *Replica) closeTree() {
 	_ = r.RunBetweenApplies(func() { r.isAbandoned = true })
 	r.Storage.Close()
+	r.follower.Stop()
 }
 
 func (r *Replica) openView() (view *snapshot.View, err error) {

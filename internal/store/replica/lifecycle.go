@@ -9,6 +9,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/store/shipping"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -133,6 +134,7 @@ func (s *Set) startReplica(shardID uint64, campaignsImmediately bool) error {
 	if err != nil {
 		return err
 	}
+	r.follower = shipping.StartFollower(shipping.FollowerConfig{NodeID: s.NodeID, Engine: s.Engine, Shard: r.Storage, Peers: s.Peers, GetLeaderNodeID: r.Group.GetLeaderNodeID})
 	s.indexReplica(r)
 	r.Group.Start()
 	s.Engine.WakeScheduler()

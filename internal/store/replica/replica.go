@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/notification"
+	"github.com/cutwater/cutwater/internal/store/shipping"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -26,7 +27,8 @@ type Replica struct {
 	// MoveMutex is held from the admission of a move until its step has been applied.
 	MoveMutex queue.LongMutex
 
-	set *Set
+	set      *Set
+	follower *shipping.Follower
 	// state is the last applied state, and is immutable.
 	state atomic.Pointer[pb.ShardState]
 	// leader is nil unless this replica leads.
@@ -65,12 +67,15 @@ type Effect func(*Indexes)
 type Leader interface {
 	// ApplyEffects is called on the apply goroutine, once the writes of the entries are readable.
 	ApplyEffects([]Effect)
+	// ProposeMaintenance returns once the command is applied, or has failed.
+	ProposeMaintenance(*pb.MaintenanceCommand) error
 	Stop()
 }
 
 type leadership struct {
 	Leader
-	term uint64
+	term                  uint64
+	isProposingCheckpoint atomic.Bool
 }
 
 // GetState returns the last applied state, which is immutable.
@@ -103,7 +108,7 @@ func (r *Replica) BecomeLeader(term uint64) error {
 	if r.Group.HasEndedLeadership(term) {
 		return nil
 	}
-	r.leader.Store(&leadership{r.set.NewLeader(r, term), term})
+	r.leader.Store(&leadership{Leader: r.set.NewLeader(r, term), term: term})
 	r.set.leaderChangeCount.Add(1)
 	r.set.OnLeaderStart()
 	r.set.RequestHeartbeat()
@@ -112,6 +117,7 @@ func (r *Replica) BecomeLeader(term uint64) error {
 
 // StepDown implements multiraft.StateMachine.
 func (r *Replica) StepDown() {
+	r.follower.CheckLeader()
 	if l := r.leader.Swap(nil); l != nil {
 		r.set.leaderChangeCount.Add(1)
 		l.Stop()

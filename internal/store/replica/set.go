@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/shardmap"
 	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/store/shipping"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -22,6 +23,7 @@ type Config struct {
 	NodeID    uint64
 	StoreName string
 	Engine    *storage.Engine
+	Peers     *shipping.Client
 	Logger    *slog.Logger
 	Events    *events.Counters
 	Tasks     *sync.WaitGroup

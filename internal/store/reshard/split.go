@@ -20,7 +20,7 @@ func (r *Resharder) flushReplicas(l *leader.Leader) error {
 	if err := l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true}); err != nil {
 		return err
 	}
-	return r.Engine.CheckError(l.Replica.WriteCheckpoint())
+	return r.Engine.CheckError(l.Replica.Storage.StoreQueuedCheckpoints(l.Replica.GetState().AppliedIndex))
 }
 
 // SplitShard makes row the start of a shard.

@@ -139,6 +139,15 @@ func (c *Client) WatchManifest(ctx context.Context, nodeID uint64, shard *pb.Sha
 	})
 }
 
+func (c *Client) requestCheckpoint(ctx context.Context, nodeID uint64, shard *pb.ShardDescriptor, lastIndex uint64) error {
+	return c.callPeer(nodeID, func(peer pb.FilesClient) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*rpc.ConnectTimeout)
+		defer cancel()
+		_, err := peer.RequestCheckpoint(ctx, &pb.SharedCheckpointRequest{Replica: &pb.ShardRequest{ToNodeId: nodeID, Shard: shard}, LastIndex: lastIndex})
+		return err
+	})
+}
+
 // FetchManifest returns the current manifest of the replica on nodeID.
 func (c *Client) FetchManifest(ctx context.Context, nodeID uint64, shard *pb.ShardDescriptor) (current *pb.ShardManifest, err error) {
 	err = c.WatchManifest(ctx, nodeID, shard, func(manifest *pb.ShardManifest) error {

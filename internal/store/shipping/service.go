@@ -3,6 +3,7 @@
 package shipping
 
 import (
+	"context"
 	"errors"
 
 	"google.golang.org/grpc"
@@ -27,7 +28,7 @@ type Service struct {
 var errNoReplica = status.Error(codes.Unavailable, "store has no running replica of the shard")
 
 func (s *Service) findShard(request *pb.ShardRequest) *storage.Shard {
-	if request.ToNodeId != s.NodeID || request.Shard == nil {
+	if request.GetToNodeId() != s.NodeID || request.Shard == nil {
 		return nil
 	}
 	return s.FindShard(request.Shard)
@@ -40,8 +41,8 @@ func (s *Service) WatchManifest(request *pb.ShardRequest, stream grpc.ServerStre
 		return errNoReplica
 	}
 	for {
-		encoded, changed := shard.GetManifest()
-		if changed == nil {
+		changed, encoded := shard.WatchManifest(), shard.GetManifest()
+		if encoded == nil {
 			return errNoReplica
 		}
 		if err := (&chunkSender{stream: stream}).sendItem(encoded); err != nil {
@@ -53,6 +54,16 @@ func (s *Service) WatchManifest(request *pb.ShardRequest, stream grpc.ServerStre
 			return nil
 		}
 	}
+}
+
+// RequestCheckpoint implements pb.FilesServer.
+func (s *Service) RequestCheckpoint(_ context.Context, request *pb.SharedCheckpointRequest) (*pb.SharedCheckpointResponse, error) {
+	shard := s.findShard(request.Replica)
+	if shard == nil {
+		return nil, errNoReplica
+	}
+	shard.ServeCheckpointRequest(request.LastIndex)
+	return &pb.SharedCheckpointResponse{}, nil
 }
 
 // ReadFile implements pb.FilesServer.

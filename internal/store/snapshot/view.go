@@ -11,7 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
-	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -59,13 +59,7 @@ func (v *View) ComputeChecksum(ctx context.Context) ([]byte, error) {
 	}
 	uncachedView := *v.View
 	uncachedView.LocalIndexes = table.NewLocalIndexes()
-	err := mvcc.NewGarbageFilter(v.State.SafePoint)(&uncachedView, func(key, value []byte) error {
-		// An earlier release dropped such a record even if it committed above the safe point.
-		if mvcc.IsOutcomeBelow(key, v.State.SafePoint) {
-			return nil
-		}
-		return visit(key, value)
-	})
+	err := storage.NewComparisonFilter(v.State.SafePoint)(&uncachedView, visit)
 	return hash.Sum(nil), err
 }
 

@@ -27,6 +27,11 @@ func (s *Shard) splitPartitions() error {
 }
 
 func (s *Shard) mergeRuns() error {
+	if !s.IsBuilder() {
+		if hasFound, err := s.trimFile(); hasFound {
+			return err
+		}
+	}
 	_, err := s.runCompaction(func(compaction.Collector) *compaction.Compaction { return compaction.PlanMerge(s.Tree) })
 	return err
 }
@@ -77,16 +82,22 @@ func (s *Shard) CollectPartitions(keys ...[]byte) error {
 }
 
 func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compaction) (droppedCount int64, err error) {
+	s.compactionMutex.Lock()
+	defer s.compactionMutex.Unlock()
 	ctx, planned := planJob(s, plan)
 	defer planned.Close()
 	if droppedCount, err = planned.Write(ctx); err != nil {
 		return 0, err
 	}
-	return droppedCount, s.installJob(ctx, func() error {
+	return droppedCount, s.installRuns(ctx, planned.ListChanges(), planned.Install)
+}
+
+// installRuns is installJob for a job that changes the runs.
+func (s *Shard) installRuns(ctx context.Context, changes []compaction.Change, install func(lsm.Commit) error) error {
+	return s.installJob(ctx, func() error {
 		defer s.publishManifest()
-		return planned.Install(func(runs lsm.Partitions) error {
-			return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs))
-		})
+		s.recordChanges(changes)
+		return install(func(runs lsm.Partitions) error { return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs)) })
 	})
 }
 

@@ -78,6 +78,8 @@ type Engine struct {
 	// totals is nil until the first pass of the Scheduler.
 	totals              atomic.Pointer[compactionTotals]
 	isCompactionLagging atomic.Bool
+	// adoptingBytes is the size of the files of all running adoptions.
+	adoptingBytes atomic.Int64
 }
 
 // NewEngine returns an engine that is not open yet. Its background jobs end with ctx.
@@ -157,7 +159,7 @@ func (e *Engine) ReadMetrics(scrape monitor.Scrape, unflushedBytes int64) {
 	scrape.AddGauge("store_run_file_bytes", "Size of the run files of all replicas.", float64(totals.diskBytes))
 	scrape.AddGauge("store_garbage_bytes", "Estimated part of the run files that collections would free.", float64(totals.garbageBytes))
 	scrape.AddGauge("store_unexamined_bytes", "Writes that a stored safe point has yet to pass, before compression.", float64(totals.unexaminedBytes+unflushedBytes))
-	scrape.AddGauge("store_pending_compaction_bytes", "Size before compression of the partitions whose estimate, merge or collection is due or running.", float64(totals.pendingBytes))
+	scrape.AddGauge("store_pending_compaction_bytes", "Size before compression of the partitions whose estimate, merge or collection is due or running.", float64(totals.pendingBytes+e.adoptingBytes.Load()))
 	scrape.AddGauge("store_memtable_bytes", "Memory of all memtables.", float64(e.GetMemtableBytes()))
 }
 

@@ -51,6 +51,7 @@ type Scheduler struct {
 type shardStatus struct {
 	*Shard
 	lsm.Status
+	isBuilder bool
 }
 
 // NewScheduler returns the scheduler of the shards that listShards returns.
@@ -85,14 +86,14 @@ func (s *Scheduler) Run() {
 func (s *Scheduler) StartDueJobs() (shardCount int) {
 	var shards []shardStatus
 	for _, shard := range s.listShards() {
-		shards = append(shards, shardStatus{shard, shard.Tree.GetStatus()})
+		shards = append(shards, shardStatus{shard, shard.Tree.GetStatus(), shard.IsBuilder()})
 	}
 	s.engine.reserveFlushSpace()
 	s.startFlushes(shards)
 	// These are read first, so that updateStats finds the results of the jobs that have ended.
 	canCompact, canEstimate := map[*Shard]bool{}, map[*Shard]bool{}
 	for _, shard := range shards {
-		canCompact[shard.Shard], canEstimate[shard.Shard] = !shard.isCompacting.Load(), !shard.isEstimating.Load()
+		canCompact[shard.Shard], canEstimate[shard.Shard] = !shard.isCompacting.Load() && !shard.isAdopting.Load(), !shard.isEstimating.Load()
 	}
 	s.updateStats(shards)
 	s.requestCheckpoints(shards)
@@ -130,10 +131,14 @@ func (s *Scheduler) startFlushes(shards []shardStatus) {
 	}
 	for _, shard := range shards {
 		isDue := excessBytes >= 0 || shard.ActiveBytes >= maxMemtableBytes || shard.needsCheckpoint.Load()
-		if isDue && !shard.isFlushing.Load() && len(s.flushSlots) < cap(s.flushSlots) {
+		if shard.isFlushing.Load() || len(s.flushSlots) == cap(s.flushSlots) {
+			continue
+		}
+		if isDue {
 			excessBytes -= shard.ActiveBytes
-			shard.needsCheckpoint.Store(false)
-			s.startJob(s.flushSlots, &shard.isFlushing, shard.source.WriteCheckpoint)
+		}
+		if flush := shard.selectFlush(isDue); flush != nil {
+			s.startJob(s.flushSlots, &shard.isFlushing, flush)
 		}
 	}
 }
@@ -143,6 +148,9 @@ const OverloadRunCount = 96
 
 func (s *Scheduler) requestCheckpoints(shards []shardStatus) {
 	for _, shard := range shards {
+		if _, isQueued := shard.GetQueuedCheckpoint(); isQueued || !shard.isBuilder {
+			continue
+		}
 		if !shard.isFlushing.Load() && shard.storedState.Load().SafePoint == shard.stats.safePoint && shard.stats.needsCheckpoint(shard.source.GetState(), shard.Status, s.garbageShare) {
 			shard.RequestCheckpoint()
 		}
@@ -206,7 +214,9 @@ func (s *Scheduler) startEstimations(isAvailable map[*Shard]bool) {
 
 func (s *Scheduler) updateStats(shards []shardStatus) {
 	changeCount, garbageShare := s.engine.Directory.GetChangeCount(), s.engine.getGarbageShare()
-	hasNewReplica := slices.ContainsFunc(shards, func(shard shardStatus) bool { return shard.stats.partitions == nil })
+	hasNewReplica := slices.ContainsFunc(shards, func(shard shardStatus) bool {
+		return shard.stats.partitions == nil || shard.isBuilder != shard.wasBuilder
+	})
 	if changeCount == s.changeCount && garbageShare == s.garbageShare && !hasNewReplica {
 		return
 	}
@@ -215,8 +225,10 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 	var totals compactionTotals
 	for index, shard := range shards {
 		collector := newCollector(shard.storedState.Load())
-		shard.stats = newShardStats(collector.Timestamp, compaction.DescribePartitions(shard.Tree, collector))
-		stats[index] = shard.stats
+		shard.stats, shard.wasBuilder = newShardStats(collector.Timestamp, shard.describePartitions(collector)), shard.isBuilder
+		if shard.isBuilder {
+			stats[index] = shard.stats
+		}
 		for _, p := range shard.stats.partitions {
 			totals.addPartition(p)
 		}
@@ -229,6 +241,22 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 	}
 	s.totals = totals
 	s.engine.totals.Store(&totals)
+}
+
+// describePartitions omits the jobs that a follower leaves to its leader. It merges only if its runs
+// have diverged, and so have become many.
+func (s shardStatus) describePartitions(collector compaction.Collector) []compaction.PartitionStatus {
+	partitions := compaction.DescribePartitions(s.Tree, collector)
+	if s.isBuilder {
+		return partitions
+	}
+	needsTrimming := s.findTrimmableFile(s.Tree.GetPartitions()) != nil
+	for index := range partitions {
+		p := &partitions[index]
+		p.NeedsSplit, p.EstimateState = false, compaction.EstimateCurrent
+		p.NeedsMerge = (p.NeedsMerge && s.RunCount > compaction.MaxUnreadRunCount) || (needsTrimming && index == 0)
+	}
+	return partitions
 }
 
 // compactionTotals sums the statistics of all shards, for the metrics.

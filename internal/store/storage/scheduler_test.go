@@ -120,6 +120,8 @@ func (f *schedulerFixture) WriteCheckpoint() error {
 	return f.shard.StoreCheckpoint(Checkpoint{f.writer.GetCheckpoint(f.state), f.shard.Tree.Freeze()})
 }
 
+func (*schedulerFixture) RequestSharedCheckpoint() bool { return false }
+
 func (*schedulerFixture) IsLeader() bool { return false }
 
 // applyChange stores the effects of change, which gets a copy of the state.

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
@@ -19,12 +21,14 @@ type Source interface {
 	GetState() *pb.ShardState
 	// WriteCheckpoint passes a checkpoint of that state to Shard.StoreCheckpoint.
 	WriteCheckpoint() error
+	// RequestSharedCheckpoint does not block, and reports whether Shard.QueueCheckpoint may follow.
+	RequestSharedCheckpoint() bool
 	IsLeader() bool
 }
 
 // Shard is the stored data of one replica. Its runs hold exactly the versions that were applied at
-// the stored state. Each replica flushes and compacts on its own, so replicas give the same
-// results but do not hold the same keys.
+// the stored state. A follower normally installs the files of its leader. It may also build its
+// own, and then gives the same results from other keys.
 type Shard struct {
 	Tree *lsm.Tree
 
@@ -38,16 +42,24 @@ type Shard struct {
 	storedState  atomic.Pointer[pb.ShardState]
 	// manifest is nil once the shard is closed.
 	manifest atomic.Pointer[publishedManifest]
+	// recentFlushes and recentChanges are those of the manifest. Neither is modified in place.
+	recentFlushes []*pb.Flush
+	recentChanges []*pb.CompactionChange
 	// rangeContext ends when the replica stops or its range changes.
 	rangeContext context.Context
 	cancelRange  context.CancelFunc
 
-	needsCheckpoint, isFlushing, isCompacting, isEstimating atomic.Bool
+	// compactionMutex is held during a compaction, an adoption or a trimming. It precedes catalogMutex.
+	compactionMutex queue.LongMutex
+	queue           checkpointQueue
+
+	needsCheckpoint, isFlushing, isCompacting, isEstimating, isAdopting, isFollowing atomic.Bool
 	// transferCount is the number of snapshots whose bulk is being sent.
 	transferCount atomic.Int32
 	// These belong to the Scheduler.
-	stats   shardStats
-	history compactionHistory
+	stats      shardStats
+	history    compactionHistory
+	wasBuilder bool
 }
 
 // Checkpoint is a replica at one applied index, before it is stored.
@@ -78,6 +90,17 @@ func GetDataSpan(shard *pb.ShardDescriptor) (lower, upper []byte) {
 // StoreCheckpoint flushes the tree up to c, and makes both durable. It does nothing if a later
 // checkpoint is stored.
 func (s *Shard) StoreCheckpoint(c Checkpoint) error {
+	// The shared checkpoints before c get the same files as on other replicas.
+	if err := s.StoreQueuedCheckpoints(c.State.AppliedIndex); err != nil {
+		return err
+	}
+	return s.storeFlush(c, s.buildFlush)
+}
+
+// flushSource returns durable runs with the entries up to c, which the caller must release.
+type flushSource func(c Checkpoint) (table.Runs, error)
+
+func (s *Shard) storeFlush(c Checkpoint, getRuns flushSource) error {
 	s.catalogMutex.Lock()
 	defer s.catalogMutex.Unlock()
 	if s.rangeContext.Err() != nil {
@@ -87,25 +110,38 @@ func (s *Shard) StoreCheckpoint(c Checkpoint) error {
 		return nil
 	}
 	defer s.publishManifest()
-	return s.flushTree(c, func(runs lsm.Partitions) error {
+	return s.flushTree(c, getRuns, func(runs lsm.Partitions) error {
 		return s.engine.Catalog.Commit(new(CatalogEdit).PutReplica(c.Checkpoint, runs))
 	})
 }
 
-// flushTree must be called with catalogMutex held.
-func (s *Shard) flushTree(c Checkpoint, commit lsm.Commit) error {
+func (s *Shard) getStoredSpan() kv.Span {
 	lower, upper := GetDataSpan(s.storedState.Load().Shard)
+	return kv.Span{Lower: lower, Upper: upper}
+}
+
+func (s *Shard) buildFlush(c Checkpoint) (table.Runs, error) {
+	span := s.getStoredSpan()
+	flushed, err := s.Tree.WriteFlush(s.rangeContext, c.Mark, span.Lower, span.Upper)
+	s.engine.Events.Record(events.FlushedByte, int(flushed.CountDiskBytes()))
+	return flushed, err
+}
+
+// flushTree must be called with catalogMutex held.
+func (s *Shard) flushTree(c Checkpoint, getRuns flushSource, commit lsm.Commit) error {
 	defer s.engine.WakeScheduler()
-	previousBytes := s.Tree.GetStatus().DiskBytes
-	defer func() {
-		s.engine.Events.Record(events.FlushedByte, int(max(s.Tree.GetStatus().DiskBytes-previousBytes, 0)))
-	}()
-	return s.Tree.Flush(s.rangeContext, c.Mark, lower, upper, func(partitions lsm.Partitions) error {
+	flushed, err := getRuns(c)
+	if err != nil {
+		return err
+	}
+	description := s.describeFlush(c, flushed)
+	return s.Tree.InstallFlush(c.Mark, flushed, func(partitions lsm.Partitions) error {
 		if err := commit(partitions); err != nil {
 			return err
 		}
 		// The change of the tree updates the scheduler's statistics, which must find this state.
 		s.storedState.Store(c.State)
+		s.recentFlushes = appendRecent(s.recentFlushes, maxFlushCount, description)
 		return nil
 	})
 }
@@ -122,7 +158,7 @@ func (s *Shard) RequestCheckpoint() {
 func (s *Shard) MakeDurable(index uint64) (uint64, error) {
 	storedIndex := s.storedState.Load().AppliedIndex
 	// The call is repeated until it succeeds, and a running flush may suffice.
-	if storedIndex < index && !s.isFlushing.Load() {
+	if s.GetLastCheckpointIndex() < index && !s.isFlushing.Load() {
 		s.RequestCheckpoint()
 	}
 	return min(index, storedIndex), nil
@@ -142,7 +178,7 @@ func (s *Shard) StoreNewRange(c Checkpoint, changeRuns RangeChange) error {
 	s.cancelRange()
 	s.rangeContext, s.cancelRange = context.WithCancel(context.Background())
 	var next lsm.Partitions
-	err := s.flushTree(c, func(runs lsm.Partitions) (err error) {
+	err := s.flushTree(c, s.buildFlush, func(runs lsm.Partitions) (err error) {
 		edit := &CatalogEdit{}
 		if next, err = changeRuns(runs, edit); err != nil {
 			return err

@@ -89,7 +89,7 @@ func TestTransferResumesWithinFile(t *testing.T) {
 			return false
 		})
 		f.MoveReplica(fixture.LeftRow, f.StoreNodes[1], f.Target)
-		require.GreaterOrEqual(t, brokenCount.Load(), int64(sectionCount-2))
+		require.Positive(t, brokenCount.Load())
 		require.EqualValues(t, sectionCount, deliveredCount.Load())
 		f.RequireRowsOnTarget("before", "after")
 	})

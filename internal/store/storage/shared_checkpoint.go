@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+)
+
+// A shared checkpoint is one that a log entry starts on all replicas. Its flush has the same
+// entries everywhere, so one replica builds the file, and those that build it again get the same bytes.
+
+const (
+	// sharedCheckpointTimeout is how long a replica waits for that entry, before it takes a
+	// checkpoint by itself.
+	sharedCheckpointTimeout = 2 * time.Second
+	// ShippedFlushTimeout is how long a follower waits for the leader's file, before it builds its own.
+	ShippedFlushTimeout = 15 * time.Second
+)
+
+// SharedCheckpoint is a shared checkpoint that is not stored yet.
+type SharedCheckpoint struct {
+	Checkpoint
+	// Deadline is when the replica builds the file itself.
+	Deadline time.Time
+}
+
+type checkpointQueue struct {
+	mutex sync.Mutex
+	// checkpoints are in log order.
+	checkpoints []SharedCheckpoint
+	lastIndex   uint64
+	// requestDeadline is zero unless the Scheduler has requested a shared checkpoint.
+	requestDeadline time.Time
+}
+
+// QueueCheckpoint adds a shared checkpoint. Unless isShipped is set, each replica builds its file at once.
+func (s *Shard) QueueCheckpoint(c Checkpoint, isShipped bool) {
+	defer s.engine.WakeScheduler()
+	shared, q := SharedCheckpoint{Checkpoint: c}, &s.queue
+	if isShipped {
+		shared.Deadline = s.engine.wakeSchedulerAfter(ShippedFlushTimeout)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.checkpoints, q.lastIndex, q.requestDeadline = append(q.checkpoints, shared), c.State.AppliedIndex, time.Time{}
+	s.needsCheckpoint.Store(false)
+}
+
+func (e *Engine) wakeSchedulerAfter(delay time.Duration) (deadline time.Time) {
+	defer time.AfterFunc(delay, e.WakeScheduler)
+	return time.Now().Add(delay)
+}
+
+// GetQueuedCheckpoint returns the oldest shared checkpoint that is not stored.
+func (s *Shard) GetQueuedCheckpoint() (first SharedCheckpoint, exists bool) {
+	q, storedIndex := &s.queue, s.storedState.Load().AppliedIndex
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.checkpoints = slices.DeleteFunc(q.checkpoints, func(c SharedCheckpoint) bool { return c.State.AppliedIndex <= storedIndex })
+	if len(q.checkpoints) == 0 {
+		return first, false
+	}
+	return q.checkpoints[0], true
+}
+
+// ExpireCheckpoint ends the wait for the leader's file of c.
+func (s *Shard) ExpireCheckpoint(c Checkpoint) {
+	defer s.engine.WakeScheduler()
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	for index := range s.queue.checkpoints {
+		if queued := &s.queue.checkpoints[index]; queued.Mark == c.Mark {
+			queued.Deadline = time.Time{}
+		}
+	}
+}
+
+// StoreQueuedCheckpoints builds the files of the shared checkpoints up to maxIndex.
+func (s *Shard) StoreQueuedCheckpoints(maxIndex uint64) error {
+	for {
+		first, exists := s.GetQueuedCheckpoint()
+		if !exists || first.State.AppliedIndex > maxIndex {
+			return nil
+		}
+		if err := s.storeFlush(first.Checkpoint, s.buildFlush); err != nil {
+			return err
+		}
+	}
+}
+
+// StoreShippedCheckpoint is StoreCheckpoint with the runs that another replica has built from the
+// entries after previousIndex. duplicates is the digest of those that it has omitted as repetitions.
+// It fails with table.ErrWrongContent unless both together are the entries of the memtable.
+func (s *Shard) StoreShippedCheckpoint(c Checkpoint, previousIndex uint64, runs table.Runs, duplicates kv.Digest) error {
+	return s.storeFlush(c, func(Checkpoint) (table.Runs, error) {
+		if storedIndex := s.storedState.Load().AppliedIndex; storedIndex != previousIndex {
+			return nil, fmt.Errorf("%w: the flush follows index %d, but index %d is stored", table.ErrIncompleteTransfer, previousIndex, storedIndex)
+		}
+		if err := runs.CheckDigest(s.rangeContext, s.Tree.GetFrozenDigest(c.Mark)-duplicates); err != nil {
+			return nil, err
+		}
+		return runs.Retain(), nil
+	})
+}
+
+func (s *Shard) getLastSharedIndex() uint64 {
+	s.queue.mutex.Lock()
+	defer s.queue.mutex.Unlock()
+	return s.queue.lastIndex
+}
+
+// GetLastCheckpointIndex returns the index of the last checkpoint that is shared or stored.
+func (s *Shard) GetLastCheckpointIndex() uint64 {
+	return max(s.getLastSharedIndex(), s.storedState.Load().AppliedIndex)
+}
+
+// ServeCheckpointRequest has a leader start a shared checkpoint, unless its log has one after lastIndex.
+func (s *Shard) ServeCheckpointRequest(lastIndex uint64) {
+	if s.source.IsLeader() && s.getLastSharedIndex() <= lastIndex {
+		s.source.RequestSharedCheckpoint()
+	}
+}
+
+// awaitSharedCheckpoint requests one if isDue is set, and reports whether that may still arrive.
+func (s *Shard) awaitSharedCheckpoint(isDue bool) bool {
+	q := &s.queue
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case len(q.checkpoints) > 0:
+		return true
+	case isDue && q.requestDeadline.IsZero() && s.source.RequestSharedCheckpoint():
+		q.requestDeadline = s.engine.wakeSchedulerAfter(sharedCheckpointTimeout)
+	case !isDue || !time.Now().Before(q.requestDeadline):
+		q.requestDeadline = time.Time{}
+	}
+	return !q.requestDeadline.IsZero()
+}
+
+// selectFlush returns the job that is to build a flush now, or nil. isDue tells whether the active
+// memtable needs a checkpoint.
+func (s *Shard) selectFlush(isDue bool) func() error {
+	flushBytes, stallBytes := s.engine.getMemtableLimits()
+	memtableBytes := s.engine.GetMemtableBytes()
+	if first, exists := s.GetQueuedCheckpoint(); exists {
+		if s.IsBuilder() || memtableBytes >= (flushBytes+stallBytes)/2 || !time.Now().Before(first.Deadline) {
+			return func() error { return s.StoreQueuedCheckpoints(first.State.AppliedIndex) }
+		}
+		return nil
+	}
+	// The entry of a shared checkpoint needs memory and disk space.
+	canShare := memtableBytes < stallBytes && s.engine.getGarbageShare() != criticalDiskGarbageShare
+	if s.awaitSharedCheckpoint(isDue && canShare) || !isDue {
+		return nil
+	}
+	s.needsCheckpoint.Store(false)
+	return s.source.WriteCheckpoint
+}
