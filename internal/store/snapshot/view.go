@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -27,9 +28,6 @@ type View struct {
 
 // visitPendingEntries visits the locks and the notifications.
 func (v *View) visitPendingEntries(visit lsm.Visitor) error {
-	slices.SortFunc(v.Locks, func(first, second *pb.LockRecord) int {
-		return cmp.Or(cmp.Compare(first.StartTimestamp, second.StartTimestamp), bytes.Compare(first.Rows, second.Rows))
-	})
 	for _, record := range v.Locks {
 		if err := visit([]byte(lockEntryKey), pb.MustMarshal(record)); err != nil {
 			return err
@@ -47,6 +45,13 @@ func (v *View) visitPendingEntries(visit lsm.Visitor) error {
 // ComputeChecksum hashes the locks, the notifications and the versions that are not
 // garbage. The result is the same on every replica at one applied index.
 func (v *View) ComputeChecksum(ctx context.Context) ([]byte, error) {
+	// Replicas may hold the rows of one lock in different encodings.
+	for index, record := range v.Locks {
+		v.Locks[index] = &pb.LockRecord{StartTimestamp: record.StartTimestamp, PrimaryRow: record.PrimaryRow, Bound: record.Bound, Rows: mvcc.NewLock(record).Rows}
+	}
+	slices.SortFunc(v.Locks, func(first, second *pb.LockRecord) int {
+		return cmp.Or(cmp.Compare(first.StartTimestamp, second.StartTimestamp), bytes.Compare(first.Rows, second.Rows))
+	})
 	hash := sha256.New()
 	var entry []byte
 	visit := func(key, value []byte) error {
