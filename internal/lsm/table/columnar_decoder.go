@@ -112,7 +112,8 @@ func (d *blockDecoder) appendEntries(entries, group []byte) ([]byte, error) {
 		}
 		sharedLength := len(d.group)
 		if flags&flagNewGroup != 0 {
-			d.spareGroup, sharedLength = d.appendDifference(d.spareGroup[:0], d.group, &d.literals)
+			d.spareGroup = d.spareGroup[:0]
+			sharedLength = d.appendDifference(&d.spareGroup, d.group, &d.literals)
 			if d.group, d.spareGroup = d.spareGroup, d.group; group != nil {
 				order := bytes.Compare(d.group, group)
 				if isSelected, sharedLength = order == 0, 0; order > 0 {
@@ -136,20 +137,25 @@ func (d *blockDecoder) appendEntries(entries, group []byte) ([]byte, error) {
 	return entries, nil
 }
 
-// appendDifference inverts blockEncoder.appendDifference.
-func (d *blockDecoder) appendDifference(buffer, base []byte, literals *columnReader) (_ []byte, prefixLength int) {
+// appendDifference inverts blockEncoder.appendDifference. Each append is in place, and so needs no
+// write barrier.
+func (d *blockDecoder) appendDifference(buffer *[]byte, base []byte, literals *columnReader) (prefixLength int) {
 	prefixLength = d.numbers.readNumberBelow(len(base) + 1)
 	suffixLength := d.numbers.readNumberBelow(len(base) - prefixLength + 1)
 	literal := literals.readBytes(d.numbers.readNumber())
-	return append(append(append(buffer, base[:prefixLength]...), literal...), base[len(base)-suffixLength:]...), prefixLength
+	*buffer = append(*buffer, base[:prefixLength]...)
+	*buffer = append(*buffer, literal...)
+	*buffer = append(*buffer, base[len(base)-suffixLength:]...)
+	return prefixLength
 }
 
 func (d *blockDecoder) decodeTail(mode byte) {
 	previousIndex := d.tailIndex
 	switch mode {
 	case tailNew:
-		d.tails.data, _ = d.appendDifference(d.tails.data, d.tails.getString(previousIndex), &d.literals)
-		d.tailIndex, d.predictions = d.tails.endString(), append(d.predictions, tailPrediction{})
+		d.appendDifference(&d.tails.data, d.tails.getString(previousIndex), &d.literals)
+		d.tailIndex = d.tails.endString()
+		d.predictions = append(d.predictions, tailPrediction{})
 	case tailSuccessor:
 		d.tailIndex = int(d.predictions[previousIndex].successor)
 	default:
@@ -162,7 +168,7 @@ func (d *blockDecoder) decodeVersion(isStored bool) {
 	prediction := &d.predictions[d.tailIndex]
 	if isStored {
 		if prediction.version = uint16(d.numbers.readNumberBelow(d.versions.countStrings())); prediction.version == 0 {
-			d.versions.data, _ = d.appendDifference(d.versions.data, d.versions.getString(d.versionIndex), &d.versionLiterals)
+			d.appendDifference(&d.versions.data, d.versions.getString(d.versionIndex), &d.versionLiterals)
 			prediction.version = uint16(d.versions.endString())
 		}
 	}

@@ -80,14 +80,15 @@ func (e *blockEncoder) addEntry(key, value []byte, groupLength, versionLength in
 	}
 	var flags byte
 	if isNewGroup {
-		e.text = e.appendDifference(e.text, e.group, key[:groupLength])
+		e.appendDifference(&e.text, e.group, key[:groupLength])
 		flags, e.group, e.groupCount = flagNewGroup, append(e.group[:0], key[:groupLength]...), e.groupCount+1
 	}
 	versionStart := max(len(key)-versionLength, groupLength)
 	flags |= e.encodeTail(key[groupLength:versionStart])
 	flags |= e.encodeVersion(key[versionStart:])
 	flags |= e.encodeValue(value) << valueModeShift
-	e.flags, e.entryBytes = append(e.flags, flags), e.entryBytes+len(key)+len(value)
+	e.flags = append(e.flags, flags)
+	e.entryBytes += len(key) + len(value)
 }
 
 func (e *blockEncoder) encodeTail(tail []byte) (mode byte) {
@@ -100,7 +101,8 @@ func (e *blockEncoder) encodeTail(tail []byte) (mode byte) {
 		e.appendNumber(index)
 		return tailIndexed
 	}
-	e.text, e.predictions = e.appendDifference(e.text, e.tails.getString(previousIndex), tail), append(e.predictions, tailPrediction{})
+	e.appendDifference(&e.text, e.tails.getString(previousIndex), tail)
+	e.predictions = append(e.predictions, tailPrediction{})
 	return tailNew
 }
 
@@ -112,7 +114,7 @@ func (e *blockEncoder) encodeVersion(version []byte) (flag byte) {
 	index, isNew := e.versions.internString(version)
 	if e.versionIndex, prediction.version = index, uint16(index); isNew {
 		e.appendNumber(0)
-		e.versionText = e.appendDifference(e.versionText, e.versions.getString(previousIndex), version)
+		e.appendDifference(&e.versionText, e.versions.getString(previousIndex), version)
 	} else {
 		e.appendNumber(index)
 	}
@@ -135,17 +137,21 @@ func (e *blockEncoder) encodeValue(value []byte) (mode byte) {
 }
 
 func (e *blockEncoder) appendNumber(number int) {
-	e.numbers = binary.AppendUvarint(e.numbers, uint64(number))
+	// An append in place needs no write barrier.
+	for ; number >= 0x80; number >>= 7 {
+		e.numbers = append(e.numbers, byte(number)|0x80)
+	}
+	e.numbers = append(e.numbers, byte(number))
 }
 
 // appendDifference appends the part of text that base lacks to literals, and its lengths to the numbers.
-func (e *blockEncoder) appendDifference(literals, base, text []byte) []byte {
+func (e *blockEncoder) appendDifference(literals *[]byte, base, text []byte) {
 	prefixLength := crbytes.CommonPrefix(base, text)
 	suffixLength := countCommonSuffix(base[prefixLength:], text[prefixLength:])
 	e.appendNumber(prefixLength)
 	e.appendNumber(suffixLength)
 	e.appendNumber(len(text) - prefixLength - suffixLength)
-	return append(literals, text[prefixLength:len(text)-suffixLength]...)
+	*literals = append(*literals, text[prefixLength:len(text)-suffixLength]...)
 }
 
 func countCommonSuffix(first, second []byte) (length int) {
