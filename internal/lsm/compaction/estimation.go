@@ -10,12 +10,13 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
-// A sample seeks in each run. An estimate makes one seek for each blocksPerSeek times
-// table.Options.BlockBytes of a partition, or minSeekCount, so that it costs a fraction of a collection
-// however many runs there are. maxSampleCount bounds the standard error by a twentieth of the partition.
+// A sample seeks in each run, and a seek costs about as much as the collection of two blocks. An
+// estimate has the seeks for a sampledBytesDivisor-th of a partition, or for minSampledBytes, so that
+// it costs a fraction of a collection however many runs there are. maxSampleCount bounds the standard
+// error by a twentieth of the partition.
 const (
-	blocksPerSeek, minSeekCount    = 64, 16
-	minSampleCount, maxSampleCount = 2, 128
+	sampledBytesDivisor, minSampledBytes = 512, 64 << 10
+	minSampleCount, maxSampleCount       = 2, 128
 )
 
 // minMeasuredDiskShare is about the error of a sample's compressed size. A smaller gain counts
@@ -92,7 +93,7 @@ func countSamples(r table.Runs, options *table.Options) int {
 	if byteCount <= int64(options.SectionBytes) {
 		return 1
 	}
-	seekCount := max(int(byteCount)/(blocksPerSeek*options.BlockBytes), minSeekCount)
+	seekCount := int(max(byteCount/sampledBytesDivisor, minSampledBytes)) / options.BlockBytes
 	return min(max(seekCount/len(r), minSampleCount), maxSampleCount)
 }
 

@@ -13,7 +13,9 @@ const (
 	// which takes new keys of half that share. oldResampleShare applies from Collector.StaleTimestamp.
 	resampleShare, oldResampleShare = 1.0 / 4, 1.0 / 16
 	// maxResampleBytes makes that sooner in a large partition, where it costs little.
-	maxResampleBytes = 128 << 20
+	maxResampleBytes = 256 << 20
+	// seekCostBytes is the block size at which a seek counts once in PartitionStatus.EstimateSeekCount.
+	seekCostBytes = 4 << 10
 )
 
 // Filter passes to emit the entries that are to stay of those in a view, which has whole rows.
@@ -70,7 +72,7 @@ type PartitionStatus struct {
 	// since then, relative to Total.
 	EstimateTimestamp uint64
 	ChangedShare      float64
-	// EstimateSeekCount is the cost of a new estimate.
+	// EstimateSeekCount is the cost of a new estimate. A seek in large blocks counts several times.
 	EstimateSeekCount int
 }
 
@@ -86,7 +88,7 @@ func DescribePartitions(tree *lsm.Tree, collector Collector) []PartitionStatus {
 		// A split discards the estimate.
 		if !status.NeedsSplit {
 			status.EstimateState, status.ChangedShare = getEstimateState(p, collector)
-			status.EstimateSeekCount = countSamples(p.Runs, options) * len(p.Runs)
+			status.EstimateSeekCount = countSamples(p.Runs, options) * len(p.Runs) * max(options.BlockBytes/seekCostBytes, 1)
 		}
 	}
 	return statuses

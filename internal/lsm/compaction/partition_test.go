@@ -71,8 +71,8 @@ func TestFileOfTwoTreesIsNotRewrittenWhileBothUseIt(t *testing.T) {
 func TestEstimateFollowsRealGarbage(t *testing.T) {
 	t.Parallel()
 	f := lsmtest.OpenFixture(t, vfs.NewMem())
-	// With the fixture's sizes, much of a file would be indexes.
-	f.Directory.Options.BlockBytes, f.Directory.Options.SectionBytes, f.Directory.Options.PartitionBytes = 512, 4<<10, 20_000
+	// With the fixture's sizes, much of a file would be indexes and the headers of blocks.
+	f.Directory.Options.BlockBytes, f.Directory.Options.SectionBytes, f.Directory.Options.PartitionBytes = 1<<10, 4<<10, 20_000
 	tree := f.Directory.NewTree(nil)
 	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(4000, 1)...)
 	f.FlushTree(tree)

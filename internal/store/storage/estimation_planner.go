@@ -14,9 +14,9 @@ import (
 
 const (
 	// A store makes one seek in each staleSeekInterval for estimates that are stale but not due.
-	// That renews those of 400 partitions of 2 GiB in about ten hours.
+	// That renews those of 400 partitions of 2 GiB in about four hours.
 	staleSeekInterval = time.Second / 32
-	// burstSeekCount covers 128 MiB of partitions, so a small store does not wait.
+	// burstSeekCount covers about 512 MiB of partitions, so a small store does not wait.
 	burstSeekCount = 1024
 	// maxBatchSeekCount bounds a job that takes several partitions, which share a pass of the Scheduler.
 	maxBatchSeekCount = 1024
