@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
 
 	"github.com/cutwater/cutwater/crawl/urlnorm"
@@ -65,9 +66,24 @@ type LinkBuilder struct {
 	sortedLinks []Link
 }
 
+var linkBuilderPool = sync.Pool{New: func() any { return new(LinkBuilder) }}
+
+// AcquireLinkBuilder returns a builder that may have the buffers of an earlier page.
+func AcquireLinkBuilder() *LinkBuilder {
+	builder, _ := linkBuilderPool.Get().(*LinkBuilder)
+	return builder
+}
+
+// Release ends the use of a result of AcquireLinkBuilder.
+func (b *LinkBuilder) Release() {
+	b.MaxMemoryBytes = 0
+	b.Reset("")
+	linkBuilderPool.Put(b)
+}
+
 // maxReusedLinkCount bounds the map that Reset keeps, because clearing a map
 // takes time proportional to its capacity.
-const maxReusedLinkCount = 400
+const maxReusedLinkCount = 1500
 
 // Reset discards all links and starts the page sourceURL, which is normalized.
 func (b *LinkBuilder) Reset(sourceURL string) {

@@ -25,28 +25,35 @@ type collapsedText struct {
 // addText appends text, stopping once the result has at least byteLimit bytes.
 // It returns the part of text that it did not consume.
 func (c *collapsedText) addText(text []byte, byteLimit int) (rest []byte) {
-	for len(text) > 0 && len(c.text) < byteLimit {
+	output, hasPendingSpace := c.text, c.hasPendingSpace
+	for len(text) > 0 && len(output) < byteLimit {
 		character, size := utf8.DecodeRune(text)
-		text = text[size:]
 		switch {
 		case character == 0:
-		case unicode.IsSpace(character):
-			c.hasPendingSpace = len(c.text) > 0
+		case (character <= ' ' || character >= utf8.RuneSelf) && unicode.IsSpace(character):
+			hasPendingSpace = len(output) > 0
 		default:
-			if c.hasPendingSpace {
-				c.text, c.hasPendingSpace = append(c.text, ' '), false
+			if hasPendingSpace {
+				output, hasPendingSpace = append(output, ' '), false
 			}
-			c.text = utf8.AppendRune(c.text, character)
+			output = utf8.AppendRune(output, character)
+			for end := min(len(text), size+byteLimit-len(output)); size < end && isVisibleASCII(text[size]); size++ {
+				output = append(output, text[size])
+			}
 		}
+		text = text[size:]
 	}
+	c.text, c.hasPendingSpace = output, hasPendingSpace
 	return text
 }
+
+func isVisibleASCII(character byte) bool { return ' ' < character && character < utf8.RuneSelf }
 
 // CollapseAnchor returns the anchor for the decoded text of a link, by the rule
 // that ExtractPage uses. The result is a few bytes past crawl.MaxAnchorBytes at
 // most; crawl.LinkBuilder cuts it.
 func CollapseAnchor(text []byte) string {
-	var anchor collapsedText
+	anchor := collapsedText{text: make([]byte, 0, min(len(text), crawl.MaxAnchorBytes+1+utf8.UTFMax))}
 	anchor.addText(text, crawl.MaxAnchorBytes+1)
 	return string(anchor.text)
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"html"
 	"regexp"
 	"slices"
@@ -19,84 +18,6 @@ import (
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
-// watDocument is the JSON block of a WAT record, which describes one record of
-// the original WARC file.
-type watDocument struct {
-	Envelope *watEnvelope `json:"Envelope"`
-}
-
-type watEnvelope struct {
-	WARCHeader watHeader `json:"WARC-Header-Metadata"`
-	Payload    struct {
-		Request struct {
-			Message struct {
-				Method string `json:"Method"`
-			} `json:"Request-Message"`
-			Headers watHeader `json:"Headers"`
-		} `json:"HTTP-Request-Metadata"`
-		Response struct {
-			Message struct {
-				Status json.RawMessage `json:"Status"`
-			} `json:"Response-Message"`
-			Headers      watHeader       `json:"Headers"`
-			HTML         *watPage        `json:"HTML-Metadata"`
-			EntityLength json.RawMessage `json:"Entity-Length"`
-			EntityDigest string          `json:"Entity-Digest"`
-		} `json:"HTTP-Response-Metadata"`
-		// HTML describes a resource record.
-		HTML *watPage `json:"HTML-Metadata"`
-	} `json:"Payload-Metadata"`
-}
-
-// watPage keeps its lists undecoded, since a slice of structs can be many times
-// the size of its JSON.
-type watPage struct {
-	Head struct {
-		Title json.RawMessage `json:"Title,omitempty"`
-		Base  string          `json:"Base"`
-		Metas json.RawMessage `json:"Metas,omitempty"`
-		Links json.RawMessage `json:"Link,omitempty"`
-	} `json:"Head"`
-	Links json.RawMessage `json:"Links,omitempty"`
-}
-
-// watHeader is a JSON object whose values are strings or, for a repeated field,
-// lists of strings.
-type watHeader header
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (h *watHeader) UnmarshalJSON(data []byte) error {
-	if len(data) > 2*maxHeaderBytes {
-		return errors.New("header object is too long")
-	}
-	return jx.DecodeBytes(data).Obj(func(decoder *jx.Decoder, name string) error {
-		addValue := func(decoder *jx.Decoder) error {
-			if decoder.Next() != jx.String {
-				return decoder.Skip()
-			}
-			value, err := decoder.Str()
-			*h = append(*h, field{name: name, value: strings.TrimSpace(value)})
-			return err
-		}
-		if decoder.Next() == jx.Array {
-			return decoder.Arr(addValue)
-		}
-		return addValue(decoder)
-	})
-}
-
-// MarshalJSON implements json.Marshaler. A repeated field becomes a repeated key.
-func (h *watHeader) MarshalJSON() ([]byte, error) {
-	var encoder jx.Encoder
-	encoder.ObjStart()
-	for _, entry := range *h {
-		encoder.FieldStart(entry.name)
-		encoder.Str(entry.value)
-	}
-	encoder.ObjEnd()
-	return encoder.Bytes(), nil
-}
-
 func mayBeWAT(record *Record) bool {
 	return strings.EqualFold(record.header.getValue("WARC-Type"), typeMetadata) &&
 		getMediaType(record.header.getValue("Content-Type")) == "application/json" &&
@@ -105,16 +26,16 @@ func mayBeWAT(record *Record) bool {
 
 // parseEnvelope returns nil if record is not a WAT record.
 func parseEnvelope(record *Record) (*watEnvelope, error) {
-	var document watDocument
-	if mayBeWAT(record) {
-		if record.blockLength > crawl.MaxRecordBytes {
-			return nil, newBodyLengthRejection()
-		}
-		if err := json.Unmarshal(record.block, &document); err != nil {
-			return nil, newWATRejection(err)
-		}
+	if !mayBeWAT(record) {
+		return nil, nil
+	} else if record.blockLength > crawl.MaxRecordBytes {
+		return nil, newBodyLengthRejection()
 	}
-	return document.Envelope, nil
+	envelope, err := decodeEnvelope(record.block)
+	if err != nil {
+		return nil, newWATRejection(err)
+	}
+	return envelope, nil
 }
 
 // readEnvelope is the counterpart of readBlock for WAT.
@@ -234,33 +155,68 @@ func (p *watPage) readHead(pageURL string, response *response) (head watHead, er
 }
 
 func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkStats, error) {
-	var builder crawl.LinkBuilder
+	builder := crawl.AcquireLinkBuilder()
+	defer builder.Release()
 	builder.Reset(change.URL)
 	var pageRel crawl.Rel
 	if head.robots.Nofollow {
 		pageRel = crawl.RelNofollow
 	}
-	err := visitObjects(p.Links, func(link header) {
-		if path := link.getValue("path"); path != "A@/href" && path != "AREA@/href" {
-			return
+	var link watLink
+	err := visitItems(p.Links, func(decoder *jx.Decoder) error {
+		link = watLink{link.path[:0], link.url[:0], link.text[:0], link.alt[:0], link.rel[:0]}
+		err := decoder.ObjBytes(link.decodeField)
+		if string(link.path) == "A@/href" || string(link.path) == "AREA@/href" {
+			builder.AddElement(head.base, unescapeAttribute(string(link.url)), decodeAnchor(link.text), decodeAnchor(link.alt), pageRel|crawl.ParseRel(string(link.rel)))
 		}
-		getText := func(name string) string {
-			return htmlextract.CollapseAnchor([]byte(html.UnescapeString(link.getValue(name))))
-		}
-		builder.AddElement(head.base, unescapeAttribute(link.getValue("url")), getText("text"), getText("alt"),
-			pageRel|crawl.ParseRel(link.getValue("rel")))
+		return err
 	})
 	return builder.Build(change), err
 }
 
-// visitObjects calls visit with the string fields of each object in list.
-func visitObjects(list json.RawMessage, visit func(fields header)) error {
-	decoder := jx.DecodeBytes(list)
-	if len(list) == 0 || decoder.Next() == jx.Null {
+// watLink is an item of watPage.Links, in reused buffers.
+type watLink struct{ path, url, text, alt, rel []byte }
+
+func (l *watLink) decodeField(decoder *jx.Decoder, name []byte) (err error) {
+	var value *[]byte
+	switch string(name) {
+	case "path":
+		value = &l.path
+	case "url":
+		value = &l.url
+	case "text":
+		value = &l.text
+	case "alt":
+		value = &l.alt
+	case "rel":
+		value = &l.rel
+	}
+	if value == nil || len(*value) > 0 || decoder.Next() != jx.String {
+		return decoder.Skip()
+	}
+	*value, err = decoder.StrAppend(*value)
+	return err
+}
+
+func decodeAnchor(text []byte) string {
+	if bytes.IndexByte(text, '&') >= 0 {
+		text = []byte(html.UnescapeString(string(text)))
+	}
+	return htmlextract.CollapseAnchor(text)
+}
+
+// visitItems calls decodeItem at each item of list, which may be absent.
+func visitItems(list json.RawMessage, decodeItem func(*jx.Decoder) error) error {
+	if len(list) == 0 {
 		return nil
 	}
+	return jx.DecodeBytes(list).Arr(decodeItem)
+}
+
+// visitObjects calls visit with the string fields of each object in list.
+func visitObjects(list json.RawMessage, visit func(fields header)) error {
 	var fields header
-	return decoder.Arr(func(decoder *jx.Decoder) error {
+	return visitItems(list, func(decoder *jx.Decoder) error {
 		const maxFieldCount = 64
 		fields = fields[:0]
 		err := decoder.Obj(func(decoder *jx.Decoder, name string) error {
