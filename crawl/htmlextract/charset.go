@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/htmlindex"
@@ -85,12 +85,12 @@ func detectCharset(body []byte, contentType string) encoding.Encoding {
 }
 
 func findMetaCharset(head []byte) encoding.Encoding {
-	tokenizer := html.NewTokenizer(bytes.NewReader(head))
-	for tokenType := tokenizer.Next(); tokenType != html.ErrorToken; tokenType = tokenizer.Next() {
-		if name, hasAttributes := tokenizer.TagName(); !hasAttributes || string(name) != "meta" {
+	tokens := tokenizer{unread: head}
+	for token := tokens.readToken(); token != tokenEnd; token = tokens.readToken() {
+		if (token != tokenStartTag && token != tokenSelfClosingTag) || tokens.element != atom.Meta {
 			continue
 		}
-		values, _ := readAttributes(tokenizer, "charset", "http-equiv", "content")
+		values, _ := tokens.readAttributes("charset", "http-equiv", "content")
 		charset := findCharset(string(values[0]))
 		if charset == nil && bytes.EqualFold(values[1], []byte("content-type")) {
 			charset = matchCharset(charsetParameterPattern, values[2])

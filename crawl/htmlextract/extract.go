@@ -6,19 +6,13 @@ package htmlextract
 
 import (
 	"bytes"
-	"io"
-	"strings"
 
-	"golang.org/x/net/html"
 	"golang.org/x/net/html/atom"
 	"golang.org/x/text/encoding"
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
-
-// largeTagBytes is the size of a start tag after which the tokenizer is replaced.
-const largeTagBytes = 2 << 10
 
 // Options holds what is known about a page from outside its text.
 type Options struct {
@@ -48,11 +42,13 @@ type Options struct {
 // change.Kind to crawl.KindRedirect, and change.RedirectTo.
 func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.LinkStats {
 	document = bytes.TrimPrefix(document, []byte("\uFEFF"))
-	page := &extractor{options: options, base: urlnorm.NewBase(change.URL, options.QueryCharset)}
+	builder := crawl.AcquireLinkBuilder()
+	defer builder.Release()
+	page := &extractor{options: options, builder: builder, base: urlnorm.NewBase(change.URL, options.QueryCharset)}
 	page.refresh.AddDirective(options.Refresh, page.base)
 	page.scanDocument(change.URL, document)
 	if page.needsRescan {
-		page = &extractor{options: options, base: page.base, hasBase: true, refresh: page.refresh}
+		page = &extractor{options: options, builder: builder, base: page.base, hasBase: true, refresh: page.refresh}
 		page.scanDocument(change.URL, document)
 	}
 	if target := page.refresh.Target; target != "" && (target != change.URL || options.AllowSelfRedirect) {
@@ -68,7 +64,7 @@ func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.L
 	}
 	if page.text.isShort() {
 		// A pass of its own, so that other pages do not pay for hashing their scripts.
-		page = &extractor{options: options, base: page.base, hasBase: true, text: textHasher{includesResources: true}}
+		page = &extractor{options: options, builder: builder, base: page.base, hasBase: true, text: textHasher{includesResources: true}}
 		page.scanDocument(change.URL, document)
 	}
 	change.ContentHash = page.text.computeHash()
@@ -77,11 +73,9 @@ func ExtractPage(change *crawl.Change, document []byte, options Options) crawl.L
 
 // extractor is the state of one pass over a document.
 type extractor struct {
-	options Options
-	// unread is the part of the document that tokenizer has not buffered.
-	unread    *bytes.Reader
-	tokenizer *html.Tokenizer
-	builder   crawl.LinkBuilder
+	options   Options
+	tokenizer tokenizer
+	builder   *crawl.LinkBuilder
 	text      textHasher
 	foreign   foreignStack
 	refresh   Refresh
@@ -119,28 +113,27 @@ type openLink struct {
 func (e *extractor) scanDocument(pageURL string, document []byte) {
 	e.builder.MaxMemoryBytes = e.options.MaxMemoryBytes
 	e.builder.Reset(pageURL)
-	e.unread = bytes.NewReader(document)
-	e.tokenizer = html.NewTokenizer(e.unread)
+	e.tokenizer = tokenizer{unread: document}
 	for !e.needsRescan {
-		e.tokenizer.AllowCDATA(e.options.XHTML || e.foreign.isInForeignContent())
-		tokenType := e.tokenizer.Next()
+		e.tokenizer.allowsCDATA = e.options.XHTML || e.foreign.isInForeignContent()
+		token := e.tokenizer.readToken()
 		hiddenElement := e.hiddenElement
 		e.hiddenElement = 0
-		switch tokenType {
-		case html.ErrorToken: // A bytes.Reader fails only with io.EOF.
+		switch token {
+		case tokenEnd:
 			e.closeLink()
 			return
-		case html.TextToken:
+		case tokenText:
 			if e.text.includesResources && (hiddenElement == atom.Title || hiddenElement == atom.Script) {
-				e.text.addResource(e.tokenizer.Text())
+				e.text.addResource(e.tokenizer.decodeText())
 			} else if hiddenElement == 0 && !e.foreign.isHidden() {
-				e.addText(e.tokenizer.Text())
+				e.addText(e.tokenizer.decodeText())
 			}
-		case html.StartTagToken, html.SelfClosingTagToken:
-			e.handleStartTag(tokenType == html.SelfClosingTagToken)
-		case html.EndTagToken:
+		case tokenStartTag, tokenSelfClosingTag:
+			e.handleStartTag(token == tokenSelfClosingTag)
+		case tokenEndTag:
 			e.handleEndTag()
-		case html.CommentToken, html.DoctypeToken:
+		case tokenComment:
 		}
 	}
 }
@@ -155,16 +148,12 @@ func (e *extractor) addText(text []byte) {
 }
 
 func (e *extractor) handleStartTag(isSelfClosing bool) {
-	name, _ := e.tokenizer.TagName()
-	element := atom.Lookup(name)
+	name, element := e.tokenizer.name, e.tokenizer.element
 	isForeign := e.foreign.pushElement(element, name, isSelfClosing)
 	isEmpty := isSelfClosing && (isForeign || e.options.XHTML)
 	containsMarkup := isForeign || isEmpty || element == atom.Noscript
 	if containsMarkup {
-		e.tokenizer.NextIsNotRawText()
-	}
-	if len(e.tokenizer.Raw()) > largeTagBytes {
-		defer e.replaceTokenizer(element, containsMarkup)
+		e.tokenizer.rawTextElement = 0
 	}
 	if element == atom.A {
 		e.openLink()
@@ -185,7 +174,7 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 	case atom.Img:
 		e.handleImage()
 	case atom.Area:
-		if values, hasHref := readAttributes(e.tokenizer, "href", "rel", "alt"); hasHref {
+		if values, hasHref := e.tokenizer.readAttributes("href", "rel", "alt"); hasHref {
 			e.closeLink() // An enclosing link comes first in document order.
 			e.addLink(string(values[0]), "", CollapseAnchor(values[2]), crawl.ParseRel(string(values[1])))
 		}
@@ -216,20 +205,6 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 	}
 }
 
-// replaceTokenizer continues after the current start tag with a new tokenizer. A
-// tokenizer clears its map of attribute names at each tag, in time proportional to
-// the most names that any tag has had, so one large tag would make a page quadratic.
-func (e *extractor) replaceTokenizer(element atom.Atom, containsMarkup bool) {
-	// The offset stays within the document, so Seek cannot fail.
-	_, _ = e.unread.Seek(-int64(len(e.tokenizer.Buffered())), io.SeekCurrent)
-	if containsMarkup || element == 0 {
-		element = atom.Span
-	}
-	// Reading the tag again restores the state for an element such as script.
-	e.tokenizer = html.NewTokenizer(io.MultiReader(strings.NewReader("<"+element.String()+">"), e.unread))
-	e.tokenizer.Next()
-}
-
 func (e *extractor) handleBlockStart(element atom.Atom) {
 	isTablePart := element == atom.Td || element == atom.Th || element == atom.Tr
 	if isTablePart && e.link.blockDepth == 0 {
@@ -242,8 +217,7 @@ func (e *extractor) handleBlockStart(element atom.Atom) {
 }
 
 func (e *extractor) handleEndTag() {
-	name, _ := e.tokenizer.TagName()
-	element := atom.Lookup(name)
+	name, element := e.tokenizer.name, e.tokenizer.element
 	e.foreign.popElement(element, name)
 	switch {
 	case element == atom.A:
@@ -267,7 +241,7 @@ func (e *extractor) handleMeta() {
 	if e.templateDepth > 0 {
 		return
 	}
-	values, _ := readAttributes(e.tokenizer, "name", "content", "http-equiv")
+	values, _ := e.tokenizer.readAttributes("name", "content", "http-equiv")
 	e.options.Robots.AddMeta(string(values[0]), string(values[1]))
 	// In noscript, a refresh is the fallback of a page that browsers do show.
 	if e.noscriptDepth == 0 && bytes.EqualFold(values[2], []byte("refresh")) {
@@ -280,14 +254,14 @@ func (e *extractor) handleLinkElement() {
 	if e.isInBody || e.templateDepth > 0 || e.options.Canonical.URL != "" {
 		return
 	}
-	values, _ := readAttributes(e.tokenizer, "rel", "href")
+	values, _ := e.tokenizer.readAttributes("rel", "href")
 	e.options.Canonical.AddLink(string(values[0]), string(values[1]), e.base)
 	e.hasLink = e.hasLink || e.options.Canonical.URL != ""
 }
 
 func (e *extractor) handleImage() {
 	if e.link.isOpen && e.link.imageText == "" {
-		values, _ := readAttributes(e.tokenizer, "alt")
+		values, _ := e.tokenizer.readAttributes("alt")
 		e.link.imageText = CollapseAnchor(values[0])
 	}
 }
@@ -297,7 +271,7 @@ func (e *extractor) handleImage() {
 func (e *extractor) addSourceAttribute(element atom.Atom) {
 	switch element {
 	case atom.Img, atom.Script, atom.Iframe, atom.Frame, atom.Embed, atom.Object, atom.Video, atom.Audio, atom.Source:
-		values, _ := readAttributes(e.tokenizer, "src", "data-src", "data")
+		values, _ := e.tokenizer.readAttributes("src", "data-src", "data")
 		for _, value := range values {
 			e.text.addResource(value)
 		}
@@ -306,7 +280,7 @@ func (e *extractor) addSourceAttribute(element atom.Atom) {
 }
 
 func (e *extractor) handleBase() {
-	values, hasHref := readAttributes(e.tokenizer, "href")
+	values, hasHref := e.tokenizer.readAttributes("href")
 	if hasHref && !e.hasBase && e.templateDepth == 0 {
 		e.base, e.hasBase, e.needsRescan = e.base.Rebase(string(values[0])), true, e.hasLink
 	}
@@ -314,7 +288,7 @@ func (e *extractor) handleBase() {
 
 func (e *extractor) openLink() {
 	e.closeLink()
-	if values, hasHref := readAttributes(e.tokenizer, "href", "rel"); hasHref {
+	if values, hasHref := e.tokenizer.readAttributes("href", "rel"); hasHref {
 		e.link = openLink{
 			isOpen: true,
 			href:   string(values[0]),
@@ -334,21 +308,4 @@ func (e *extractor) closeLink() {
 func (e *extractor) addLink(href, text, imageText string, rel crawl.Rel) {
 	e.hasLink = true
 	e.builder.AddElement(e.base, href, text, imageText, rel)
-}
-
-// readAttributes returns the values of up to three attributes of the current
-// tag, valid until the next token, and whether the first of them is present. Of
-// duplicate attributes the first counts.
-func readAttributes(tokenizer *html.Tokenizer, names ...string) (values [3][]byte, hasFirst bool) {
-	var isPresent [3]bool
-	for hasMore := true; hasMore; {
-		var name, value []byte
-		name, value, hasMore = tokenizer.TagAttr()
-		for index := range names {
-			if !isPresent[index] && string(name) == names[index] {
-				values[index], isPresent[index] = value, true
-			}
-		}
-	}
-	return values, isPresent[0]
 }

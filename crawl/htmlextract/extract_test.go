@@ -170,7 +170,7 @@ func TestLargeTagDoesNotChangeHowTheRestIsRead(t *testing.T) {
 		`<custom _><a href=p _>` + strings.Repeat("text ", 2000) + `<base _ href=/d/><a href=q>`,
 	} {
 		expected := extractBody(strings.ReplaceAll(template, "_", ""), "")
-		require.Equal(t, expected, extractBody(strings.ReplaceAll(template, "_", strings.Repeat("x ", largeTagBytes)), ""), template)
+		require.Equal(t, expected, extractBody(strings.ReplaceAll(template, "_", strings.Repeat("x ", 2048)), ""), template)
 	}
 }
 
