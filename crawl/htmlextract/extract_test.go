@@ -3,6 +3,7 @@ package htmlextract
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -214,4 +215,21 @@ func FuzzExtractPage(f *testing.F) {
 			require.LessOrEqual(t, len(link.Anchor), crawl.MaxAnchorBytes)
 		}
 	})
+}
+
+func TestCollapsedTextHasTheWordsOfItsParts(t *testing.T) {
+	pieces := []string{"a", "bc", " ", "\t\v", "\x00", "\x1f", "é", "\u0085", "\u3000", "中", "\xff"}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		var whole string
+		var collapsed collapsedText
+		for range random.IntN(6) {
+			part := pieces[random.IntN(len(pieces))] + pieces[random.IntN(len(pieces))] + pieces[random.IntN(len(pieces))]
+			whole += part
+			for rest := []byte(part); len(rest) > 0; {
+				rest = collapsed.addText(rest, len(collapsed.text)+1+random.IntN(5))
+			}
+		}
+		require.Equal(t, strings.Join(strings.Fields(strings.ReplaceAll(string([]rune(whole)), "\x00", "")), " "), string(collapsed.text), "%q", whole)
+	}
 }

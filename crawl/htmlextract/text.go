@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"hash"
 	"math"
+	"slices"
 	"unicode"
 	"unicode/utf8"
 
@@ -25,35 +26,68 @@ type collapsedText struct {
 // addText appends text, stopping once the result has at least byteLimit bytes.
 // It returns the part of text that it did not consume.
 func (c *collapsedText) addText(text []byte, byteLimit int) (rest []byte) {
-	output, hasPendingSpace := c.text, c.hasPendingSpace
-	for len(text) > 0 && len(output) < byteLimit {
+	for len(text) > 0 && len(c.text) < byteLimit {
 		character, size := utf8.DecodeRune(text)
 		switch {
 		case character == 0:
-		case (character <= ' ' || character >= utf8.RuneSelf) && unicode.IsSpace(character):
-			hasPendingSpace = len(output) > 0
+		case character < utf8.RuneSelf:
+			size = c.addASCII(text[:min(len(text), byteLimit-len(c.text))])
+		case character <= lastSpace && unicode.IsSpace(character):
+			c.hasPendingSpace = len(c.text) > 0
 		default:
-			if hasPendingSpace {
-				output, hasPendingSpace = append(output, ' '), false
+			if c.hasPendingSpace {
+				c.text, c.hasPendingSpace = append(c.text, ' '), false
 			}
-			output = utf8.AppendRune(output, character)
-			for end := min(len(text), size+byteLimit-len(output)); size < end && isVisibleASCII(text[size]); size++ {
-				output = append(output, text[size])
-			}
+			c.text = utf8.AppendRune(c.text, character)
 		}
 		text = text[size:]
 	}
-	c.text, c.hasPendingSpace = output, hasPendingSpace
 	return text
 }
 
-func isVisibleASCII(character byte) bool { return ' ' < character && character < utf8.RuneSelf }
+// lastSpace is the greatest character for which unicode.IsSpace holds.
+const lastSpace = '\u3000'
+
+var asciiSpaceFlags = [utf8.RuneSelf]uint8{' ': 1, '\t': 1, '\n': 1, '\v': 1, '\f': 1, '\r': 1}
+
+// addASCII consumes text up to its first byte that is zero or not ASCII. Its loop has no branch
+// at the end of a word, which would be mispredicted.
+func (c *collapsedText) addASCII(text []byte) (byteCount int) {
+	length, followsSpace := len(c.text), uint8(1)
+	output := slices.Grow(c.text, 1+len(text))[:length+1+len(text)]
+	if c.hasPendingSpace {
+		output[length] = ' '
+		length++
+	} else if length > 0 {
+		followsSpace = 0
+	}
+	for ; byteCount < len(text); byteCount++ {
+		character := uint(text[byteCount])
+		if character == 0 || character >= utf8.RuneSelf {
+			break
+		}
+		isSpace := asciiSpaceFlags[character]
+		if isSpace != 0 {
+			character = ' '
+		}
+		output[length] = byte(character)
+		length, followsSpace = length+1-int(isSpace&followsSpace), isSpace
+	}
+	if c.hasPendingSpace = followsSpace != 0 && length > 0; c.hasPendingSpace {
+		length--
+	}
+	c.text = output[:length]
+	return byteCount
+}
 
 // CollapseAnchor returns the anchor for the decoded text of a link, by the rule
 // that ExtractPage uses. The result is a few bytes past crawl.MaxAnchorBytes at
 // most; crawl.LinkBuilder cuts it.
 func CollapseAnchor(text []byte) string {
-	anchor := collapsedText{text: make([]byte, 0, min(len(text), crawl.MaxAnchorBytes+1+utf8.UTFMax))}
+	if len(text) == 0 {
+		return ""
+	}
+	anchor := collapsedText{text: make([]byte, 0, min(len(text), crawl.MaxAnchorBytes)+1+utf8.UTFMax)}
 	anchor.addText(text, crawl.MaxAnchorBytes+1)
 	return string(anchor.text)
 }

@@ -42,11 +42,19 @@ func NewBase(normalizedURL string, queryCharset encoding.Encoding) *Base {
 // Resolve returns the normal form of reference, an absolute or relative URL.
 // The result may share memory with reference.
 func (b *Base) Resolve(reference string) (string, error) {
-	if origin := getNormalOrigin(reference, b.lastOrigin); origin != "" {
-		b.lastOrigin = origin
+	if b.recordIfNormal(reference) {
 		return reference, nil
 	}
 	return b.resolveNonNormal(reference)
+}
+
+// recordIfNormal is isNormal, and updates b.lastOrigin.
+func (b *Base) recordIfNormal(url string) bool {
+	origin := getNormalOrigin(url, b.lastOrigin)
+	if origin != "" {
+		b.lastOrigin = origin
+	}
+	return origin != ""
 }
 
 // Rebase returns the Base that an HTML base element with the given href sets.
@@ -69,7 +77,7 @@ func (b *Base) resolveNonNormal(reference string) (string, error) {
 		return "", ErrUnsupportedScheme
 	}
 	if len(reference) <= MaxURLBytes {
-		if candidate := b.joinReference(reference, scheme != ""); isNormal(candidate) {
+		if candidate := b.joinReference(reference, scheme != ""); b.recordIfNormal(candidate) {
 			return candidate, nil
 		}
 	}
@@ -95,15 +103,31 @@ func (b *Base) joinReference(reference string, hasScheme bool) string {
 	}
 	path, _, _ := strings.Cut(b.url, "?")
 	authorityStart := strings.IndexByte(path, '/') + len("//")
+	pathStart := authorityStart + strings.IndexByte(path[authorityStart:], '/')
 	switch {
 	case strings.HasPrefix(reference, "//"):
 		return path[:authorityStart-len("//")] + reference
 	case reference[0] == '/':
-		return path[:authorityStart+strings.IndexByte(path[authorityStart:], '/')] + reference
+		return path[:pathStart] + reference
 	case reference[0] == '?':
 		return path + reference
 	}
-	return path[:strings.LastIndexByte(path, '/')+1] + reference
+	return joinRelativePath(path, pathStart, reference)
+}
+
+// joinRelativePath removes the leading dot segments of reference. url has no query, and its
+// path starts at pathStart.
+func joinRelativePath(url string, pathStart int, reference string) string {
+	lastSlash := strings.LastIndexByte(url, '/')
+	for {
+		if rest, isParent := strings.CutPrefix(reference, "../"); isParent {
+			reference, lastSlash = rest, max(strings.LastIndexByte(url[:lastSlash], '/'), pathStart)
+		} else if rest, isCurrent := strings.CutPrefix(reference, "./"); isCurrent {
+			reference = rest
+		} else {
+			return url[:lastSlash+1] + reference
+		}
+	}
 }
 
 // parseReference runs the WHATWG parser on a trimmed reference.

@@ -116,13 +116,13 @@ func TestDeepBaseReachesTheCostLimit(t *testing.T) {
 	base := NewBase("https://example.com/"+strings.Repeat("a/", 2000), nil)
 	base.parserCost = maxParserCost - 1<<23
 	for _, expected := range []error{nil, nil, ErrCostLimit} {
-		_, err := base.Resolve("../x")
+		_, err := base.Resolve("x/..")
 		require.ErrorIs(t, err, expected)
 	}
 
 	// The most links of a page stay below the limit for a long base of ordinary depth.
 	base = NewBase("https://example.com/"+strings.Repeat(strings.Repeat("a", 60)+"/", 64), nil)
-	_, err := base.Resolve("../x")
+	_, err := base.Resolve("x/..")
 	require.NoError(t, err)
 	require.Less(t, 20_000*base.parserCost, int64(maxParserCost))
 }
@@ -177,7 +177,7 @@ func TestFastPathsMatchParserForEveryByte(t *testing.T) {
 }
 
 func TestFastPathsMatchParser(t *testing.T) {
-	prefixes := rapid.SampledFrom([]string{"http://", "https://", "https://example.com", "http://example.com/", "https:", "//", "/", ""})
+	prefixes := rapid.SampledFrom([]string{"http://", "https://", "https://example.com", "http://example.com/", "https:", "//", "/", "", "./", "../", "../.././../"})
 	pieces := rapid.SampledFrom(strings.Split(
 		"a|b|com|.|..|/|/|?|#|:|:80|:443|:0|65536|@|\\|%|%2e|%2E|%2F|%2f|%41|%C3%A9|xn--|xn--zca|0x|1|-|_|A|é|ẞ| |\t|'|^|[|]|[::1]", "|"))
 	bases := rapid.SampledFrom([]string{pageURL, "http://example.com:81/", "http://192.0.2.7/a/?b/c", "https://example.com//a//?"})

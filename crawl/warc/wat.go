@@ -237,8 +237,10 @@ var characterReferencePattern = regexp.MustCompile(`&#?[0-9A-Za-z]+;`)
 // unescapeAttribute decodes the character references that older WAT files leave
 // in URLs. Only complete references count, so "&copy=3" stays a query parameter.
 func unescapeAttribute(value string) string {
-	if !strings.Contains(value, "&") {
+	if count := strings.Count(value, "&"); count == 0 {
 		return value
+	} else if count == strings.Count(value, "&amp;") || !strings.Contains(value, ";") {
+		return strings.ReplaceAll(value, "&amp;", "&")
 	}
 	return characterReferencePattern.ReplaceAllStringFunc(value, func(reference string) string {
 		decoded := html.UnescapeString(reference)
