@@ -101,7 +101,8 @@ def main() -> None:
             for headers, block, payload in list_records(url, http_headers, body, html):
                 warc.write(compress_record(headers, block))
                 envelope = {"Envelope": {"Payload-Metadata": payload, "Format": "WARC/1.0", "WARC-Header-Metadata": headers}}
-                wat.write(compress_record(create_headers("metadata", url, "application/json"), json.dumps(envelope, ensure_ascii=False, separators=(",", ":")).encode()))
+                envelope_block = json.dumps(envelope, ensure_ascii=False, separators=(",", ":")).encode()
+                wat.write(compress_record(create_headers("metadata", url, "application/json"), envelope_block))
 
 
 if __name__ == "__main__":

@@ -54,7 +54,8 @@ def main() -> int:
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        with subprocess.Popen([arguments.binaries[0], "up", f"--data-dir={directory}/cluster", "--stores=1", "--base-port", arguments.base_port], stdout=sys.stderr) as cluster:
+        command = [arguments.binaries[0], "up", f"--data-dir={directory}/cluster", "--stores=1", "--base-port", arguments.base_port]
+        with subprocess.Popen(command, stdout=sys.stderr) as cluster:
             try:
                 while not Path(directory, "cluster/cluster.json").exists():
                     if cluster.poll() is not None:
