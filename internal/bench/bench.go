@@ -17,6 +17,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/synthetic"
+	"github.com/cutwater/cutwater/internal/emulateddisk"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -39,10 +40,11 @@ type Scenario struct {
 
 const defaultCrawlRate = 3000
 
-var scenarios = []Scenario{
+var scenarios = append([]Scenario{
 	{"crawl", "ingest a synthetic crawl while queries run", defaultCrawlRate, 0, "", runCrawl},
 	{"burst", "crawl above the sustainable rate, and time the drain", 20_000, 0, "", runBurst},
 	{"step", "crawl from an idle cluster, and report the peak of freshness", 10_000, 0, "", runStep},
+	{"overload", "crawl without pause, and then at twice that rate", 0, 0, "", runOverload},
 	{"hot-url", "crawl with a link from every page to one URL, and read its count", defaultCrawlRate, 0, "viral-target", runHotURL},
 	{"hot-count", "add or remove a link to one URL in every change, and read its count", defaultCrawlRate, 0, "viral-toggle", runHotURL},
 	{"hot-domain", "crawl one domain, and read its summary", defaultCrawlRate, 0, "hot-domain", runHotDomain},
@@ -63,6 +65,15 @@ var scenarios = []Scenario{
 	{"small-transactions", "read and write two rows per transaction", 0, 1000, "", runSmallTransactions},
 	{"idle-shards", "split a table into many shards, leave them idle, and restart nodes", 0, 0, "", runIdleShards},
 	{"oracle", "allocate timestamps in batches and from separate clients", 400_000, 1000, "", runOracle},
+}, emulatedScenarios...)
+
+// emulatedScenarios inject their faults through the emulation of zones, disks and links.
+var emulatedScenarios = []Scenario{
+	{"zone-outage", "crawl while the zone of the oracle's leader is killed, and returns", defaultCrawlRate, 0, "", newOutageScenario((*outageRun).interruptZone)},
+	{"lost-store", "crawl while a store is lost, and rebuilt on an empty disk", defaultCrawlRate, 0, "", newOutageScenario((*outageRun).replaceStore)},
+	{"slow-store", "crawl while the fsyncs of one store take 500 ms", defaultCrawlRate, 0, "", newOutageScenario((*outageRun).delayStoreDisk)},
+	{"slow-link", "crawl while the connections to one store have a round trip of 1 s", defaultCrawlRate, 0, "", newOutageScenario((*outageRun).delayStoreLink)},
+	{"cold", "crawl while every random read of the stores takes 2 ms", defaultCrawlRate, 0, "", runCold},
 }
 
 // ListScenarios returns all scenarios, the default one first.
@@ -92,8 +103,10 @@ type Options struct {
 	InlinkCount int `json:"inlinks"`
 	// ShardCount is the number of shards of the idle-shards scenario. Zero selects 50 per store.
 	ShardCount int `json:"shards,omitempty"`
-	// LinkDelay is added to the round trip of each connection to a store of the cluster that Run starts.
+	// LinkDelay is added to the round trip of each connection to a store or coordinator of the cluster that Run starts.
 	LinkDelay time.Duration `json:"link_delay_ns,omitempty"`
+	// Disk slows the disk of each of those nodes.
+	Disk emulateddisk.Profile `json:"disk,omitzero"`
 	// NodeCoreCount, unless zero, is the GOMAXPROCS of each node of that cluster.
 	NodeCoreCount int `json:"node_cores,omitempty"`
 	// Endpoint is a gateway of a running cluster. If it is empty, Run starts a cluster.
@@ -149,8 +162,9 @@ type session struct {
 	generator *synthetic.Generator
 	gateway   *api.Client
 	// cluster is nil if Options.Endpoint is set.
-	cluster *launcher.Cluster
-	report  *Report
+	cluster   *launcher.Cluster
+	emulation emulation
+	report    *Report
 	// counters follows the nodes' own counters.
 	counters counterTracker
 	// exchangeClient carries the messages between partitions, and is nil if there is one.
@@ -218,22 +232,17 @@ func (s *session) runInTemporaryDirectory(ctx context.Context, scenario Scenario
 	return errors.Join(err, os.RemoveAll(s.Cluster.DataDirectory))
 }
 
-func (s *session) runOnNewCluster(ctx context.Context, scenario Scenario) (err error) {
-	if s.NodeCoreCount > 0 {
-		s.Cluster.Environment = append(slices.Clip(s.Cluster.Environment), fmt.Sprintf("GOMAXPROCS=%d", s.NodeCoreCount))
-	}
-	// The nodes need the proxies during their shutdown.
-	proxyContext, stopProxies := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopProxies()
-	if s.Cluster.BasePort, err = launcher.FindFreeBasePort(s.Cluster); err == nil && s.LinkDelay > 0 {
-		err = s.startStoreProxies(proxyContext)
-	}
-	if err == nil {
-		s.cluster, err = launcher.Start(ctx, s.Cluster)
-	}
+func (s *session) runOnNewCluster(ctx context.Context, scenario Scenario) error {
+	injectsFaults := slices.ContainsFunc(emulatedScenarios, func(other Scenario) bool { return other.Name == scenario.Name })
+	err := s.runWithEmulation(ctx, injectsFaults, func() error { return s.launchAndRun(ctx, scenario) })
 	if errors.Is(err, launcher.ErrInvalidConfig) {
 		return fmt.Errorf("%w: %w", ErrInvalidOptions, err)
-	} else if err != nil {
+	}
+	return err
+}
+
+func (s *session) launchAndRun(ctx context.Context, scenario Scenario) (err error) {
+	if s.cluster, err = launcher.Start(ctx, s.Cluster); err != nil {
 		return err
 	}
 	s.Logf("Started a cluster at %s in %s", s.cluster.GetEndpoint(), s.Cluster.DataDirectory)

@@ -2,12 +2,9 @@ package bench
 
 import (
 	"bytes"
-	"context"
-	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
-
-	"github.com/cutwater/cutwater/internal/launcher"
 )
 
 // These bound the data in transit in one direction of a connection.
@@ -16,24 +13,20 @@ const (
 	maxSegmentCount = 4096
 )
 
-// startStoreProxies makes each store advertise a proxy that adds Options.LinkDelay until ctx ends.
-func (s *session) startStoreProxies(ctx context.Context) error {
-	s.Cluster.AdvertiseAddresses = map[string]string{}
-	for _, address := range launcher.ListStoreAddresses(s.Cluster) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return fmt.Errorf("start the proxy of the store at %s: %w", address, err)
-		}
-		context.AfterFunc(ctx, func() { listener.Close() })
-		s.Cluster.AdvertiseAddresses[address] = listener.Addr().String()
-		go serveDelayProxy(listener, s.LinkDelay, func() (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
-	}
-	return nil
+// delayProxy adds half of a round trip to each direction of its connections.
+type delayProxy struct{ roundTrip atomic.Int64 }
+
+func newDelayProxy(roundTrip time.Duration) *delayProxy {
+	p := &delayProxy{}
+	p.setRoundTrip(roundTrip)
+	return p
 }
 
-// serveDelayProxy forwards each connection of listener to one from dialServer, and adds
-// half of roundTrip in each direction. It returns when listener is closed.
-func serveDelayProxy(listener net.Listener, roundTrip time.Duration, dialServer func() (net.Conn, error)) {
+func (p *delayProxy) setRoundTrip(roundTrip time.Duration) { p.roundTrip.Store(int64(roundTrip)) }
+
+// serveConnections forwards each connection of listener to one from dialServer. It returns
+// when listener is closed.
+func (p *delayProxy) serveConnections(listener net.Listener, dialServer func() (net.Conn, error)) {
 	for {
 		inbound, err := listener.Accept()
 		if err != nil {
@@ -44,14 +37,14 @@ func serveDelayProxy(listener net.Listener, roundTrip time.Duration, dialServer 
 			inbound.Close()
 			continue
 		}
-		go copyWithDelay(outbound, inbound, roundTrip/2)
-		go copyWithDelay(inbound, outbound, roundTrip/2)
+		go p.copyWithDelay(outbound, inbound)
+		go p.copyWithDelay(inbound, outbound)
 	}
 }
 
-// copyWithDelay writes each segment of source to destination delay after its arrival, and
+// copyWithDelay writes each segment of source to destination half a round trip after its arrival, and
 // closes destination at the end of source.
-func copyWithDelay(destination, source net.Conn, delay time.Duration) {
+func (p *delayProxy) copyWithDelay(destination, source net.Conn) {
 	type segment struct {
 		data    []byte
 		dueTime time.Time
@@ -70,7 +63,7 @@ func copyWithDelay(destination, source net.Conn, delay time.Duration) {
 	for buffer := make([]byte, maxSegmentBytes); ; {
 		byteCount, err := source.Read(buffer)
 		if byteCount > 0 {
-			segments <- segment{bytes.Clone(buffer[:byteCount]), time.Now().Add(delay)}
+			segments <- segment{bytes.Clone(buffer[:byteCount]), time.Now().Add(time.Duration(p.roundTrip.Load() / 2))}
 		}
 		if err != nil {
 			return

@@ -27,7 +27,7 @@ func TestDelayProxyAddsOneRoundTripToPipelinedWrites(t *testing.T) {
 		}()
 		proxy, err := host.Listen("proxy")
 		require.NoError(t, err)
-		go serveDelayProxy(proxy, roundTrip, func() (net.Conn, error) { return host.Dial(t.Context(), "server") })
+		go newDelayProxy(roundTrip).serveConnections(proxy, func() (net.Conn, error) { return host.Dial(t.Context(), "server") })
 
 		connection, err := host.Dial(t.Context(), "proxy")
 		require.NoError(t, err)

@@ -32,20 +32,38 @@ type killRun struct {
 
 func runKillStore(ctx context.Context, s *session) error {
 	return runKill(ctx, s, func(ctx context.Context) ([]string, error) {
-		status, err := s.getClusterStatus(ctx)
-		if err != nil {
-			return nil, err
-		}
-		busiest := slices.MaxFunc(status.Stores, func(first, second admin.StoreStatus) int { return cmp.Compare(first.LeaderCount, second.LeaderCount) })
-		return []string{busiest.Name}, nil
+		store, err := s.findBusiestStore(ctx)
+		return []string{store.Name}, err
 	})
+}
+
+// findBusiestStore returns the store with the most leaders.
+func (s *session) findBusiestStore(ctx context.Context) (admin.StoreStatus, error) {
+	status, err := s.getClusterStatus(ctx)
+	if err != nil {
+		return admin.StoreStatus{}, err
+	}
+	return slices.MaxFunc(status.Stores, func(first, second admin.StoreStatus) int { return cmp.Compare(first.LeaderCount, second.LeaderCount) }), nil
 }
 
 func runKillOracle(ctx context.Context, s *session) error {
 	return runKill(ctx, s, func(ctx context.Context) ([]string, error) {
-		address, err := s.findOracleLeader(ctx)
-		return s.listNodeNames(func(process launcher.Process) bool { return process.Address == address }), err
+		name, err := s.findOracleName(ctx)
+		return []string{name}, err
 	})
+}
+
+func (s *session) findOracleName(ctx context.Context) (string, error) {
+	address, err := s.findOracleLeader(ctx)
+	if err != nil {
+		return "", err
+	}
+	for _, process := range s.cluster.ListProcesses() {
+		if s.Cluster.GetAdvertiseAddress(process.Address) == address {
+			return process.Name, nil
+		}
+	}
+	return "", fmt.Errorf("no node has the address %s of the leading coordinator", address)
 }
 
 func runKillWorkers(ctx context.Context, s *session) error {

@@ -74,6 +74,32 @@ func TestKillScenariosPass(t *testing.T) {
 	}
 }
 
+func TestOutageScenariosPass(t *testing.T) {
+	t.Parallel()
+	for scenario, expectedPhases := range map[string][]string{
+		"zone-outage": {"start", "outage", "return", "recovered"},
+		"lost-store":  {"start", "loss", "rebuild", "recovered"},
+		"slow-store":  {"start", "slow", "recovered"},
+		"cold":        {"start", "cold"},
+	} {
+		t.Run(scenario, func(t *testing.T) {
+			t.Parallel()
+			report, err := bench.Run(t.Context(), newLocalOptions(t, scenario))
+			require.NoError(t, err)
+			var phases []string
+			for _, phase := range report.Phases {
+				phases = append(phases, phase.Name)
+			}
+			require.Equal(t, expectedPhases, phases)
+			// The last check needs a load that outlasts the fault.
+			require.Len(t, report.Checks, 4)
+			for _, check := range report.Checks[:3] {
+				require.True(t, check.Passed, check)
+			}
+		})
+	}
+}
+
 // Failure: with stores that exit on a full disk, the run retries for ten minutes and
 // then reports only a timeout.
 func TestRunEndsWhenStoreKeepsExiting(t *testing.T) {

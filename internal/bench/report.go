@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -24,11 +25,14 @@ type Report struct {
 	Passed bool `json:"passed"`
 	// UnmetCriteria lists why the rate does not count as sustained.
 	UnmetCriteria []string `json:"unmet_criteria"`
-	// LoadStartTime is the origin of the times in StaleSpans and Timeline.
+	// LoadStartTime is the origin of the times in StaleSpans, Phases and Timeline.
 	LoadStartTime time.Time   `json:"load_start_time,omitzero"`
 	StaleSpans    []StaleSpan `json:"stale_spans,omitempty"`
+	Phases        []Phase     `json:"phases,omitempty"`
 	// Timeline has one entry per second of the measurement.
 	Timeline []TimelineEntry `json:"timeline"`
+	// Summary has the timeline in a few lines of text.
+	Summary []string `json:"summary,omitempty"`
 	// Headline states the main figure in one line.
 	Headline string `json:"headline"`
 
@@ -129,7 +133,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 	if len(r.UnmetCriteria) > 0 {
 		fmt.Fprintf(columns, "\nNot a sustained rate: %s.\n", strings.Join(r.UnmetCriteria, "; "))
 	}
-	fmt.Fprintf(columns, "\n%s\n", r.Headline)
+	fmt.Fprintf(columns, "\n%s\n", strings.Join(append(slices.Clip(r.Summary), r.Headline), "\n"))
 	columns.Flush()
 	_, err := io.WriteString(output, text.String())
 	return err

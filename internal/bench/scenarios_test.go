@@ -28,6 +28,7 @@ func TestScenariosPassTheirChecks(t *testing.T) {
 	for scenario, expected := range map[string]struct{ check, metric string }{
 		"burst":              {"stored pages", "burst_drain_s"},
 		"step":               {"stored pages", "step_peak_p99_ms"},
+		"overload":           {"stored pages", "overload_throughput_percent"},
 		"hot-url":            {"hot row", "hot_read_p99_ms"},
 		"hot-count":          {"hot row", "hot_read_p99_ms"},
 		"hot-domain":         {"hot row", "hot_read_p99_ms"},

@@ -3,11 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
-	"time"
+	"math"
 )
-
-// idleTimeout bounds the wait for the workers of the preload to be deactivated.
-const idleTimeout = 10 * time.Minute
 
 func runStep(ctx context.Context, s *session) error {
 	if err := s.requireFixedRate(); err != nil {
@@ -18,10 +15,8 @@ func runStep(ctx context.Context, s *session) error {
 		return err
 	}
 	// The timeline omits an incomplete last second.
-	peakMilliseconds := s.report.Metrics[metricFreshnessP99]
-	for _, entry := range s.report.Timeline {
-		peakMilliseconds = max(peakMilliseconds, entry.FreshnessP99Milliseconds)
-	}
+	peakMilliseconds := max(s.report.Metrics[metricFreshnessP99], findPeakP99(s.report.Timeline, 0, math.Inf(1)))
+	s.report.summarizeTimeline()
 	s.report.addMetric("step_peak_p99_ms", "Highest p99 freshness of any second", peakMilliseconds, "ms")
 	s.report.setHeadline(fmt.Sprintf("from idle to %s changes/s: peak p99 freshness %.0f ms", formatNumber(float64(s.Rate)), peakMilliseconds))
 	return nil
@@ -29,14 +24,8 @@ func runStep(ctx context.Context, s *session) error {
 
 // waitUntilIdle returns once at most one worker is active.
 func (s *session) waitUntilIdle(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
-	defer cancel()
-	for {
-		if status := s.readStatus(ctx); status != nil && len(listActiveWorkers(status.Cluster)) <= 1 {
-			return nil
-		}
-		if err := sleepUntil(ctx, time.Now().Add(time.Second)); err != nil {
-			return fmt.Errorf("wait up to %s until at most one worker is active: %w", idleTimeout, err)
-		}
-	}
+	return waitUntil(ctx, "at most one worker is active", func(ctx context.Context) bool {
+		status := s.readStatus(ctx)
+		return status != nil && len(listActiveWorkers(status.Cluster)) <= 1
+	})
 }

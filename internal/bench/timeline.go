@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/launcher"
 )
 
 // TimelineEntry is the state of a run at the end of one second.
@@ -36,6 +37,8 @@ type ClusterSample struct {
 	RollForwardCount int64 `json:"roll_forwards"`
 	// CPUSeconds, like DiskTraffic, counts from the start of each node.
 	CPUSeconds float64 `json:"cpu_s"`
+	// StoreSentBytes sums the stores' messages to other nodes in the same way.
+	StoreSentBytes int64 `json:"store_sent_bytes"`
 	DiskTraffic
 	DiskSample
 }
@@ -87,6 +90,11 @@ func (r *crawlRun) summarizeStatus(status *api.StatusResponse) *ClusterSample {
 		ShardCount: len(status.Cluster.Shards), ActiveWorkerCount: len(listActiveWorkers(status.Cluster)),
 		RollbackCount: counts[eventRollbacks], RollForwardCount: counts[eventRollForwards],
 		CPUSeconds: usage.sumCPUTime().Seconds(), DiskTraffic: usage.sumDiskTraffic(), DiskSample: summarizeDisks(status.Cluster, counts[eventFlushedBytes]),
+	}
+	for _, process := range usage.processes {
+		if process.role == launcher.RoleStore {
+			sample.StoreSentBytes += process.sentBytes
+		}
 	}
 	var stableTimes []int64
 	for _, shard := range status.Cluster.Shards {

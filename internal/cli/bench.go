@@ -17,6 +17,7 @@ import (
 var benchClusterFlags = []string{
 	"data-dir", "stores", "workers", "replicas", "dead-store-timeout",
 	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug", "tls", "link-delay", "node-cores",
+	"sync-delay", "read-delay", "disk-bandwidth",
 }
 
 func newBenchCommand() *cobra.Command {
@@ -92,7 +93,10 @@ is the headline figure. A run that fails a check exits with 1.
 	addMemoryFlag(command, &config.StoreMemory, "store", storeMemoryUsage)
 	addStoreTuningFlags(command, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
-	addDurationFlag(command, &options.LinkDelay, "link-delay", "time added to the round trip of each connection to a store")
+	addDurationFlag(command, &options.LinkDelay, "link-delay", "time added to the round trip of each connection to a store or coordinator")
+	addDurationFlag(command, &options.Disk.SyncDelay, "sync-delay", "time added to each of their fsyncs")
+	addDurationFlag(command, &options.Disk.ReadDelay, "read-delay", "time added to each of their random reads")
+	addSizeFlag(command, &options.Disk.WriteBytesPerSecond, "disk-bandwidth", "bytes per second that each of their disks writes (default no limit)")
 	addIntegerFlag(command, &options.NodeCoreCount, 1, "node-cores", "GOMAXPROCS of each node (default all cores)")
 	flags.BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	flags.BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)

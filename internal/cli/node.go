@@ -38,6 +38,8 @@ type nodeOptions struct {
 	security     nodeSecurity
 	monitor      *monitor.Monitor
 	budget       memory.Budget
+	// diskProfilePath is set only by bench, whose nodes are separate processes.
+	diskProfilePath string
 }
 
 // newNodeCommand adds the flags of every role to command and makes it call run,
@@ -59,6 +61,8 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 	addLogLevelFlag(command, &logLevel, "level of the log on stderr")
 	flags.BoolVar(&logsJSON, "log-json", false, "write the log as JSON Lines")
 	flags.BoolVar(&exitOnStdinClose, "exit-on-stdin-close", false, "exit when stdin is closed, so as not to outlive a supervisor")
+	flags.StringVar(&options.diskProfilePath, "emulated-disk", "", "`file` with the delays that bench adds to the disk")
+	flags.Lookup("emulated-disk").Hidden = true
 	command.Args = requireNoArguments
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if options.coordinators, err = resolveCoordinators(options.coordinators, areCoordinatorsOptional); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/coordinator"
+	"github.com/cutwater/cutwater/internal/emulateddisk"
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/security"
@@ -48,7 +49,7 @@ func newCoordinatorCommand() *cobra.Command {
 it is the only coordinator.`,
 		Example: "  cutwater coordinator --data-dir /var/lib/cutwater --listen 10.0.0.1:7401 --tls-dir tls/node \\\n    --coordinators 10.0.0.1:7401,10.0.0.2:7401,10.0.0.3:7401,10.0.0.4:7401,10.0.0.5:7401,10.0.0.6:7401",
 	}, true, func(ctx context.Context, options nodeOptions) error {
-		if err := completeNodeConfig(&config.Node, options); err != nil {
+		if err := completeNodeConfig(ctx, &config.Node, options); err != nil {
 			return err
 		}
 		config.Peers = options.coordinators
@@ -89,7 +90,7 @@ func newStoreCommand() *cobra.Command {
 		Long:    "Run one store. With an empty data directory, it joins the cluster as a new store.",
 		Example: "  cutwater store --data-dir /var/lib/cutwater --listen 10.0.1.1:7404 --name store-1 \\\n    --failure-domain rack-1 --tls-dir tls/node --coordinators $CUTWATER_COORDINATORS",
 	}, false, func(ctx context.Context, options nodeOptions) error {
-		if err := completeNodeConfig(&config.Node, options); err != nil {
+		if err := completeNodeConfig(ctx, &config.Node, options); err != nil {
 			return err
 		}
 		config.Coordinators = options.coordinators
@@ -178,7 +179,7 @@ func addStoreTuningFlags(command *cobra.Command, splitBytes, logRetentionBytes *
 }
 
 // completeNodeConfig fills the fields of config that no flag of its own sets.
-func completeNodeConfig(config *node.Config, options nodeOptions) error {
+func completeNodeConfig(ctx context.Context, config *node.Config, options nodeOptions) (err error) {
 	config.AdvertiseAddress = cmp.Or(config.AdvertiseAddress, config.ListenAddress)
 	if host, port, _ := net.SplitHostPort(config.AdvertiseAddress); host == "" || net.ParseIP(host).IsUnspecified() || port == "0" {
 		return newUsageError("other nodes cannot connect to %s; set --advertise to a host and port that they can reach", config.AdvertiseAddress)
@@ -186,5 +187,8 @@ func completeNodeConfig(config *node.Config, options nodeOptions) error {
 	config.Name, config.Logger, config.Monitor = cmp.Or(options.name, config.AdvertiseAddress), options.logger, options.monitor
 	config.MemoryBudget = options.budget
 	config.DialOptions, config.ServerOptions = options.security.dialOptions, options.security.serverOptions
-	return nil
+	if options.diskProfilePath != "" {
+		config.FS, err = emulateddisk.FollowFile(ctx, options.diskProfilePath)
+	}
+	return err
 }

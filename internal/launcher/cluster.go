@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -192,6 +193,22 @@ func (c *Cluster) listProcessesLocked() []Process {
 // KillProcess sends SIGKILL to the node with the given Process.Name. The node is
 // restarted, as after any exit.
 func (c *Cluster) KillProcess(name string) error { return c.SignalProcess(name, os.Kill) }
+
+// KillUntilRestart is KillProcess for several nodes, which stay down until restart is called.
+func (c *Cluster) KillUntilRestart(names ...string) (restart func(), err error) {
+	mayRestart := make(chan struct{})
+	c.updateNode(func() {
+		for _, supervised := range c.nodes {
+			if slices.Contains(names, supervised.process.Name) {
+				supervised.mayRestart = mayRestart
+			}
+		}
+	})
+	for _, name := range names {
+		err = errors.Join(err, c.KillProcess(name))
+	}
+	return func() { close(mayRestart) }, err
+}
 
 // SignalProcess sends a signal to the node with the given Process.Name.
 func (c *Cluster) SignalProcess(name string, signal os.Signal) error {

@@ -54,9 +54,11 @@ type Config struct {
 	// WorkerCount is the number of worker processes. Zero selects
 	// DefaultWorkerCount, and a negative value starts none.
 	WorkerCount int
-	// AdvertiseAddresses maps an address of ListStoreAddresses to that of a proxy, through
-	// which the other nodes then reach the store.
+	// AdvertiseAddresses maps an address of ListStatefulProcesses to that of a proxy, through
+	// which the other nodes then reach the node.
 	AdvertiseAddresses map[string]string
+	// NodeArguments maps a Process.Name to further flags of that node.
+	NodeArguments map[string][]string
 
 	// Retention is how long old versions stay readable. For it and the fields down
 	// to WorkerConcurrency, zero selects the default of the node.
@@ -89,6 +91,11 @@ type Config struct {
 	StartTimeout time.Duration
 	// Logger receives the exits and restarts of nodes. nil discards them.
 	Logger *slog.Logger
+}
+
+// GetAdvertiseAddress returns the address at which other nodes reach listenAddress.
+func (c *Config) GetAdvertiseAddress(listenAddress string) string {
+	return cmp.Or(c.AdvertiseAddresses[listenAddress], listenAddress)
 }
 
 // resolvePaths makes DataDirectory absolute and selects the default Executable.

@@ -39,25 +39,25 @@ type Process struct {
 	LogFile string `json:"log_file"`
 }
 
-// listCoordinatorAddresses returns the addresses of the coordinators. The gateway
+// listCoordinatorAddresses returns the advertised addresses of the coordinators. The gateway
 // has the base port, the coordinators the next ones, and then the stores.
 func listCoordinatorAddresses(config *Config) []string {
 	addresses := make([]string, coordinatorCount)
 	for index := range addresses {
-		addresses[index] = formatAddress(config.BasePort + 1 + index)
+		addresses[index] = config.GetAdvertiseAddress(formatAddress(config.BasePort + 1 + index))
 	}
 	return addresses
 }
 
-// ListStoreAddresses returns the listen addresses of the stores of a new cluster with config.
-func ListStoreAddresses(config Config) (addresses []string) {
+// ListStatefulProcesses returns the coordinators and stores of a new cluster with config.
+func ListStatefulProcesses(config Config) (processes []Process) {
 	config.applyDefaults(layout{})
 	for _, planned := range planNodes(&config) {
-		if planned.process.Role == RoleStore {
-			addresses = append(addresses, planned.process.Address)
+		if planned.process.DataDirectory != "" {
+			processes = append(processes, planned.process)
 		}
 	}
-	return addresses
+	return processes
 }
 
 // planNodes returns the nodes of config in start order, none of them started.
@@ -76,8 +76,8 @@ func planNodes(config *Config) []*node {
 		process.MonitorAddress = formatAddress(firstMonitorPort + len(nodes))
 		nodes = append(nodes, &node{process: process, arguments: buildArguments(config, process, coordinators)})
 	}
-	for index, address := range coordinators {
-		addNode(RoleCoordinator, index, address)
+	for index := range coordinators {
+		addNode(RoleCoordinator, index, formatAddress(config.BasePort+1+index))
 	}
 	for index := range config.StoreCount {
 		addNode(RoleStore, index, formatAddress(firstStorePort+index))
@@ -94,6 +94,7 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 	arguments := []string{string(process.Role), "--name=" + process.Name, "--coordinators=" + strings.Join(coordinators, ","), "--exit-on-stdin-close"}
 	arguments = appendFlag(arguments, "data-dir", process.DataDirectory)
 	arguments = appendFlag(arguments, "listen", process.Address)
+	arguments = appendFlag(arguments, "advertise", config.AdvertiseAddresses[process.Address])
 	arguments = appendFlag(arguments, "monitor-listen", process.MonitorAddress)
 	arguments = appendFlag(arguments, "debug", config.EnableDebug)
 	arguments = appendFlag(arguments, "log-level", config.LogLevel)
@@ -108,7 +109,6 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 		arguments = appendFlag(arguments, "gc-retention", config.Retention)
 		arguments = appendFlag(arguments, "dead-store-timeout", config.DeadStoreTimeout)
 	case RoleStore:
-		arguments = appendFlag(arguments, "advertise", config.AdvertiseAddresses[process.Address])
 		arguments = appendFlag(arguments, "memory", int64(config.StoreMemory))
 		arguments = appendFlag(arguments, "split-bytes", config.SplitBytes)
 		arguments = appendFlag(arguments, "log-retention-bytes", config.LogRetentionBytes)
@@ -120,7 +120,7 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 		// may wait for stop at the same time.
 		arguments = append(arguments, "--shutdown-delay=0", "--shutdown-timeout=5s")
 	}
-	return arguments
+	return append(arguments, config.NodeArguments[process.Name]...)
 }
 
 // appendFlag appends --name=value unless value is zero.

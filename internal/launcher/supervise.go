@@ -37,6 +37,8 @@ type node struct {
 	handle  *os.Process
 	// lastExit describes the most recent exit that stop did not request.
 	lastExit error
+	// mayRestart, unless nil, delays the next start until it is closed.
+	mayRestart <-chan struct{}
 }
 
 // superviseNode runs supervised until ctx ends, and restarts it after every exit.
@@ -58,11 +60,21 @@ func (c *Cluster) superviseNode(ctx context.Context, supervised *node) {
 			backoff.ResetDelay()
 		}
 		delay := max(backoff.TakeDelay(), minRestartDelay).Round(time.Millisecond)
-		c.config.Logger.Warn("node exited; restarting it", "name", name, "delay", delay, "cause", err, "log_file", supervised.process.LogFile)
+		var mayRestart <-chan struct{}
 		c.updateNode(func() {
 			supervised.process.Running = false
+			mayRestart, supervised.mayRestart = supervised.mayRestart, nil
 			supervised.lastExit = fmt.Errorf("%s: %w", name, err)
 		})
+		if mayRestart != nil {
+			select {
+			case <-mayRestart:
+				continue
+			case <-ctx.Done():
+				return
+			}
+		}
+		c.config.Logger.Warn("node exited; restarting it", "name", name, "delay", delay, "cause", err, "log_file", supervised.process.LogFile)
 		if rpc.Sleep(ctx, delay) != nil {
 			return
 		}
