@@ -1,5 +1,5 @@
 // Package admin has the operator calls of a cluster: status, the retirement of stores, the
-// comparison of replicas, backups and restores.
+// comparison of replicas, named feeds, backups and restores.
 package admin
 
 import (
@@ -27,6 +27,8 @@ type transactionClient interface {
 	CountStores() int
 	NewSnapshot(context.Context) (*client.Snapshot, error)
 	NewSnapshotAt(context.Context, client.Timestamp) (*client.Snapshot, error)
+	OpenSnapshot(context.Context, client.Token) (*client.Snapshot, error)
+	CommitCheckpoint(context.Context, *client.Snapshot) error
 	Update(context.Context, func(client.ReadWriter) error) (client.Timestamp, error)
 }
 

@@ -38,6 +38,8 @@ type Status struct {
 	SafePoint client.Timestamp `json:"safe_point"`
 	// Pins has the oldest pinned snapshots that hold SafePoint back.
 	Pins []PinStatus `json:"pins,omitempty"`
+	// Feeds has the named feeds, by name.
+	Feeds []Feed `json:"feeds,omitempty"`
 	// Events sums the Events of the stores.
 	Events map[string]uint64 `json:"events"`
 }
@@ -200,6 +202,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: client.Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
+		Feeds:                convertFeeds(cluster.Feeds),
 		CoordinatorTolerance: newFaultTolerance(cluster.CoordinatorMembership),
 	}
 	for _, coordinator := range cluster.Coordinators {

@@ -159,11 +159,31 @@ groups:
         expr: |
           max by (job) (cutwater_store_safe_point_age_seconds)
             > 2 * max by (job) (cutwater_coordinator_gc_retention_seconds) + 3600
+              + (max by (job) (cutwater_cluster_feed_lag_seconds) or 0 * max by (job) (cutwater_coordinator_gc_retention_seconds))
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "The safe point is {{ $value | humanizeDuration }} old, so old versions accumulate."
           runbook: docs/runbook.md#cutwatergarbagecollectionstalled
+
+      # The second condition precedes an expiry for lack of disk space.
+      - alert: CutwaterFeedLagging
+        expr: |
+          max by (job, feed) (cutwater_feed_lag_seconds > cutwater_feed_max_lag_seconds / 2)
+            or (max by (job, feed) (cutwater_feed_lag_seconds) > on (job) group_left max by (job) (cutwater_coordinator_gc_retention_seconds)
+              and on (job) max by (job) (cutwater_cluster_low_disks) > 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Feed {{ $labels.feed }} lags by {{ $value | humanizeDuration }}, and may expire."
+          runbook: docs/runbook.md#cutwaterfeedlagging
+
+      - alert: CutwaterFeedExpired
+        expr: max by (job, feed) (cutwater_feed_expired) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Feed {{ $labels.feed }} has expired."
+          runbook: docs/runbook.md#cutwaterfeedexpired
 
       - alert: CutwaterMemoryOverBudget
         expr: process_resident_memory_bytes / cutwater_memory_budget_bytes > 1

@@ -303,6 +303,41 @@ tests:
               summary: The safe point is 1h 40m 0s old, so old versions accumulate.
               runbook: docs/runbook.md#cutwatergarbagecollectionstalled
 
+  # slow passes half its limit after an hour, and explains the age of the safe point. A disk is low from minute 100.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_feed_lag_seconds{job="cutwater", instance="b", feed="slow"}', values: 0+60x110}
+      - {series: 'cutwater_feed_max_lag_seconds{job="cutwater", instance="b", feed="slow"}', values: 7200x110}
+      - {series: 'cutwater_feed_lag_seconds{job="cutwater", instance="b", feed="daily"}', values: 0+60x110}
+      - {series: 'cutwater_feed_max_lag_seconds{job="cutwater", instance="b", feed="daily"}', values: 86400x110}
+      - {series: 'cutwater_feed_lag_seconds{job="cutwater", instance="b", feed="current"}', values: 5x110}
+      - {series: 'cutwater_feed_expired{job="cutwater", instance="b", feed="slow"}', values: 0x110}
+      - {series: 'cutwater_feed_expired{job="cutwater", instance="b", feed="old"}', values: 1x110}
+      - {series: 'cutwater_cluster_feed_lag_seconds{job="cutwater", instance="b"}', values: 0+60x110}
+      - {series: 'cutwater_cluster_low_disks{job="cutwater", instance="b"}', values: 0x99 1x10}
+      - {series: 'cutwater_store_safe_point_age_seconds{job="cutwater", instance="a"}', values: 600+60x110}
+      - {series: 'cutwater_coordinator_gc_retention_seconds{job="cutwater", instance="b"}', values: 600x110}
+    alert_rule_test:
+      - {eval_time: 60m, alertname: CutwaterFeedLagging}
+      - {eval_time: 110m, alertname: CutwaterGarbageCollectionStalled}
+      - eval_time: 70m
+        alertname: CutwaterFeedLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, feed: slow}
+            exp_annotations: {summary: "Feed slow lags by 1h 10m 0s, and may expire.", runbook: docs/runbook.md#cutwaterfeedlagging}
+      - eval_time: 105m
+        alertname: CutwaterFeedLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, feed: slow}
+            exp_annotations: {summary: "Feed slow lags by 1h 45m 0s, and may expire.", runbook: docs/runbook.md#cutwaterfeedlagging}
+          - exp_labels: {severity: warning, job: cutwater, feed: daily}
+            exp_annotations: {summary: "Feed daily lags by 1h 45m 0s, and may expire.", runbook: docs/runbook.md#cutwaterfeedlagging}
+      - eval_time: 1m
+        alertname: CutwaterFeedExpired
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, feed: old}
+            exp_annotations: {summary: Feed old has expired., runbook: docs/runbook.md#cutwaterfeedexpired}
+
   # a is above its budget, and b below.
   - interval: 1m
     input_series:

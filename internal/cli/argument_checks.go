@@ -19,7 +19,7 @@ var (
 	selectorFlagNames = []string{"domain", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir"}
 	// nonzeroFlagNames has the flags for which an empty or zero value, as from an unset shell
 	// variable, would select the default.
-	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout"}
+	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag"}
 
 	// remotePathPattern matches "s3://", its cleaned form "s3:/", and "user@host:/". A scheme has at
 	// least two characters, unlike a drive letter.

@@ -81,7 +81,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 
 	// Every error that precedes RunE comes from parsing or validating the command line.
 	hasStarted := false
-	for _, command := range root.Commands() {
+	for _, command := range listDescendants(root) {
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
 				hasStarted = true
@@ -111,6 +111,19 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	return exitFailure
 }
 
+func listDescendants(parent *cobra.Command) (commands []*cobra.Command) {
+	for _, command := range parent.Commands() {
+		commands = append(append(commands, command), listDescendants(command)...)
+	}
+	return commands
+}
+
+// reportMissingCommand is the RunE of a command that only groups others.
+func reportMissingCommand(command *cobra.Command, _ []string) error {
+	command.SetOut(command.ErrOrStderr())
+	return errors.Join(command.Help(), newUsageError("no command given"))
+}
+
 // isInterruption reports whether the end of ctx is the cause of err.
 func isInterruption(ctx context.Context, err error) bool {
 	return ctx.Err() != nil && (errors.Is(err, context.Canceled) || errors.Is(err, context.Cause(ctx)))
@@ -134,10 +147,7 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 		Version:       readBuildInfo().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
-		RunE: func(command *cobra.Command, _ []string) error {
-			command.SetOut(command.ErrOrStderr())
-			return errors.Join(command.Help(), newUsageError("no command given"))
-		},
+		RunE:          reportMissingCommand,
 	}
 	addGroup := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
@@ -148,7 +158,7 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	}
 	addGroup("Local cluster", newDemoCommand(), newUpCommand())
 	addGroup("Input", newIngestCommand(), newWaitCommand(), newBlockCommand(), newUnblockCommand(), newBlocksCommand(), newExpireCommand())
-	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(), newExportCommand(), newWatchCommand(), newConvertCheckpointCommand())
+	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(), newExportCommand(), newWatchCommand(), newFeedCommand(), newConvertCheckpointCommand())
 	addGroup("Operations", newStatusCommand(), newScanCommand(), newObserversCommand(), newRemoveObserverCommand(), newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverShardsCommand())
 	addGroup("Nodes", newCertCommand(), newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())

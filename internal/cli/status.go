@@ -35,6 +35,10 @@ whenever the status could be read, healthy or not.`,
 		}
 		return connection.printResult(status, func(rows table) {
 			addSummaryRows(rows, status)
+			if feeds := status.Cluster.Feeds; len(feeds) > 0 {
+				rows.addRow()
+				addFeedRows(rows, feeds...)
+			}
 			addNodeRows(rows, status.Cluster)
 			addLinkRows(rows, status.Cluster)
 			addShardRows(rows, status.Cluster.Shards, listsAllShards)

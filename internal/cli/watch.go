@@ -43,7 +43,13 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 	}}, "until", `print one batch that ends at this token or at "now", and exit`)
 	addTimeFlag(command, &options.SinceTime, "since-time", "start at this RFC 3339 time")
 	addTimeFlag(command, &options.UntilTime, "until-time", "print one batch that ends at this past RFC 3339 time, and exit")
-	command.MarkFlagsMutuallyExclusive("since", "since-time")
+	flags.Var(parsedValue[string]{&options.FeedName, "name", func(text string) (string, error) {
+		if text == "" {
+			return "", errors.New("expected the name of a feed")
+		}
+		return text, nil
+	}}, "feed", "start after the checkpoint of this named feed, which only 'feed ack' advances")
+	command.MarkFlagsMutuallyExclusive("since", "since-time", "feed")
 	command.MarkFlagsMutuallyExclusive("until", "until-time")
 	addIndexIDFlag(command, &options.IndexID)
 	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")

@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"time"
+
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -24,11 +26,26 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	}
 	cluster := c.buildStatus(l)
 	readNodeMetrics(scrape, cluster)
+	readFeedMetrics(scrape, cluster.Feeds)
 	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
 	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.balancer.GetDiskQuota().GetLimitingDisk() != nil)
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
 	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
 	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))
+}
+
+func readFeedMetrics(scrape monitor.Scrape, feeds []*pb.FeedStatus) {
+	var maxLag time.Duration
+	for _, feed := range feeds {
+		scrape.AddFlag("feed_expired", "Whether the named feed has expired.", feed.ExpiryCause != "", "feed", feed.Name)
+		if feed.ExpiryCause == "" {
+			maxLag = max(maxLag, time.Duration(feed.LagNs))
+			scrape.AddGauge("feed_lag_seconds", "Age of the named feed's checkpoint.", time.Duration(feed.LagNs).Seconds(), "feed", feed.Name)
+			scrape.AddGauge("feed_max_lag_seconds", "Lag at which the named feed expires.", time.Duration(feed.MaxLagNs).Seconds(), "feed", feed.Name)
+			scrape.AddGauge("feed_retained_bytes", "What all stores have flushed since the named feed's checkpoint.", float64(feed.RetainedBytes), "feed", feed.Name)
+		}
+	}
+	scrape.AddGauge("cluster_feed_lag_seconds", "Greatest lag of a named feed that has not expired, or zero.", maxLag.Seconds())
 }
 
 func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
@@ -40,9 +57,14 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 		scrape.AddGauge("cluster_coordinators", "Coordinators by state.", float64(count), "state", state)
 	}
 	storeCounts := map[string]int{"live": 0, "draining": 0, "drained": 0, "suspect": 0, "dead": 0, "lost": 0}
+	lowDiskCount := 0
 	for _, store := range cluster.Stores {
 		storeCounts[store.State]++
+		if store.Disk.GetLevel() != pb.DiskStatus_OK {
+			lowDiskCount++
+		}
 	}
+	scrape.AddGauge("cluster_low_disks", "Stores whose disk is low or full.", float64(lowDiskCount))
 	for state, count := range storeCounts {
 		scrape.AddGauge("cluster_stores", "Stores by state.", float64(count), "state", state)
 	}

@@ -35,6 +35,15 @@ func (s server) PinSnapshot(_ context.Context, request *pb.PinRequest) (*pb.Empt
 	return s.callLeader(func(l *leader) error { return l.collector.PinSnapshot(request) })
 }
 
+// UpdateFeeds implements pb.CoordinatorServer.
+func (s server) UpdateFeeds(_ context.Context, request *pb.FeedRequest) (*pb.FeedResponse, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return l.collector.UpdateFeeds(request)
+}
+
 // CheckLegacyCheckpoint implements pb.CoordinatorServer.
 func (s server) CheckLegacyCheckpoint(_ context.Context, request *pb.CheckLegacyCheckpointRequest) (*pb.CheckLegacyCheckpointResponse, error) {
 	l, err := s.getLeader()

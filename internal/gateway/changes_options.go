@@ -46,7 +46,7 @@ func (s *service) getFeedPosition(ctx context.Context, incoming *request, name, 
 
 func (s *service) getChangeOptions(ctx context.Context, incoming *request) (options api.ChangeOptions, err error) {
 	parameters := incoming.parameters
-	if options.Since, err = s.getFeedPosition(ctx, incoming, "since", feedAdvice); err != nil {
+	if options.Since, err = s.getFeedStart(ctx, incoming); err != nil {
 		return options, err
 	}
 	if options.IsUntilNow = parameters.Get("until") == api.UntilNow && !parameters.Has("until_time"); !options.IsUntilNow {

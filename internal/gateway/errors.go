@@ -61,8 +61,10 @@ func classifyError(ctx context.Context, err error) *api.Error {
 	switch {
 	case errors.Is(err, client.ErrOverloaded):
 		code = api.CodeOverloaded
-	case errors.Is(err, client.ErrSnapshotTooOld):
+	case errors.Is(err, client.ErrSnapshotTooOld), errors.Is(err, admin.ErrFeedExpired):
 		code = api.CodeSnapshotTooOld
+	case errors.Is(err, admin.ErrFeedNotFound):
+		code = api.CodeNotFound
 	case errors.Is(err, linkindex.ErrBlockSuperseded):
 		code = api.CodeSuperseded
 	case errors.Is(err, linkindex.ErrExpiryStepUnavailable):
@@ -70,7 +72,7 @@ func classifyError(ctx context.Context, err error) *api.Error {
 	case errors.Is(err, admin.ErrRestoreRefused):
 		code = api.CodeRestoreRefused
 	case errors.Is(err, client.ErrFutureTimestamp), errors.Is(err, admin.ErrMalformedBackup), errors.Is(err, client.ErrTooLarge), errors.Is(err, linkindex.ErrInvalidURL), errors.Is(err, linkindex.ErrInvalidBlock),
-		errors.Is(err, linkindex.ErrInvalidCheckpoint), errors.Is(err, linkindex.ErrInvalidFilter), errors.Is(err, linkindex.ErrInvalidExpiry):
+		errors.Is(err, linkindex.ErrInvalidCheckpoint), errors.Is(err, linkindex.ErrInvalidFilter), errors.Is(err, linkindex.ErrInvalidExpiry), errors.Is(err, admin.ErrInvalidFeed):
 		code = api.CodeInvalidRequest
 	case isTransientError(err):
 		code = api.CodeUnavailable

@@ -385,6 +385,7 @@ paths:
           in: query
           description: Send one batch, which ends at this token or at `now`, and close the stream.
           schema: {anyOf: [{$ref: "#/components/schemas/Token"}, {const: now}]}
+        - {name: feed, in: query, description: "Replaces `since` by the checkpoint of this named feed.", schema: {$ref: "#/components/schemas/FeedName"}}
         - {name: since_time, in: query, description: "Replaces `since` by a token for this past time.", schema: {type: string, format: date-time}}
         - {name: until_time, in: query, description: "Replaces `until` by a token for this past time.", schema: {type: string, format: date-time}}
         - name: views
@@ -425,6 +426,78 @@ paths:
                     - $ref: "#/components/schemas/DomainEvent"
                     - $ref: "#/components/schemas/PageEvent"
                     - $ref: "#/components/schemas/ErrorResponse"
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feeds:
+    get:
+      operationId: listFeeds
+      tags: [queries]
+      summary: List the named feeds
+      description: A feed that has expired is listed until it is deleted.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: All feeds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feeds"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feeds/create:
+    post:
+      operationId: createFeed
+      security: [{token: [write]}]
+      tags: [queries]
+      summary: Create a named feed at a new checkpoint
+      description: An existing feed keeps its checkpoint. One that has expired gets 410.
+      parameters:
+        - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
+        - {name: max_lag, in: query, description: The lag at which the feed expires. The default is 24h for a new feed., schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The feed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feeds/ack:
+    post:
+      operationId: acknowledgeFeed
+      security: [{token: [write]}]
+      tags: [queries]
+      summary: Advance a named feed
+      description: An earlier checkpoint has no effect. An unknown feed gets 404, and one that has expired 410.
+      parameters:
+        - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
+        - {name: checkpoint, in: query, required: true, description: "A checkpoint, or the snapshot of an export.", schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The feed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feed"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/feeds/delete:
+    post:
+      operationId: deleteFeed
+      security: [{token: [write]}]
+      tags: [queries]
+      summary: Delete a named feed
+      description: It also succeeds if no feed has the name.
+      parameters:
+        - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The remaining feeds.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Feeds"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -1069,6 +1142,22 @@ components:
       description: |
         A timestamp, a dot, and an opaque suffix that names its timeline. Pass it back unchanged. A bare
         timestamp gets 400, and a token of another cluster or of commits that may be lost gets 410.
+    FeedName: {type: string, pattern: "^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$"}
+    Feed:
+      type: object
+      required: [name, checkpoint, lag_ms, max_lag_ms, retained_bytes]
+      properties:
+        name: {$ref: "#/components/schemas/FeedName"}
+        checkpoint: {$ref: "#/components/schemas/Token"}
+        lag_ms: {$ref: "#/components/schemas/Count", description: The age of the checkpoint.}
+        max_lag_ms: {$ref: "#/components/schemas/Count"}
+        retained_bytes: {$ref: "#/components/schemas/Count", description: An estimate of what all stores have flushed since the checkpoint.}
+        expiry_cause: {type: string, enum: [max_lag, disk_space, new_history], description: Absent until the feed expires.}
+    Feeds:
+      type: object
+      required: [feeds]
+      properties:
+        feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
     ConvertedCheckpoint:
       type: object
       required: [checkpoint, index_id]
@@ -1816,6 +1905,7 @@ components:
             leader_is_new: {type: boolean, description: The coordinators' leader may not have heard from every store and worker yet.}
             link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
+            feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}, description: The named feeds. Absent if there are none.}
             pins:
               type: array
               description: The ten oldest pinned snapshots that hold the safe point back. Absent if there are none.

@@ -138,6 +138,10 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	snapshot := begun.Snapshot.String()
 	send(http.MethodPost, "/v1/check-ingest?checkpoint="+snapshot, "", "")
 	send(http.MethodPost, "/v1/backup/plan?partition=1/2&min_snapshot="+snapshot+"&since="+snapshot+"&snapshot="+snapshot, "", "")
+	send(http.MethodPost, "/v1/feeds/create?name=search&max_lag=1h", "", "")
+	send(http.MethodPost, "/v1/feeds/ack?name=search&checkpoint="+snapshot, "", "")
+	send(http.MethodGet, "/v1/feeds", "", "")
+	send(http.MethodPost, "/v1/feeds/delete?name=absent", "", "")
 	// No earlier release has run this cluster.
 	gateway.requireRefusal(api.CodeSnapshotTooOld, http.MethodPost, "/v1/convert-checkpoint?index_id="+begun.IndexID.String()+"&checkpoint="+begun.Snapshot.Timestamp().String(), "")
 	delete(remaining, "POST /v1/convert-checkpoint")

@@ -28,14 +28,18 @@ func (r *request) parseQueryString(accepted []string, defaultTimeout time.Durati
 			return 0, newInvalidRequestError("parameter %s is given %d times", name, len(values))
 		}
 	}
-	if !r.parameters.Has("timeout") {
-		return defaultTimeout, nil
+	return r.getDuration("timeout", defaultTimeout)
+}
+
+func (r *request) getDuration(name string, defaultValue time.Duration) (time.Duration, error) {
+	if !r.parameters.Has(name) {
+		return defaultValue, nil
 	}
-	text := r.parameters.Get("timeout")
-	if timeout, err = time.ParseDuration(text); err != nil || timeout <= 0 {
-		return 0, newInvalidRequestError("parameter timeout is %.100q, expected a positive duration such as 30s", text)
+	duration, err := time.ParseDuration(r.parameters.Get(name))
+	if err != nil || duration <= 0 {
+		return 0, newInvalidRequestError("parameter %s is %.100q, expected a positive duration such as 30s", name, r.parameters.Get(name))
 	}
-	return timeout, nil
+	return duration, nil
 }
 
 func (r *request) getRequired(name string) (string, error) {

@@ -45,6 +45,7 @@ func listRoutes() []route {
 	verifications := newBufferingLimit("verifications", 4, 64<<20)
 	// Concurrent sweeps of one shard would fill its backlog.
 	blockChanges := newConcurrencyLimit("block and unblock requests", 4)
+	feedRequests := newConcurrencyLimit("requests for named feeds", 64)
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through", "index_id")
 	}
@@ -62,7 +63,11 @@ func listRoutes() []route {
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(), queryTimeout, lookups},
 		{get, "/v1/export", read, (*service).handlePlanExport, reading("format", "domain", "url_prefix", "partition"), 0, newConcurrencyLimit("export plans", 16)},
 		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count", "domain", "url_prefix", "range"), 0, newBufferingLimit("export streams", 40, 24<<20)},
-		{get, "/v1/changes", read, (*service).handleChanges, []string{"since", "until", "since_time", "until_time", "views", "domain", "url_prefix", "partition", "totals", "interval", "index_id"}, 0, newConcurrencyLimit("change feeds", 64)},
+		{get, "/v1/changes", read, (*service).handleChanges, []string{"feed", "since", "until", "since_time", "until_time", "views", "domain", "url_prefix", "partition", "totals", "interval", "index_id"}, 0, newConcurrencyLimit("change feeds", 64)},
+		{get, "/v1/feeds", read, (*service).handleListFeeds, nil, queryTimeout, feedRequests},
+		{post, "/v1/feeds/create", write, (*service).handleCreateFeed, []string{"name", "max_lag"}, queryTimeout, feedRequests},
+		{post, "/v1/feeds/ack", write, (*service).handleAcknowledgeFeed, []string{"name", "checkpoint"}, queryTimeout, feedRequests},
+		{post, "/v1/feeds/delete", write, (*service).handleDeleteFeed, []string{"name"}, queryTimeout, feedRequests},
 		{post, "/v1/convert-checkpoint", read, (*service).handleConvertCheckpoint, []string{"checkpoint", "index_id"}, queryTimeout, newConcurrencyLimit("checkpoint conversions", 64)},
 		{post, "/v1/verify", admin, (*service).handleVerify, []string{"replicas"}, 0, verifications},
 		{post, "/v1/verify/step", admin, (*service).handleVerifyStep, []string{"replicas"}, 0, verifications},

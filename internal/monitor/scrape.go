@@ -30,12 +30,12 @@ func (s Scrape) AddGauge(name, help string, value float64, labels ...string) {
 }
 
 // AddFlag reports a gauge that is 1 if isSet, and otherwise 0.
-func (s Scrape) AddFlag(name, help string, isSet bool) {
+func (s Scrape) AddFlag(name, help string, isSet bool, labels ...string) {
 	value := 0.0
 	if isSet {
 		value = 1
 	}
-	s.AddGauge(name, help, value)
+	s.AddGauge(name, help, value, labels...)
 }
 
 // AddCounter reports a total since the node started.

@@ -2476,6 +2476,7 @@ type ClusterStatus struct {
 	Workers      []*WorkerStatus        `protobuf:"bytes,10,rep,name=workers,proto3" json:"workers,omitempty"`
 	// The oldest pins that hold the safe point back.
 	Pins       []*PinRequest `protobuf:"bytes,33,rep,name=pins,proto3" json:"pins,omitempty"`
+	Feeds      []*FeedStatus `protobuf:"bytes,34,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	LinkFaults []*LinkFault  `protobuf:"bytes,70,rep,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
 	History    *History      `protobuf:"bytes,42,opt,name=history,proto3" json:"history,omitempty"`
 	// Stores and workers may not have reported to this leader yet.
@@ -2555,6 +2556,13 @@ func (x *ClusterStatus) GetWorkers() []*WorkerStatus {
 func (x *ClusterStatus) GetPins() []*PinRequest {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetFeeds() []*FeedStatus {
+	if x != nil {
+		return x.Feeds
 	}
 	return nil
 }
@@ -3129,8 +3137,12 @@ type CollectorState struct {
 	// The greatest fence that may have been sent to a shard.
 	Fence uint64 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The last fence that every shard confirmed.
-	ClearedFence  uint64 `protobuf:"varint,4,opt,name=cleared_fence,json=clearedFence,proto3" json:"cleared_fence,omitempty"`
-	SafePoint     uint64 `protobuf:"varint,5,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	ClearedFence uint64 `protobuf:"varint,4,opt,name=cleared_fence,json=clearedFence,proto3" json:"cleared_fence,omitempty"`
+	SafePoint    uint64 `protobuf:"varint,5,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// The sum over all stores, as far as their heartbeats have shown it.
+	FlushedBytes int64 `protobuf:"varint,6,opt,name=flushed_bytes,json=flushedBytes,proto3" json:"flushed_bytes,omitempty"`
+	// By name.
+	Feeds         []*CollectorState_Feed `protobuf:"bytes,7,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3198,6 +3210,20 @@ func (x *CollectorState) GetSafePoint() uint64 {
 		return x.SafePoint
 	}
 	return 0
+}
+
+func (x *CollectorState) GetFlushedBytes() int64 {
+	if x != nil {
+		return x.FlushedBytes
+	}
+	return 0
+}
+
+func (x *CollectorState) GetFeeds() []*CollectorState_Feed {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
 }
 
 // Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
@@ -3473,6 +3499,7 @@ type CollectorState_Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ElapsedNs     int64                  `protobuf:"varint,1,opt,name=elapsed_ns,json=elapsedNs,proto3" json:"elapsed_ns,omitempty"`
 	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	FlushedBytes  int64                  `protobuf:"varint,3,opt,name=flushed_bytes,json=flushedBytes,proto3" json:"flushed_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3521,11 +3548,95 @@ func (x *CollectorState_Sample) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *CollectorState_Sample) GetFlushedBytes() int64 {
+	if x != nil {
+		return x.FlushedBytes
+	}
+	return 0
+}
+
+// The other fields are as in FeedStatus.
+type CollectorState_Feed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	MaxLagNs      int64                  `protobuf:"varint,3,opt,name=max_lag_ns,json=maxLagNs,proto3" json:"max_lag_ns,omitempty"`
+	ExpiryCause   string                 `protobuf:"bytes,4,opt,name=expiry_cause,json=expiryCause,proto3" json:"expiry_cause,omitempty"`
+	Position      *CollectorState_Sample `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectorState_Feed) Reset() {
+	*x = CollectorState_Feed{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectorState_Feed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectorState_Feed) ProtoMessage() {}
+
+func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectorState_Feed.ProtoReflect.Descriptor instead.
+func (*CollectorState_Feed) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{37, 1}
+}
+
+func (x *CollectorState_Feed) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CollectorState_Feed) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *CollectorState_Feed) GetMaxLagNs() int64 {
+	if x != nil {
+		return x.MaxLagNs
+	}
+	return 0
+}
+
+func (x *CollectorState_Feed) GetExpiryCause() string {
+	if x != nil {
+		return x.ExpiryCause
+	}
+	return ""
+}
+
+func (x *CollectorState_Feed) GetPosition() *CollectorState_Sample {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
 var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
+	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
 	"\x05Empty\"\xc7\x04\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
@@ -3751,7 +3862,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xbd\x04\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xe9\x04\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -3760,7 +3871,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"safe_point\x18\x04 \x01(\x04R\tsafePoint\x120\n" +
 	"\aworkers\x18\n" +
 	" \x03(\v2\x16.cutwater.WorkerStatusR\aworkers\x12(\n" +
-	"\x04pins\x18! \x03(\v2\x14.cutwater.PinRequestR\x04pins\x124\n" +
+	"\x04pins\x18! \x03(\v2\x14.cutwater.PinRequestR\x04pins\x12*\n" +
+	"\x05feeds\x18\" \x03(\v2\x14.cutwater.FeedStatusR\x05feeds\x124\n" +
 	"\vlink_faults\x18F \x03(\v2\x13.cutwater.LinkFaultR\n" +
 	"linkFaults\x12+\n" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
@@ -3826,7 +3938,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\x8b\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xbb\x04\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -3834,11 +3946,21 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12#\n" +
 	"\rcleared_fence\x18\x04 \x01(\x04R\fclearedFence\x12\x1d\n" +
 	"\n" +
-	"safe_point\x18\x05 \x01(\x04R\tsafePoint\x1aE\n" +
+	"safe_point\x18\x05 \x01(\x04R\tsafePoint\x12#\n" +
+	"\rflushed_bytes\x18\x06 \x01(\x03R\fflushedBytes\x123\n" +
+	"\x05feeds\x18\a \x03(\v2\x1d.cutwater.CollectorState.FeedR\x05feeds\x1aj\n" +
 	"\x06Sample\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x9a\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12#\n" +
+	"\rflushed_bytes\x18\x03 \x01(\x03R\fflushedBytes\x1a\xae\x01\n" +
+	"\x04Feed\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
+	"\n" +
+	"max_lag_ns\x18\x03 \x01(\x03R\bmaxLagNs\x12!\n" +
+	"\fexpiry_cause\x18\x04 \x01(\tR\vexpiryCause\x12;\n" +
+	"\bposition\x18\x05 \x01(\v2\x1f.cutwater.CollectorState.SampleR\bposition\"\x9a\x01\n" +
 	"\aRebuild\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -3868,7 +3990,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11legacy_checkpoint\x18\xf1\x01 \x01(\x04R\x10legacyCheckpoint\x12\x18\n" +
 	"\aterm_id\x18\x8e\x02 \x01(\x06R\x06termId\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
-	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollectorJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x012\x86\v\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollectorJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x012\xc4\v\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -3876,7 +3998,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0fAllocateShardID\x12\x0f.cutwater.Empty\x1a!.cutwater.AllocateShardIDResponse\x12D\n" +
 	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
-	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12@\n" +
+	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12<\n" +
+	"\vUpdateFeeds\x12\x15.cutwater.FeedRequest\x1a\x16.cutwater.FeedResponse\x12@\n" +
 	"\rAdvanceOracle\x12\x1e.cutwater.AdvanceOracleRequest\x1a\x0f.cutwater.Empty\x127\n" +
 	"\x10RaiseCheckpoints\x12\x12.cutwater.Timeline\x1a\x0f.cutwater.Empty\x12h\n" +
 	"\x15CheckLegacyCheckpoint\x12&.cutwater.CheckLegacyCheckpointRequest\x1a'.cutwater.CheckLegacyCheckpointResponse\x12>\n" +
@@ -3904,7 +4027,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -3953,40 +4076,44 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	nil,                                   // 44: cutwater.StoreStatus.EventsEntry
 	nil,                                   // 45: cutwater.CoordinatorState.ShardCommitsEntry
 	(*CollectorState_Sample)(nil),         // 46: cutwater.CollectorState.Sample
-	(*CoordinatorGroup)(nil),              // 47: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 48: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 49: cutwater.ShardLocation
-	(*History)(nil),                       // 50: cutwater.History
-	(*ShardDescriptor)(nil),               // 51: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 52: cutwater.Membership
-	(*LinkFault)(nil),                     // 53: cutwater.LinkFault
-	(*Timeline)(nil),                      // 54: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 55: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 56: cutwater.TermCommand
-	(*RegisterCommitsRequest)(nil),        // 57: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 58: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 59: cutwater.TimestampRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 60: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 61: cutwater.LinkReport
-	(*TimestampResponse)(nil),             // 62: cutwater.TimestampResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 63: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 64: cutwater.RegisterCommitsResponse
+	(*CollectorState_Feed)(nil),           // 47: cutwater.CollectorState.Feed
+	(*CoordinatorGroup)(nil),              // 48: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 49: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 50: cutwater.ShardLocation
+	(*History)(nil),                       // 51: cutwater.History
+	(*ShardDescriptor)(nil),               // 52: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 53: cutwater.Membership
+	(*FeedStatus)(nil),                    // 54: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 55: cutwater.LinkFault
+	(*Timeline)(nil),                      // 56: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 57: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 58: cutwater.TermCommand
+	(*RegisterCommitsRequest)(nil),        // 59: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 60: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 61: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 62: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 63: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 64: cutwater.LinkReport
+	(*TimestampResponse)(nil),             // 65: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 66: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 67: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 68: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	31, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	47, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	48, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	48, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	49, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	6,  // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
 	4,  // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	49, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	50, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	7,  // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	50, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	51, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	51, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	52, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,  // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	12, // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	48, // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	49, // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	4,  // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	11, // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
 	41, // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
@@ -3995,104 +4122,109 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	31, // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
 	12, // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
 	5,  // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	47, // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	48, // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
 	6,  // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	48, // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	49, // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	7,  // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	51, // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	51, // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	52, // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	52, // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
 	13, // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	47, // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	48, // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
 	17, // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
 	3,  // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
 	7,  // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	50, // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	51, // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	52, // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	51, // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	52, // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	53, // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
 	43, // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
 	34, // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
 	35, // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
 	36, // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
 	33, // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
 	19, // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	53, // 42: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	50, // 43: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	52, // 44: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	3,  // 45: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 46: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 47: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	44, // 48: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12, // 49: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 50: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11, // 51: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	52, // 52: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,  // 53: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	51, // 54: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	51, // 55: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	45, // 56: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39, // 57: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	54, // 58: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	55, // 59: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	56, // 60: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	51, // 61: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 62: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	46, // 63: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	4,  // 64: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	51, // 65: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	51, // 66: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	57, // 67: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39, // 68: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	54, // 69: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	54, // 70: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	55, // 71: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	51, // 72: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 73: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	58, // 74: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	1,  // 75: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	59, // 76: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,  // 77: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 78: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	14, // 79: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16, // 80: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19, // 81: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	20, // 82: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	54, // 83: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	60, // 84: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21, // 85: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22, // 86: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24, // 87: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23, // 88: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	57, // 89: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26, // 90: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 91: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	61, // 92: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28, // 93: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 94: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 95: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	62, // 96: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,  // 97: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10, // 98: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	15, // 99: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18, // 100: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 101: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	1,  // 102: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 103: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	63, // 104: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,  // 105: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 106: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25, // 107: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 108: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	64, // 109: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26, // 110: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27, // 111: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 112: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29, // 113: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32, // 114: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	95, // [95:115] is the sub-list for method output_type
-	75, // [75:95] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	54, // 42: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	55, // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	51, // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	53, // 45: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	3,  // 46: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,  // 47: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,  // 48: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	44, // 49: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12, // 50: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,  // 51: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11, // 52: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	53, // 53: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,  // 54: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	52, // 55: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	52, // 56: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	45, // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39, // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	56, // 59: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	57, // 60: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	58, // 61: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	52, // 62: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 63: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	46, // 64: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	47, // 65: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	4,  // 66: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	52, // 67: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	52, // 68: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	59, // 69: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39, // 70: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	56, // 71: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	56, // 72: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	57, // 73: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	52, // 74: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38, // 75: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	60, // 76: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	46, // 77: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,  // 78: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	61, // 79: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,  // 80: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,  // 81: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	14, // 82: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16, // 83: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19, // 84: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	62, // 85: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20, // 86: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	56, // 87: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	63, // 88: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21, // 89: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22, // 90: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24, // 91: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23, // 92: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	59, // 93: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26, // 94: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,  // 95: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	64, // 96: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28, // 97: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,  // 98: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,  // 99: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	65, // 100: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,  // 101: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10, // 102: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	15, // 103: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18, // 104: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,  // 105: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	66, // 106: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,  // 107: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,  // 108: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	67, // 109: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,  // 110: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,  // 111: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25, // 112: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,  // 113: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	68, // 114: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26, // 115: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27, // 116: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,  // 117: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29, // 118: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32, // 119: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	99, // [99:120] is the sub-list for method output_type
+	78, // [78:99] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -4101,6 +4233,7 @@ func file_cutwater_coordinator_proto_init() {
 		return
 	}
 	file_cutwater_commit_registry_proto_init()
+	file_cutwater_feed_proto_init()
 	file_cutwater_link_proto_init()
 	file_cutwater_raft_proto_init()
 	file_cutwater_shard_proto_init()
@@ -4112,7 +4245,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -26,6 +26,7 @@ const (
 	Coordinator_Heartbeat_FullMethodName               = "/cutwater.Coordinator/Heartbeat"
 	Coordinator_AssignStores_FullMethodName            = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName             = "/cutwater.Coordinator/PinSnapshot"
+	Coordinator_UpdateFeeds_FullMethodName             = "/cutwater.Coordinator/UpdateFeeds"
 	Coordinator_AdvanceOracle_FullMethodName           = "/cutwater.Coordinator/AdvanceOracle"
 	Coordinator_RaiseCheckpoints_FullMethodName        = "/cutwater.Coordinator/RaiseCheckpoints"
 	Coordinator_CheckLegacyCheckpoint_FullMethodName   = "/cutwater.Coordinator/CheckLegacyCheckpoint"
@@ -56,6 +57,7 @@ type CoordinatorClient interface {
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 	AssignStores(ctx context.Context, in *AssignmentRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
+	UpdateFeeds(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*FeedResponse, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(ctx context.Context, in *AdvanceOracleRequest, opts ...grpc.CallOption) (*Empty, error)
 	// Raises the checkpoints of the current timeline. It has no effect if that has another ID.
@@ -157,6 +159,16 @@ func (c *coordinatorClient) PinSnapshot(ctx context.Context, in *PinRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Coordinator_PinSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) UpdateFeeds(ctx context.Context, in *FeedRequest, opts ...grpc.CallOption) (*FeedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FeedResponse)
+	err := c.cc.Invoke(ctx, Coordinator_UpdateFeeds_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -308,6 +320,7 @@ type CoordinatorServer interface {
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	AssignStores(context.Context, *AssignmentRequest) (*AssignmentResponse, error)
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
+	UpdateFeeds(context.Context, *FeedRequest) (*FeedResponse, error)
 	// Makes every later timestamp greater than the given one.
 	AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error)
 	// Raises the checkpoints of the current timeline. It has no effect if that has another ID.
@@ -362,6 +375,9 @@ func (UnimplementedCoordinatorServer) AssignStores(context.Context, *AssignmentR
 }
 func (UnimplementedCoordinatorServer) PinSnapshot(context.Context, *PinRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method PinSnapshot not implemented")
+}
+func (UnimplementedCoordinatorServer) UpdateFeeds(context.Context, *FeedRequest) (*FeedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateFeeds not implemented")
 }
 func (UnimplementedCoordinatorServer) AdvanceOracle(context.Context, *AdvanceOracleRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceOracle not implemented")
@@ -534,6 +550,24 @@ func _Coordinator_PinSnapshot_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).PinSnapshot(ctx, req.(*PinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_UpdateFeeds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).UpdateFeeds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_UpdateFeeds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).UpdateFeeds(ctx, req.(*FeedRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -802,6 +836,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PinSnapshot",
 			Handler:    _Coordinator_PinSnapshot_Handler,
+		},
+		{
+			MethodName: "UpdateFeeds",
+			Handler:    _Coordinator_UpdateFeeds_Handler,
 		},
 		{
 			MethodName: "AdvanceOracle",

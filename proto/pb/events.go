@@ -1,9 +1,10 @@
 package pb
 
-// The keys of HeartbeatRequest.Events from which the gateway computes rates.
+// The keys of HeartbeatRequest.Events from which other nodes compute rates.
 const (
-	EventCommits   = "commits"
-	EventConflicts = "conflicts"
+	EventCommits      = "commits"
+	EventFlushedBytes = "flushed_bytes"
+	EventConflicts    = "conflicts"
 	// EventNotifiedChanges counts the committed changes of an observed column, and
 	// EventProcessedChanges those whose notification a worker has cleared. Both are
 	// counted by shard leaders only, under the keys that FormatObserverEvent returns.

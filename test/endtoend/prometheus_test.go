@@ -89,6 +89,7 @@ func TestPrometheusAnswersDashboardAndAlerts(t *testing.T) {
 	prometheus := c.startPrometheus(t, executable)
 	background := c.startLoad(t, *seedFlag, 0)
 	prometheus.waitForData(t, "sum(up) == 9")
+	c.runClient(t, nil, "feed", "create", "search")
 	// A counter of errors has no series before the first error.
 	statusCode, _ := fetchURL(t, c.endpoint+"/v1/count")
 	require.Equal(t, http.StatusBadRequest, statusCode)

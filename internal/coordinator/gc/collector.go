@@ -4,7 +4,6 @@ package gc
 import (
 	"cmp"
 	"context"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
 	"github.com/cutwater/cutwater/internal/coordinator/oracle"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
@@ -34,86 +34,117 @@ const (
 // so no outcome record is dropped while a lock anywhere may still need it.
 //
 // Its state is replicated, so that each leader continues where the last one stopped. Only the
-// pins are soft. It measures time with monotonic clocks, so that a step of the wall clock
+// pins, unlike the feeds, are soft. It measures time with monotonic clocks, so that a step of the wall clock
 // neither shortens nor extends the retention.
 type Collector struct {
 	term      *leadership.Term
 	oracle    *oracle.Oracle
 	retention time.Duration
-	safePoint atomic.Uint64
+	flushes   flushMeter
 	pins      *pinTable
-	// state belongs to Run.
-	state *pb.CollectorState
+
+	// mutex guards the fields below, and is held while state is replicated. So the log has the
+	// changes of the feeds and of the fence in the order in which they were decided.
+	mutex queue.LongMutex
+	// state is nil until the first updateState.
+	state          *pb.CollectorState
+	earlierTermsNs int64
 }
 
 // NewCollector returns a collector that keeps each snapshot readable for retention.
 func NewCollector(term *leadership.Term, oracle *oracle.Oracle, retention time.Duration) *Collector {
-	return &Collector{term: term, oracle: oracle, retention: retention, pins: newPinTable()}
+	return &Collector{term: term, oracle: oracle, retention: retention, pins: newPinTable(), flushes: flushMeter{totalByNodeID: map[uint64]uint64{}}}
 }
 
 // Run returns when the term ends.
 func (c *Collector) Run() {
-	c.state = cmp.Or(c.term.State.GetCollectorState().CloneVT(), &pb.CollectorState{})
-	c.safePoint.Store(c.state.SafePoint)
 	roundInterval := max(c.retention/roundsPerRetention, minRoundInterval)
 	// The holders of pins need time to renew them with a new leader.
 	renewalDelay := min(max(c.retention, timing.PinTTL/2), timing.PinTTL)
 	ticksPerRound := (roundInterval + maxTickInterval - 1) / maxTickInterval
-	earlierTermsNs, isRoundDue := c.state.ElapsedNs, true
+	isRoundDue := true
 	rpc.Repeat(c.term.Context, (roundInterval+ticksPerRound-1)/ticksPerRound, func() {
-		timestamp, err := c.oracle.Allocate(1)
-		if err != nil {
-			return
-		}
-		termDuration := time.Since(c.term.StartTime)
-		c.state.ElapsedNs = earlierTermsNs + termDuration.Nanoseconds()
-		if samples := c.state.Samples; len(samples) == 0 || c.getAge(samples[len(samples)-1]) >= roundInterval {
-			c.state.Samples, isRoundDue = append(samples, &pb.CollectorState_Sample{ElapsedNs: c.state.ElapsedNs, Timestamp: timestamp}), true
-		}
-		for len(c.state.Samples) > 1 && c.getAge(c.state.Samples[1]) >= c.retention {
-			c.state.Samples = c.state.Samples[1:]
-		}
-		startsRound := isRoundDue && termDuration >= renewalDelay && c.getAge(c.state.Samples[0]) >= c.retention
-		if startsRound {
-			isRoundDue = false
-			c.raiseFence()
-		}
+		var round *pb.SafePointCommand
 		// The fence is stored first, so that later leaders refuse the pins below it.
-		if c.saveProgress() == nil && startsRound && c.state.Fence > c.state.SafePoint {
-			c.runRound()
+		err := c.updateState(func(now *sample) error {
+			if samples := c.state.Samples; len(samples) == 0 || c.getAge(samples[len(samples)-1]) >= roundInterval {
+				c.state.Samples, isRoundDue = append(samples, now), true
+			}
+			for len(c.state.Samples) > 1 && c.getAge(c.state.Samples[1]) >= c.retention {
+				c.state.Samples = c.state.Samples[1:]
+			}
+			if isRoundDue && time.Since(c.term.StartTime) >= renewalDelay && c.getAge(c.state.Samples[0]) >= c.retention {
+				isRoundDue = false
+				if c.raiseFence(); c.state.Fence > c.state.SafePoint {
+					round = &pb.SafePointCommand{Fence: c.state.Fence, SafePoint: c.state.ClearedFence}
+				}
+			}
+			c.expireFeeds()
+			return nil
+		})
+		if err == nil && round != nil {
+			c.runRound(round)
 		}
 	})
 }
 
-func (c *Collector) getAge(sample *pb.CollectorState_Sample) time.Duration {
-	return time.Duration(c.state.ElapsedNs - sample.ElapsedNs)
+func (c *Collector) getAge(earlier *sample) time.Duration {
+	return time.Duration(c.state.ElapsedNs - earlier.ElapsedNs)
 }
 
-func (c *Collector) saveProgress() error {
+// updateState calls change with a new sample, and replicates c.state unless that fails.
+func (c *Collector) updateState(change func(now *sample) error) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	timestamp, err := c.oracle.Allocate(1)
+	if err != nil {
+		return err
+	}
+	if c.state == nil {
+		c.state = cmp.Or(c.term.State.GetCollectorState().CloneVT(), &pb.CollectorState{})
+		c.earlierTermsNs = c.state.ElapsedNs
+	}
+	c.state.ElapsedNs = c.earlierTermsNs + time.Since(c.term.StartTime).Nanoseconds()
+	c.state.FlushedBytes += c.flushes.takeIncrease()
+	if err := change(&sample{ElapsedNs: c.state.ElapsedNs, Timestamp: timestamp, FlushedBytes: c.state.FlushedBytes}); err != nil {
+		return err
+	}
+	return c.saveState()
+}
+
+func (c *Collector) saveState() error {
 	return c.term.Propose(&pb.CoordinatorCommand{Collector: c.state})
 }
 
 func (c *Collector) raiseFence() {
-	fence, revoked := c.pins.raiseFence(c.state.Samples[0].Timestamp, time.Now())
+	fence, revoked := c.pins.raiseFence(c.state.Samples[0].Timestamp, time.Now(), c.listFeedTimestamps()...)
 	for _, request := range revoked {
 		c.term.Logger.Warn("a pinned snapshot is released, because a disk is filling", "holder", request.Holder, "snapshot", request.Timestamp)
 	}
 	c.state.Fence = max(c.state.Fence, fence)
 }
 
-func (c *Collector) runRound() {
+func (c *Collector) runRound(round *pb.SafePointCommand) {
 	ctx, cancel := context.WithTimeout(c.term.Context, roundTimeout)
 	defer cancel()
-	request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: c.state.Fence, SafePoint: c.state.ClearedFence}}}
-	if err := c.term.Router.CallSpan(ctx, nil, rowcodec.MaxRow, request, nil); err != nil {
+	if err := c.term.Router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: round}}, nil); err != nil {
 		if c.term.Context.Err() == nil {
 			c.term.Logger.Warn("garbage collection is held back", "error", err)
 		}
 		return
 	}
-	c.state.SafePoint, c.state.ClearedFence = c.state.ClearedFence, c.state.Fence
-	c.safePoint.Store(c.state.SafePoint)
-	_ = c.saveProgress() // If the term has ended, the next leader repeats the round.
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.state.SafePoint, c.state.ClearedFence = round.SafePoint, round.Fence
+	_ = c.saveState() // If the term has ended, the next leader repeats the round.
+}
+
+// checkReadable refuses a timestamp that no new feed could keep readable. The caller holds c.mutex.
+func (c *Collector) checkReadable(timestamp uint64) error {
+	if fence := max(c.state.Fence, c.term.State.GetHistory().StartTimestamp); timestamp < fence {
+		return status.Errorf(codes.FailedPrecondition, "timestamp %d is below the garbage collection fence %d", timestamp, fence)
+	}
+	return nil
 }
 
 // PinSnapshot takes, renews or releases a pin.
@@ -126,13 +157,15 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 	return c.term.ConfirmLeadership()
 }
 
-// RecordHeartbeat takes the safe point and the disk space of a store.
+// RecordHeartbeat takes the safe point, the flushed bytes and the disk space of a store.
 func (c *Collector) RecordHeartbeat(request *pb.HeartbeatRequest) {
 	c.pins.raiseFloor(request.SafePoint)
+	c.flushes.recordTotal(request.Store.GetNodeId(), request.Events[pb.EventFlushedBytes])
 	c.pins.recordDisk(request.Store.GetNodeId(), request.Disk, request.LastTimestamp)
 }
 
-// AddStatus sets the safe point of cluster, and the pins that hold it back.
+// AddStatus sets the safe point of cluster, the pins that hold it back, and the feeds.
 func (c *Collector) AddStatus(cluster *pb.ClusterStatus) {
-	cluster.SafePoint, cluster.Pins = c.safePoint.Load(), c.pins.listHolding()
+	state := c.term.State.GetCollectorState()
+	cluster.SafePoint, cluster.Pins, cluster.Feeds = state.GetSafePoint(), c.pins.listHolding(), listFeedStatuses(state)
 }

@@ -104,9 +104,9 @@ func (t *pinTable) recordDisk(nodeID uint64, disk *pb.DiskStatus, timestamp uint
 	t.marks[nodeID] = diskMark{timestamp, disk.AvailableBytes, disk.OverheadBytes}
 }
 
-// raiseFence raises the fence to retained, or to the oldest pin that has not yielded. It
+// raiseFence raises the fence to retained, or to the oldest pin or feed that has not yielded. It
 // returns the fence, and the pins that the fence has passed.
-func (t *pinTable) raiseFence(retained uint64, now time.Time) (fence uint64, revoked []*pb.PinRequest) {
+func (t *pinTable) raiseFence(retained uint64, now time.Time, feedTimestamps ...uint64) (fence uint64, revoked []*pb.PinRequest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.pins, func(_ uint64, p pin) bool { return now.After(p.expiry) })
@@ -114,6 +114,11 @@ func (t *pinTable) raiseFence(retained uint64, now time.Time) (fence uint64, rev
 	for _, p := range t.pins {
 		if p.Timestamp >= t.yieldedBelow {
 			fence = min(fence, p.Timestamp)
+		}
+	}
+	for _, timestamp := range feedTimestamps {
+		if timestamp >= t.yieldedBelow {
+			fence = min(fence, timestamp)
 		}
 	}
 	t.fence = max(t.fence, fence)

@@ -65,6 +65,8 @@ func ListFeedViews() []string {
 type ChangeOptions struct {
 	// Since is a checkpoint or the snapshot of an export. Zero means now.
 	Since client.Token
+	// FeedName selects the checkpoint of a named feed, unless Since is set.
+	FeedName string
 	// IndexID refuses any other index, unless it is zero.
 	IndexID client.Timestamp
 	// Until or IsUntilNow ends the feed after one batch.
@@ -99,6 +101,9 @@ func (o *ChangeOptions) encodeQuery() url.Values {
 	}
 	if o.IsUntilNow {
 		query.Set("until", UntilNow)
+	}
+	if o.FeedName != "" && o.Since.IsZero() {
+		query.Set("feed", o.FeedName)
 	}
 	setFeedPosition(query, "since", o.Since, o.SinceTime)
 	setFeedPosition(query, "until", o.Until, o.UntilTime)

@@ -1,0 +1,108 @@
+package gc
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// A named feed is a pin in the replicated state, so it needs no running holder.
+
+const (
+	// maxFeedCount bounds the collector's state, which each tick appends to the log.
+	maxFeedCount  = 64
+	defaultMaxLag = 24 * time.Hour
+)
+
+// UpdateFeeds returns once the change is durable. Each operation is idempotent, and only DELETE
+// changes a feed that has expired.
+func (c *Collector) UpdateFeeds(request *pb.FeedRequest) (*pb.FeedResponse, error) {
+	var err error
+	if request.Operation == pb.FeedRequest_LIST {
+		err = c.term.ConfirmLeadership()
+	} else {
+		err = c.updateState(func(now *sample) error { return c.changeFeed(request, now) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.FeedResponse{Feeds: listFeedStatuses(c.term.State.GetCollectorState())}, nil
+}
+
+func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
+	state := c.state
+	index, exists := slices.BinarySearchFunc(state.Feeds, request.Name, func(feed *pb.CollectorState_Feed, name string) int {
+		return strings.Compare(feed.Name, name)
+	})
+	switch {
+	case !exists && request.Operation == pb.FeedRequest_CREATE:
+		if len(state.Feeds) >= maxFeedCount {
+			return status.Errorf(codes.FailedPrecondition, "the cluster has %d feeds, which is the limit", len(state.Feeds))
+		}
+		if err := c.checkReadable(request.Timestamp); err != nil {
+			return err
+		}
+		state.Feeds = slices.Insert(state.Feeds, index, &pb.CollectorState_Feed{
+			Name: request.Name, Token: request.Token, MaxLagNs: cmp.Or(request.MaxLagNs, defaultMaxLag.Nanoseconds()),
+			Position: interpolateSample(append(slices.Clone(state.Samples), now), request.Timestamp),
+		})
+	case !exists:
+	case request.Operation == pb.FeedRequest_DELETE:
+		state.Feeds = slices.Delete(state.Feeds, index, index+1)
+	case state.Feeds[index].ExpiryCause != "":
+	case request.Operation == pb.FeedRequest_CREATE:
+		state.Feeds[index].MaxLagNs = cmp.Or(request.MaxLagNs, state.Feeds[index].MaxLagNs)
+	case request.Timestamp > state.Feeds[index].Position.Timestamp:
+		feed := state.Feeds[index]
+		feed.Token, feed.Position = request.Token, interpolateSample(append(slices.Clone(state.Samples), feed.Position, now), request.Timestamp)
+	}
+	return nil
+}
+
+// listFeedTimestamps returns the positions of the feeds that have not expired.
+func (c *Collector) listFeedTimestamps() (timestamps []uint64) {
+	for _, feed := range c.state.Feeds {
+		if feed.ExpiryCause == "" {
+			timestamps = append(timestamps, feed.Position.Timestamp)
+		}
+	}
+	return timestamps
+}
+
+// expireFeeds follows each raise of the fence, which passes a feed only if that has yielded to a disk.
+func (c *Collector) expireFeeds() {
+	for _, feed := range c.state.Feeds {
+		switch {
+		case feed.ExpiryCause != "":
+			continue
+		case feed.Position.Timestamp < c.term.State.GetHistory().StartTimestamp:
+			feed.ExpiryCause = "new_history"
+		case feed.Position.Timestamp < c.state.Fence:
+			feed.ExpiryCause = "disk_space"
+		case c.getAge(feed.Position) > time.Duration(feed.MaxLagNs):
+			feed.ExpiryCause = "max_lag"
+		default:
+			continue
+		}
+		c.term.Logger.Warn("a feed has expired", "feed", feed.Name, "cause", feed.ExpiryCause, "checkpoint", feed.Token)
+	}
+}
+
+func listFeedStatuses(state *pb.CollectorState) (statuses []*pb.FeedStatus) {
+	for _, feed := range state.GetFeeds() {
+		feedStatus := &pb.FeedStatus{
+			Name: feed.Name, Token: feed.Token, MaxLagNs: feed.MaxLagNs, ExpiryCause: feed.ExpiryCause, LagNs: state.ElapsedNs - feed.Position.ElapsedNs,
+		}
+		if feed.ExpiryCause == "" {
+			feedStatus.RetainedBytes = state.FlushedBytes - feed.Position.FlushedBytes
+		}
+		statuses = append(statuses, feedStatus)
+	}
+	return statuses
+}

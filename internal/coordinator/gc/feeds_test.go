@@ -1,0 +1,45 @@
+package gc
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
+	t.Parallel()
+	term := leadership.NewTerm(t.Context(), 1, leadership.Config{State: metadata.Load(&pb.CoordinatorState{}, 1), Logger: slog.New(slog.DiscardHandler)})
+	collector := NewCollector(term, nil, 0)
+	now := &sample{Timestamp: 100, ElapsedNs: 1000, FlushedBytes: 5000}
+	collector.state = &pb.CollectorState{Samples: []*sample{{}}, ElapsedNs: now.ElapsedNs, FlushedBytes: now.FlushedBytes}
+	createFeed := func(name string, timestamp uint64) error {
+		return collector.changeFeed(&pb.FeedRequest{Operation: pb.FeedRequest_CREATE, Name: name, Timestamp: timestamp, MaxLagNs: 2000}, now)
+	}
+	require.NoError(t, createFeed("older", 10))
+	require.NoError(t, createFeed("newer", 50))
+
+	collector.state.Samples = []*sample{now}
+	for _, availableBytes := range []int64{1000, 900} {
+		collector.pins.recordDisk(1, &pb.DiskStatus{Level: pb.DiskStatus_LOW, AvailableBytes: availableBytes, ReserveBytes: 100 * pinCostDivisor}, 20)
+	}
+	collector.raiseFence()
+	collector.expireFeeds()
+	require.Equal(t, []*pb.FeedStatus{
+		{Name: "newer", MaxLagNs: 2000, LagNs: 500, RetainedBytes: 2500}, {Name: "older", MaxLagNs: 2000, LagNs: 900, ExpiryCause: "disk_space"},
+	}, listFeedStatuses(collector.state))
+	require.ErrorContains(t, createFeed("late", 49), "below the garbage collection fence 50")
+}
+
+func TestFlushMeterSkipsFirstTotalAndRestart(t *testing.T) {
+	t.Parallel()
+	meter := flushMeter{totalByNodeID: map[uint64]uint64{}}
+	for _, totalBytes := range []uint64{1000, 1030, 0, 4} {
+		meter.recordTotal(1, totalBytes)
+	}
+	require.Equal(t, []int64{34, 0}, []int64{meter.takeIncrease(), meter.takeIncrease()})
+}

@@ -1,0 +1,52 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+)
+
+const namedFeedAdvice = "delete the feed, create it again, and start from a new export"
+
+func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any, error) {
+	maxLag, err := incoming.getDuration("max_lag", 0)
+	if err != nil {
+		return nil, err
+	}
+	return admin.New(s.cluster).CreateFeed(ctx, incoming.parameters.Get("name"), maxLag)
+}
+
+func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {
+	checkpoint, err := incoming.getRequiredToken(api.ParameterCheckpoint, namedFeedAdvice)
+	if err != nil {
+		return nil, err
+	}
+	return admin.New(s.cluster).AcknowledgeFeed(ctx, incoming.parameters.Get("name"), checkpoint)
+}
+
+func (s *service) handleDeleteFeed(ctx context.Context, incoming *request) (any, error) {
+	feeds, err := admin.New(s.cluster).DeleteFeed(ctx, incoming.parameters.Get("name"))
+	return api.FeedsResponse{Feeds: feeds}, err
+}
+
+func (s *service) handleListFeeds(ctx context.Context, _ *request) (any, error) {
+	feeds, err := admin.New(s.cluster).ListFeeds(ctx)
+	return api.FeedsResponse{Feeds: feeds}, err
+}
+
+// getFeedStart returns the token that parameter feed, since or since_time selects, or zero.
+func (s *service) getFeedStart(ctx context.Context, incoming *request) (client.Token, error) {
+	if !incoming.parameters.Has("feed") {
+		return s.getFeedPosition(ctx, incoming, "since", feedAdvice)
+	}
+	if incoming.parameters.Has("since") || incoming.parameters.Has("since_time") {
+		return client.Token{}, newInvalidRequestError("parameter feed excludes since and since_time")
+	}
+	feed, err := admin.New(s.cluster).GetFeed(ctx, incoming.parameters.Get("feed"))
+	if err != nil {
+		return client.Token{}, err
+	}
+	return feed.Checkpoint, incoming.acceptToken(feed.Checkpoint, "the checkpoint of feed "+feed.Name, namedFeedAdvice)
+}
