@@ -84,18 +84,20 @@ type Config struct {
 // Controller admits the requests of one store. It is safe for concurrent use.
 type Controller struct {
 	Config
+	// IndexingReadSlots is for claims and writes, so that queries cannot delay them.
+	QueryReadSlots, IndexingReadSlots ReadSlots
 	// diskQuota is the last argument of SetDiskQuota.
 	diskQuota               atomic.Pointer[pb.DiskQuota]
 	diskReservations        diskReservations
 	backlog                 backlog
 	lockBudget              lockBudget
 	writeBytes, unsentBytes atomic.Int64
-	readSlots               chan struct{}
 }
 
 // NewController returns a controller without reservations.
 func NewController(config Config) *Controller {
-	return &Controller{Config: config, readSlots: make(chan struct{}, config.MemoryBudget.Scale(maxEngineReads))}
+	readCount := config.MemoryBudget.Scale(maxEngineReads)
+	return &Controller{Config: config, QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads))}
 }
 
 // Reservation is the memory and the disk space of an admitted write. The zero value holds none.

@@ -12,6 +12,8 @@ import (
 const (
 	// maxEngineReads applies under the default memory budget.
 	maxEngineReads = 64
+	// minIndexingReads applies under any budget, since other limits bound the memory of claims and writes.
+	minIndexingReads = 32
 	// MaxUnsentBytes bounds the large responses of all streams, under that budget.
 	MaxUnsentBytes = 256 << 20
 	// minCountedBytes exempts small responses, whose number a stream bounds.
@@ -28,11 +30,24 @@ func GetCountedBytes(response *pb.ReadResponse) int64 {
 	return 0
 }
 
-// AcquireReadSlot waits until a read of the engine may start.
-func (c *Controller) AcquireReadSlot() { c.readSlots <- struct{}{} }
+// ReadSlots is a semaphore of reads of the engine.
+type ReadSlots chan struct{}
 
-// ReleaseReadSlot undoes AcquireReadSlot.
-func (c *Controller) ReleaseReadSlot() { <-c.readSlots }
+// Acquire waits until a read may start.
+func (s ReadSlots) Acquire() { s <- struct{}{} }
+
+// TryAcquire is Acquire, but returns false instead of waiting.
+func (s ReadSlots) TryAcquire() bool {
+	select {
+	case s <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// Release undoes Acquire.
+func (s ReadSlots) Release() { <-s }
 
 // GetUnsentBytes returns the size of the large responses of all streams.
 func (c *Controller) GetUnsentBytes() int64 { return c.unsentBytes.Load() }

@@ -123,17 +123,18 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 	w.patches = make([][]byte, len(w.admittedIndexes))
 	return Step{
 		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: rowcodec.GetSuccessor(w.admitted.LastRow),
-		Read: w.compareRows, Timestamp: &w.Response.CommitTimestamp,
+		Read: w.compareRows, ItemCount: len(w.admittedIndexes), FinishRead: w.selectNewerRows, Timestamp: &w.Response.CommitTimestamp,
 	}
 }
 
-func (w *ConditionalWrite) compareRows(versions Versions) {
+func (w *ConditionalWrite) compareRows(versions Versions, claim ClaimItem) {
 	index := 0
 	for row, mutation := range listLockedCells(w.admitted.Lock) {
-		w.compareRow(versions, index, row, mutation)
+		if claim(index) {
+			w.compareRow(versions, index, row, mutation)
+		}
 		index++
 	}
-	w.selectNewerRows()
 }
 
 // compareRow sets the outcome of the row at index of admitted, and its patch. It reports the commit

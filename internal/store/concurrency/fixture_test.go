@@ -48,6 +48,8 @@ func (f *fixture) GetOutcome(_ []byte, startTimestamp uint64) (commitTimestamp u
 	return commitTimestamp, found
 }
 
+func (f *fixture) OmitVersionsThrough(uint64) {}
+
 func (f *fixture) GetLatestCommit(family rowcodec.Family, row, _ []byte) uint64 {
 	return f.latestCommits[fmt.Sprintf("%c%s", family, row)]
 }
@@ -129,7 +131,10 @@ func (r *request) expectSteps(descriptions ...string) *request {
 		r.step = r.operation.Advance(r.Manager, r.Inputs)
 		require.Equal(r.t, expected, describeStep(r.step))
 		if r.step.Read != nil {
-			r.step.Read(r.fixture)
+			r.step.Read(r.fixture, func(int) bool { return true })
+		}
+		if r.step.FinishRead != nil {
+			r.step.FinishRead()
 		}
 	}
 	require.False(r.t, r.step.Action == ActionWait && isClosed(r.step.Signal), "the operation does not wait")

@@ -59,16 +59,24 @@ type Step struct {
 	Change     Change
 	Signal     <-chan struct{}
 	Start, End []byte
-	// Read may run concurrently with the manager.
-	Read      func(Versions)
-	Holder    *Lock
-	Timestamp *uint64
+	// Read may run concurrently with the manager. It may also run on several goroutines, which
+	// divide its ItemCount items. FinishRead, unless nil, follows if they all succeed.
+	Read       func(Versions, ClaimItem)
+	ItemCount  int
+	FinishRead func()
+	Holder     *Lock
+	Timestamp  *uint64
 }
+
+// ClaimItem reports whether its caller is to read the item at index. Each caller passes the
+// indexes in order from zero, and for each index at most one gets true.
+type ClaimItem func(index int) bool
 
 // Versions is a view of the engine. *mvcc.Reader implements it.
 type Versions interface {
 	GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTimestamp uint64, found bool)
 	GetCallTimestamp(primaryRow []byte, commitTimestamp uint64) uint64
+	OmitVersionsThrough(timestamp uint64)
 	GetLatestCommit(family rowcodec.Family, row, column []byte) uint64
 	GetVersion(row, column []byte, maxTimestamp uint64) mvcc.Version
 }

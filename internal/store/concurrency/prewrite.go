@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -148,18 +149,31 @@ func (p *prewrite) yieldToHolder(m *Manager, holder *Lock) Step {
 // index, so no commit to its cells can be in flight.
 func (p *prewrite) newConflictRead(mayMeetReadLocks bool) Step {
 	lock := p.admitted
-	return Step{Action: ActionRead, Start: lock.FirstRow, End: rowcodec.GetSuccessor(lock.LastRow), Read: func(versions Versions) {
+	step := Step{Action: ActionRead, Start: lock.FirstRow, End: rowcodec.GetSuccessor(lock.LastRow), ItemCount: len(lock.writtenCells) + len(lock.readCells)}
+	var conflicting atomic.Pointer[cellHash]
+	step.FinishRead = func() {
+		if found := conflicting.Load(); found != nil {
+			p.engineConflict = newConflict(laterCommitReason, lock, func(cell cellHash, _ bool) bool { return cell == *found })
+		}
+	}
+	step.Read = func(versions Versions, claim ClaimItem) {
+		versions.OmitVersionsThrough(lock.StartTimestamp)
+		index := -1
 		for row, mutation := range listLockedCells(lock.Lock) {
+			if index++; conflicting.Load() != nil {
+				return
+			} else if !claim(index) {
+				continue
+			}
 			isCommitted := func(family rowcodec.Family) bool {
 				return versions.GetLatestCommit(family, row, mutation.Column) > lock.StartTimestamp
 			}
 			if isCommitted(rowcodec.FamilyCell) || (mayMeetReadLocks && mutation.WritesCell() && isCommitted(mvcc.FamilyReadLock)) {
-				conflicting := hashCell(row, mutation.Column)
-				p.engineConflict = newConflict(laterCommitReason, lock, func(cell cellHash, _ bool) bool { return cell == conflicting })
-				return
+				conflicting.Store(new(hashCell(row, mutation.Column)))
 			}
 		}
-	}}
+	}
+	return step
 }
 
 // newConflict returns a failure that names the cells of lock that match.

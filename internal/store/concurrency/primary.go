@@ -56,7 +56,7 @@ func (p *primaryAccess) mustReadOutcome(m *Manager, inputs Inputs) bool {
 }
 
 func (p *primaryAccess) newOutcomeRead() Step {
-	return Step{Action: ActionRead, Start: p.primaryRow, End: rowcodec.GetSuccessor(p.primaryRow), Read: func(versions Versions) {
+	return Step{Action: ActionRead, Start: p.primaryRow, End: rowcodec.GetSuccessor(p.primaryRow), Read: func(versions Versions, _ ClaimItem) {
 		p.hasReadOutcome = true
 		if commitTimestamp, found := versions.GetOutcome(p.primaryRow, p.startTimestamp); found {
 			if p.outcome = newOutcome(commitTimestamp); commitTimestamp == p.startTimestamp {

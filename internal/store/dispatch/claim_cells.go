@@ -74,7 +74,7 @@ func readShardCells(l *leader.Leader, c leader.Call, request *pb.ClaimRequest, r
 	}
 	c.Request = &pb.Request{Start: rows[0].Row, End: rowcodec.GetSuccessor(rows[len(rows)-1].Row)}
 	state := l.Replica.GetState()
-	c.Batch, c.AdmittedRestore = claimReads{}, state.Restore
+	c.Batch, c.IsClaim, c.AdmittedRestore = claimReads{}, true, state.Restore
 	if !l.IsReady() || replica.IsRestoring(state) {
 		return
 	}

@@ -19,6 +19,8 @@ type Call struct {
 	Deadline time.Time
 	// Batch is nil unless the call is a read that shares its goroutine with others.
 	Batch ReadBatch
+	// IsClaim is set for a read of the cells of claimed rows.
+	IsClaim bool
 	// AdmittedRestore is the result of AdmitCall.
 	AdmittedRestore *pb.RestoreState
 	// Reservation is that of an admitted write. Stream.Respond releases it.

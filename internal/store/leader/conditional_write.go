@@ -50,6 +50,6 @@ func (l *Leader) readAndAllocate(c Call, step concurrency.Step) error {
 		}
 		allocated <- err
 	}()
-	err := l.ReadEngine(step.Start, step.End, c.GetConditionalWrite().StartTimestamp, func(reader *mvcc.Reader) { step.Read(reader) })
+	err := l.readForStep(step, c.GetConditionalWrite().StartTimestamp)
 	return cmp.Or(err, <-allocated)
 }

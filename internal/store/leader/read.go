@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -99,23 +100,39 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 			return response, nil
 		}
 	}
-	isLongSum := false
-	l.set.Admission.AcquireReadSlot()
-	defer l.set.Admission.ReleaseReadSlot()
+	var isLongSum atomic.Bool
+	var valueBytes atomic.Int64
+	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots}
+	if c.IsClaim {
+		read.slots = l.set.Admission.IndexingReadSlots
+	}
+	read.slots.Acquire()
+	defer read.slots.Release()
 	gapGeneration := l.Replica.Gaps.GetGeneration()
-	err := l.ReadEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
-		reader.OnLongSum = func(row, column []byte) {
-			isLongSum = true
-			l.reads.requestRollup(row, column)
-		}
-		l.fillResponse(reader, request, response, stable, gapGeneration)
-	})
+	response.Cells = make([]*pb.Cell, len(request.Keys))
+	read.readItems = func(claim concurrency.ClaimItem) error {
+		return l.ReadEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
+			reader.OnLongSum = func(row, column []byte) {
+				isLongSum.Store(true)
+				l.reads.requestRollup(row, column)
+			}
+			if len(request.Keys) > 0 {
+				readKeys(reader, request, response, claim, &valueBytes)
+			} else {
+				l.scanRange(reader, request, response, stable, gapGeneration)
+			}
+		})
+	}
+	err := read.run()
+	if valueBytes.Load() >= MaxResponseBytes {
+		response.Cells = truncateCells(response.Cells)
+	}
 	isPartial := replica.IsRestoring(l.Replica.GetState())
 	if l.Replica.Gaps.GetGeneration() != gapGeneration {
 		// A restore has finished, and the view may have had only part of the backup.
 		return nil, pb.ErrPending
 	}
-	if err == nil && isStableSum && isLongSum && !isPartial {
+	if err == nil && isStableSum && isLongSum.Load() && !isPartial {
 		l.reads.storeStableSum(request.Keys[0], stable, response.Cells[0])
 	}
 	return response, err
@@ -138,7 +155,7 @@ func validateRead(c Call, request *pb.ReadRequest) error {
 	}
 }
 
-func (l *Leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp, gapGeneration uint64) {
+func (l *Leader) scanRange(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, stableTimestamp, gapGeneration uint64) {
 	if request.SinceTimestamp != 0 {
 		changes, resume, splitRows := reader.ScanChanges(mvcc.ChangeOptions{
 			Column: request.Column, StartColumn: request.StartColumn, Since: request.SinceTimestamp, Until: response.Timestamp, MaxBytes: maxChangeBytes,
@@ -147,22 +164,33 @@ func (l *Leader) fillResponse(reader *mvcc.Reader, request *pb.ReadRequest, resp
 		response.Changes, response.ResumeRow, response.ResumeColumn, response.SplitRows = changes, resume.Row, resume.Column, splitRows
 		return
 	}
-	family := getReadFamily(request)
-	if len(request.Keys) == 0 {
-		cells, resume := reader.Scan(mvcc.ScanOptions{
-			Family: family, Column: request.Column, StartColumn: request.StartColumn, Timestamp: response.Timestamp,
-			MaxCells: max(int(request.Limit), 1), MaxBytes: MaxResponseBytes,
-			Gaps: &l.Replica.Gaps, GapGeneration: gapGeneration, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
-		})
-		response.Cells, response.ResumeRow, response.ResumeColumn = cells, resume.Row, resume.Column
-		return
+	cells, resume := reader.Scan(mvcc.ScanOptions{
+		Family: getReadFamily(request), Column: request.Column, StartColumn: request.StartColumn, Timestamp: response.Timestamp,
+		MaxCells: max(int(request.Limit), 1), MaxBytes: MaxResponseBytes,
+		Gaps: &l.Replica.Gaps, GapGeneration: gapGeneration, StableTimestamp: stableTimestamp, IncludesReserved: request.IncludesReserved,
+	})
+	response.Cells, response.ResumeRow, response.ResumeColumn = cells, resume.Row, resume.Column
+}
+
+// readKeys sets the cells that it claims, until the values of all readers fill the response.
+func readKeys(reader *mvcc.Reader, request *pb.ReadRequest, response *pb.ReadResponse, claim concurrency.ClaimItem, valueBytes *atomic.Int64) {
+	reader.MaxValueBytes = int(request.MaxValueBytes)
+	for index := 0; index < len(request.Keys) && valueBytes.Load() < MaxResponseBytes; index++ {
+		if key := request.Keys[index]; claim(index) {
+			response.Cells[index] = reader.Get(getReadFamily(request), key.Row, key.Column, response.Timestamp)
+			valueBytes.Add(int64(len(response.Cells[index].Value)))
+		}
 	}
-	response.Cells, reader.MaxValueBytes = make([]*pb.Cell, 0, len(request.Keys)), int(request.MaxValueBytes)
-	for byteCount := 0; len(response.Cells) < len(request.Keys) && byteCount < MaxResponseBytes; {
-		key := request.Keys[len(response.Cells)]
-		cell := reader.Get(family, key.Row, key.Column, response.Timestamp)
-		response.Cells, byteCount = append(response.Cells, cell), byteCount+len(cell.Value)
+}
+
+// truncateCells returns the shortest prefix of cells whose values have MaxResponseBytes, which must exist.
+func truncateCells(cells []*pb.Cell) []*pb.Cell {
+	count := 0
+	for byteCount := 0; byteCount < MaxResponseBytes; count++ {
+		byteCount += len(cells[count].Value)
 	}
+	clear(cells[count:])
+	return cells[:count]
 }
 
 func getReadFamily(request *pb.ReadRequest) rowcodec.Family {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/admission"
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
@@ -158,7 +157,7 @@ func (l *Leader) runStep(c Call, operation concurrency.Operation, step concurren
 	case concurrency.ActionWait:
 		step.Err = l.waitForSignal(c, step.Signal)
 	case concurrency.ActionRead:
-		step.Err = l.ReadEngine(step.Start, step.End, 0, func(reader *mvcc.Reader) { step.Read(reader) })
+		step.Err = l.readForStep(step, 0)
 	case concurrency.ActionReadAndAllocate:
 		step.Err = l.readAndAllocate(c, step)
 	case concurrency.ActionCheckHolder:

@@ -1,0 +1,77 @@
+package leader
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
+)
+
+const (
+	// An item that takes minDiskReadTime has probably waited for the disk. Its reader then starts
+	// addedReaderCount more, so three slow reads in a row give a queue depth of 64.
+	minDiskReadTime  = 250 * time.Microsecond
+	addedReaderCount = 3
+)
+
+// sharedRead reads independent items. It uses one goroutine while they are in memory, and more
+// while they wait for the disk.
+type sharedRead struct {
+	itemCount int
+	// slots bounds the added readers.
+	slots admission.ReadSlots
+	// readItems is called once by each reader.
+	readItems func(concurrency.ClaimItem) error
+
+	nextIndex    atomic.Int64
+	addedReaders errgroup.Group
+}
+
+// run returns once all readers have.
+func (r *sharedRead) run() error {
+	return cmp.Or(r.runReader(), r.addedReaders.Wait())
+}
+
+func (r *sharedRead) runReader() error {
+	var lastClaimTime time.Time
+	return r.readItems(func(index int) bool {
+		if r.nextIndex.Load() != int64(index) || !r.nextIndex.CompareAndSwap(int64(index), int64(index+1)) {
+			return false
+		}
+		if remainingCount := r.itemCount - index - 1; remainingCount > 0 {
+			now := time.Now()
+			if !lastClaimTime.IsZero() && now.Sub(lastClaimTime) >= minDiskReadTime {
+				r.addReaders(min(addedReaderCount, remainingCount))
+			}
+			lastClaimTime = now
+		}
+		return true
+	})
+}
+
+func (r *sharedRead) addReaders(count int) {
+	for ; count > 0 && r.slots.TryAcquire(); count-- {
+		r.addedReaders.Go(func() error {
+			defer r.slots.Release()
+			return r.runReader()
+		})
+	}
+}
+
+// readForStep executes the read of step, at timestamp as in ReadEngine. Each reader has a view
+// of its own. Those agree, since the operation has locked the items.
+func (l *Leader) readForStep(step concurrency.Step, timestamp uint64) error {
+	read := sharedRead{itemCount: step.ItemCount, slots: l.set.Admission.IndexingReadSlots, readItems: func(claim concurrency.ClaimItem) error {
+		return l.ReadEngine(step.Start, step.End, timestamp, func(reader *mvcc.Reader) { step.Read(reader, claim) })
+	}}
+	err := read.run()
+	if err == nil && step.FinishRead != nil {
+		step.FinishRead()
+	}
+	return err
+}

@@ -1,0 +1,59 @@
+package leader
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/store/concurrency"
+)
+
+func TestSharedReadAddsReadersOnlyForSlowItems(t *testing.T) {
+	const itemCount = 400
+	for name, test := range map[string]struct {
+		itemTime, minTime, maxTime time.Duration
+		slotCount                  int
+	}{
+		"fast items":    {time.Microsecond, itemCount * time.Microsecond, itemCount * time.Microsecond, 19},
+		"slow items":    {time.Millisecond, 20 * time.Millisecond, 24 * time.Millisecond, 19},
+		"no free slots": {time.Millisecond, itemCount * time.Millisecond, itemCount * time.Millisecond, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			readCounts, startTime := make([]int, itemCount), time.Now()
+			read := sharedRead{itemCount: itemCount, slots: make(admission.ReadSlots, test.slotCount), readItems: func(claim concurrency.ClaimItem) error {
+				for index := range itemCount {
+					if claim(index) {
+						readCounts[index]++
+						time.Sleep(test.itemTime)
+					}
+				}
+				return nil
+			}}
+			require.NoError(t, read.run())
+			require.WithinRange(t, time.Now(), startTime.Add(test.minTime), startTime.Add(test.maxTime), name)
+			require.Equal(t, slices.Repeat([]int{1}, itemCount), readCounts, name)
+			require.Empty(t, read.slots, name)
+		})
+	}
+}
+
+func TestSharedReadReturnsErrorOfAddedReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		expected := errors.New("read failed")
+		read := sharedRead{itemCount: 10, slots: make(admission.ReadSlots, 1), readItems: func(claim concurrency.ClaimItem) error {
+			if !claim(0) {
+				time.Sleep(time.Second)
+				return expected
+			}
+			time.Sleep(minDiskReadTime)
+			claim(1)
+			return nil
+		}}
+		require.ErrorIs(t, read.run(), expected)
+	})
+}
