@@ -7,7 +7,7 @@
 // runs through a filter.
 //
 // A tree of any size has one memtable, and on disk it has key ranges of bounded size, its
-// [Partitions]. A run is a key range of a file, so one flush file serves all partitions.
+// [Partitions]. A run is a key range of a file, so one flush file serves many partitions.
 //
 // The package makes files durable, but does not record which of them form a tree.
 // Its user stores the Partitions of each tree, atomically with its own state.

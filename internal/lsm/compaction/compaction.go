@@ -49,7 +49,7 @@ type Compaction struct {
 	// tasks are in key order.
 	tasks []task
 
-	// writer is nil between two files.
+	// writer is nil unless Write has unfinished files.
 	writer  *table.RunWriter
 	outputs table.Runs
 }
@@ -75,19 +75,21 @@ func (c *Compaction) Write(ctx context.Context) (droppedCount int64, err error) 
 			return 0, err
 		}
 	}
+	c.writer = c.tree.Directory.NewRunWriter(ctx, table.WritePolicy{Priority: c.priority, IsThrottled: true}, c.collector.Timestamp)
 	for index := range c.tasks {
 		t := &c.tasks[index]
 		if len(t.inputs) == 0 {
 			err = c.findSplitBoundaries(t)
 		} else {
-			err = c.rewriteInputs(ctx, t)
+			err = c.rewriteInputs(t)
 		}
 		if err != nil {
 			return 0, err
 		}
 		droppedCount += t.inputs.Summarize().Total.KeyCount
 	}
-	if err = c.finishFile(); err != nil {
+	c.outputs, err = c.writer.FinishRuns()
+	if c.writer = nil; err != nil {
 		return 0, err
 	}
 	return droppedCount - c.outputs.Summarize().Total.KeyCount, c.checkOutputs(ctx)
@@ -105,15 +107,15 @@ func (c *Compaction) findSplitBoundaries(t *task) error {
 	return err
 }
 
-func (c *Compaction) rewriteInputs(ctx context.Context, t *task) error {
+func (c *Compaction) rewriteInputs(t *task) error {
 	span := t.inputs.GetSpan()
 	view := lsm.NewRunView(&c.tree.Directory.Options.Schema, t.inputs, span, c.localIndexes)
 	view.Balance = &t.balance
-	if err := c.startRun(ctx); err != nil {
+	if err := c.startRun(); err != nil {
 		return err
 	}
 	if c.collector.Filter != nil {
-		return c.collectView(ctx, t, view, span)
+		return c.collectView(t, view, span)
 	}
 	filter, runCount := Filter(KeepAll), len(c.writer.Descriptors)
 	if c.pruner != nil {
@@ -135,7 +137,7 @@ func (c *Compaction) getPartitionBytes() int64 {
 }
 
 // collectView cuts its output into equal partitions of at most about getPartitionBytes.
-func (c *Compaction) collectView(ctx context.Context, t *task, view *lsm.View, span kv.Span) error {
+func (c *Compaction) collectView(t *task, view *lsm.View, span kv.Span) error {
 	options, liveBytes := &c.tree.Directory.Options, float64(t.inputs.Summarize().Total.ByteCount)
 	if estimate := c.view.Partitions[t.partitionIndex].Estimate; estimate != nil {
 		liveBytes *= 1 - estimate.ByteShare
@@ -150,7 +152,7 @@ func (c *Compaction) collectView(ctx context.Context, t *task, view *lsm.View, s
 			boundary := bytes.Clone(key[:options.Schema.GetRowLength(key)])
 			c.writer.EndRun(span.Lower, boundary)
 			t.boundaries, span.Lower, lastRow, runBytes = append(t.boundaries, boundary), boundary, nil, 0
-			if err := c.startRun(ctx); err != nil {
+			if err := c.startRun(); err != nil {
 				return err
 			}
 		}
@@ -165,25 +167,9 @@ func (c *Compaction) collectView(ctx context.Context, t *task, view *lsm.View, s
 	return err
 }
 
-// startRun provides a writer, of a new file if the current one is large enough.
-func (c *Compaction) startRun(ctx context.Context) (err error) {
-	directory := c.tree.Directory
-	if c.writer != nil && c.writer.Ended.Total.ByteCount >= min(directory.Options.PartitionBytes/4, maxSharedFileBytes) {
-		err = c.finishFile()
-	}
-	if c.writer == nil {
-		c.writer = directory.NewRunWriter(ctx, table.WritePolicy{Priority: c.priority, IsThrottled: true}, c.collector.Timestamp)
-	}
-	return err
-}
-
-func (c *Compaction) finishFile() error {
-	if c.writer == nil {
-		return nil
-	}
-	runs, err := c.writer.FinishRuns()
-	c.writer, c.outputs = nil, append(c.outputs, runs...)
-	return err
+// startRun begins a new file if the current one is large enough.
+func (c *Compaction) startRun() error {
+	return c.writer.RotateFile(min(c.tree.Directory.Options.PartitionBytes/4, maxSharedFileBytes))
 }
 
 // measureInputs returns the inputs' share of their files, and the size of the files that Install

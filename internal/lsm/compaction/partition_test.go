@@ -139,18 +139,27 @@ func TestEstimateIsDiscardedAfterConcurrentCollection(t *testing.T) {
 	}
 }
 
-func TestCollectionCutsTreeBelowPartitionBytesIntoSeveralFiles(t *testing.T) {
+func TestTreeBelowPartitionBytesIsCollectedAndFreedInParts(t *testing.T) {
 	t.Parallel()
 	f := lsmtest.OpenFixture(t, vfs.NewMem())
 	tree, value := f.Directory.NewTree(nil), make([]byte, compaction.MaxBatchBytes/32)
-	for _, key := range lsmtest.ListNumberedKeys(40, 1) {
-		tree.Add([]byte(key), value)
+	flushVersions := func(timestamp int) {
+		for _, key := range lsmtest.ListNumberedKeys(40, timestamp) {
+			tree.Add([]byte(key), value)
+		}
+		tree.Publish()
+		f.FlushTree(tree)
 	}
-	tree.Publish()
-	f.FlushTree(tree)
+	flushVersions(1)
 	f.CollectAll(tree, newVersionCollector(1))
 	require.Equal(t, 2, tree.GetStatus().PartitionCount)
 	require.Len(t, f.ListFiles(), 2)
+
+	flushVersions(2)
+	require.Len(t, f.ListFiles(), 4)
+	f.RunCompaction(compaction.PlanCollection(tree, newVersionCollector(2), lsmtest.LowestKey))
+	require.Len(t, f.ListFiles(), 3)
+	require.Zero(t, f.Directory.GetOverheadBytes(), "dead ranges of files")
 }
 
 func TestPartitionsThatShrinkAreJoined(t *testing.T) {

@@ -2,18 +2,21 @@ package table
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
-// RunWriter writes runs with ascending, disjoint bounds to one file.
+// RunWriter writes runs with ascending, disjoint bounds to one or more files. Call FinishRuns or Abort.
 type RunWriter struct {
 	*Writer
-	// Descriptors has the runs that EndRun has ended.
+	// Descriptors has the runs that EndRun has ended in the open file.
 	Descriptors []RunDescriptor
 	// Ended describes the entries of Descriptors.
 	Ended kv.Summary
+	// finished has the runs of the earlier files.
+	finished Runs
 }
 
 // NewRunWriter is CreateFile for several runs.
@@ -34,9 +37,38 @@ func (w *RunWriter) EndRun(lower, upper []byte) {
 	}
 }
 
-// FinishRuns makes the file durable, and returns the ended runs, which the caller must release.
-// Their digests are of what it then reads from the file.
+// RotateFile follows EndRun. It starts a new file if the runs of the open one have minBytes before compression.
+func (w *RunWriter) RotateFile(minBytes int64) error {
+	if w.Ended.Total.ByteCount < minBytes {
+		return nil
+	}
+	finished, err := w.FinishRuns()
+	*w = *w.directory.NewRunWriter(w.ctx, w.policy, w.collectedTimestamp)
+	w.finished = finished
+	return err
+}
+
+// Abort discards all files.
+func (w *RunWriter) Abort() {
+	w.Writer.Abort()
+	w.finished.Release()
+	w.finished = nil
+}
+
+// FinishRuns makes the files durable, and returns the ended runs, which the caller must release.
+// If it fails, it discards all files.
 func (w *RunWriter) FinishRuns() (Runs, error) {
+	last, err := w.finishFile()
+	runs := slices.Concat(w.finished, last)
+	if w.finished = nil; err != nil {
+		runs.Release()
+		return nil, err
+	}
+	return runs, nil
+}
+
+// finishFile returns the runs of the open file. Their digests are of what it reads from that.
+func (w *RunWriter) finishFile() (Runs, error) {
 	wholeFile, err := w.Finish(nil, nil)
 	if err != nil {
 		return nil, err

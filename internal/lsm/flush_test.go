@@ -1,0 +1,38 @@
+package lsm_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/lsmtest"
+)
+
+func TestFlushThatFailsInLaterFileLeavesNone(t *testing.T) {
+	t.Parallel()
+	for _, failingName := range []string{"3.run", "4.run"} {
+		f := lsmtest.OpenFixture(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, failingName) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		})))
+		tree := f.Directory.NewTree(nil)
+		lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(3, 1)...)
+		f.FlushTree(tree)
+		for _, boundary := range []string{"0001/", "0002/"} {
+			left, right, err := tree.GetPartitions().Split([]byte(boundary))
+			require.NoError(t, err)
+			tree.Replace(left.Join([]byte(boundary), right))
+		}
+		for _, key := range lsmtest.ListNumberedKeys(3, 2) {
+			tree.Add([]byte(key), make([]byte, 4<<20))
+		}
+		tree.Publish()
+		require.ErrorIs(t, tree.Flush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lsmtest.HighestKey, lsmtest.CommitNothing), errorfs.ErrInjected)
+		require.Equal(t, []string{"000000000001.run"}, f.ListFiles())
+	}
+}
