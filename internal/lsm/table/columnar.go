@@ -44,6 +44,17 @@ const (
 	maxBlockEntryBytes = 384 << 10
 )
 
+// extendBuffer lengthens *buffer, and returns the added bytes. Unlike an append of a slice, it stores
+// no pointer unless the buffer grows, and so needs no write barrier.
+func extendBuffer(buffer *[]byte, length int) []byte {
+	start := len(*buffer)
+	if length > cap(*buffer)-start {
+		*buffer = append(*buffer, make([]byte, length)...)
+	}
+	*buffer = (*buffer)[:start+length]
+	return (*buffer)[start:]
+}
+
 // stringList holds the distinct strings of a block. Index zero is an empty string, which is the
 // base of the first entry.
 type stringList struct {

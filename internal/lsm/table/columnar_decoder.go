@@ -137,15 +137,15 @@ func (d *blockDecoder) appendEntries(entries, group []byte) ([]byte, error) {
 	return entries, nil
 }
 
-// appendDifference inverts blockEncoder.appendDifference. Each append is in place, and so needs no
-// write barrier.
+// appendDifference inverts blockEncoder.appendDifference.
 func (d *blockDecoder) appendDifference(buffer *[]byte, base []byte, literals *columnReader) (prefixLength int) {
 	prefixLength = d.numbers.readNumberBelow(len(base) + 1)
 	suffixLength := d.numbers.readNumberBelow(len(base) - prefixLength + 1)
 	literal := literals.readBytes(d.numbers.readNumber())
-	*buffer = append(*buffer, base[:prefixLength]...)
-	*buffer = append(*buffer, literal...)
-	*buffer = append(*buffer, base[len(base)-suffixLength:]...)
+	added := extendBuffer(buffer, prefixLength+len(literal)+suffixLength)
+	copy(added, base[:prefixLength])
+	copy(added[prefixLength:], literal)
+	copy(added[prefixLength+len(literal):], base[len(base)-suffixLength:])
 	return prefixLength
 }
 

@@ -31,7 +31,7 @@ func (t *stringTable) internString(text []byte) (index int, isNew bool) {
 	for ; ; hash++ {
 		switch slot := &t.slots[hash%uint64(len(t.slots))]; {
 		case *slot == 0:
-			t.data = append(t.data, text...)
+			copy(extendBuffer(&t.data, len(text)), text)
 			index = t.endString()
 			*slot = tag | uint32(index)
 			return index, true
@@ -126,7 +126,7 @@ func (e *blockEncoder) encodeValue(value []byte) (mode byte) {
 	switch distance := e.values.countStrings() - index; {
 	case isNew:
 		e.appendNumber(len(value))
-		e.text = append(e.text, value...)
+		copy(extendBuffer(&e.text, len(value)), value)
 		return valueNew
 	case distance < valueIndexed:
 		return byte(distance)
@@ -150,8 +150,9 @@ func (e *blockEncoder) appendDifference(literals *[]byte, base, text []byte) {
 	suffixLength := countCommonSuffix(base[prefixLength:], text[prefixLength:])
 	e.appendNumber(prefixLength)
 	e.appendNumber(suffixLength)
-	e.appendNumber(len(text) - prefixLength - suffixLength)
-	*literals = append(*literals, text[prefixLength:len(text)-suffixLength]...)
+	literal := text[prefixLength : len(text)-suffixLength]
+	e.appendNumber(len(literal))
+	copy(extendBuffer(literals, len(literal)), literal)
 }
 
 func countCommonSuffix(first, second []byte) (length int) {
