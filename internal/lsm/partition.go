@@ -177,4 +177,6 @@ type GarbageEstimate struct {
 	KeyShare, ByteShare float64
 	// DiskShare is of the stored bytes. It includes what one run saves by compressing better than several.
 	DiskShare float64
+	// IsCoarse is set if the shares are from too few samples for a low disk.
+	IsCoarse bool
 }

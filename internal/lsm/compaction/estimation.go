@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/table"
@@ -17,6 +18,8 @@ import (
 const (
 	sampledBytesDivisor, minSampledBytes = 512, 64 << 10
 	minSampleCount, maxSampleCount       = 2, 128
+	// A low disk must also find a few percent of garbage, whatever that costs.
+	lowDiskSampledBytesDivisor = 4
 )
 
 // minMeasuredDiskShare is about the error of a sample's compressed size. A smaller gain counts
@@ -87,13 +90,21 @@ func hasSampledKeys(current, sampled *lsm.Partition) bool {
 	return !slices.ContainsFunc(sampled.Runs, func(run *table.Run) bool { return !slices.Contains(current.Runs, run) })
 }
 
+func isDiskLow(options *table.Options) bool {
+	return options.Disk.GetSpareBytes(diskspace.Rebalance) < 0
+}
+
 // countSamples returns 1 for runs that are read whole.
 func countSamples(r table.Runs, options *table.Options) int {
 	byteCount := r.Summarize().Total.ByteCount
 	if byteCount <= int64(options.SectionBytes) {
 		return 1
 	}
-	seekCount := int(max(byteCount/sampledBytesDivisor, minSampledBytes)) / options.BlockBytes
+	divisor := int64(sampledBytesDivisor)
+	if isDiskLow(options) {
+		divisor = lowDiskSampledBytesDivisor
+	}
+	seekCount := int(max(byteCount/divisor, minSampledBytes)) / options.BlockBytes
 	return min(max(seekCount/len(r), minSampleCount), maxSampleCount)
 }
 
@@ -101,7 +112,7 @@ func countSamples(r table.Runs, options *table.Options) int {
 // needs no model of what makes garbage. It is exact for a partition of a few blocks.
 func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, collector Collector) (_ *lsm.GarbageEstimate, err error) {
 	s := sampler{runs: r, schema: &options.Schema, filter: collector.Filter, localIndexes: table.NewLocalIndexes(), output: table.NewSizeEstimator(options)}
-	spans := []table.Sample{{Span: r.GetSpan()}}
+	spans, isCoarse := []table.Sample{{Span: r.GetSpan()}}, !isDiskLow(options)
 	if sampleCount := countSamples(r, options); sampleCount > 1 {
 		if spans, err = r.SampleRows(s.schema, sampleCount, s.localIndexes); err != nil {
 			return nil, err
@@ -122,7 +133,7 @@ func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, 
 			keyCount, droppedKeyCount = keyCount+weight*float64(sample.total.KeyCount), droppedKeyCount+weight*float64(dropped.KeyCount)
 		}
 	}
-	estimate := &lsm.GarbageEstimate{Timestamp: collector.Timestamp, Progress: measureProgress(r, collector.Timestamp)}
+	estimate := &lsm.GarbageEstimate{Timestamp: collector.Timestamp, Progress: measureProgress(r, collector.Timestamp), IsCoarse: isCoarse}
 	if spanCount > 0 {
 		estimate.KeyShare, estimate.ByteShare, estimate.DiskShare = droppedKeyCount/keyCount, max(droppedBytes/spanCount, 0), diskShareSum/spanCount
 	}

@@ -87,7 +87,7 @@ func DescribePartitions(tree *lsm.Tree, collector Collector) []PartitionStatus {
 		status.NeedsSplit, status.NeedsMerge = needsSplit(p, options.PartitionBytes), len(selectMergeInputs(p, maxRunCount)) > 0
 		// A split discards the estimate.
 		if !status.NeedsSplit {
-			status.EstimateState, status.ChangedShare = getEstimateState(p, collector)
+			status.EstimateState, status.ChangedShare = getEstimateState(p, collector, isDiskLow(options))
 			status.EstimateSeekCount = countSamples(p.Runs, options) * len(p.Runs) * max(options.BlockBytes/seekCostBytes, 1)
 		}
 	}
@@ -126,7 +126,7 @@ func measureProgress(r table.Runs, timestamp uint64) kv.Usage {
 }
 
 // getEstimateState also returns the growth of p's progress since its estimate, relative to its size.
-func getEstimateState(p *lsm.Partition, collector Collector) (state EstimateState, changedShare float64) {
+func getEstimateState(p *lsm.Partition, collector Collector, needsPrecision bool) (state EstimateState, changedShare float64) {
 	summary := p.Runs.Summarize()
 	if collector.Timestamp == 0 || summary.Uncollected.KeyCount == 0 {
 		return EstimateCurrent, 0
@@ -143,7 +143,7 @@ func getEstimateState(p *lsm.Partition, collector Collector) (state EstimateStat
 		return EstimateDue, changedShare
 	case p.Estimate.Timestamp == 0:
 		return EstimateStale, getMaxShare(progress, summary.Total)
-	case isOld && growth != kv.Usage{}:
+	case isOld && growth != kv.Usage{}, needsPrecision && p.Estimate.IsCoarse:
 		return EstimateStale, changedShare
 	default:
 		return EstimateCurrent, changedShare

@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/test/lsmtest"
@@ -99,6 +103,33 @@ func TestEstimateFollowsRealGarbage(t *testing.T) {
 	diskBytes := tree.GetStatus().DiskBytes
 	f.RunCompaction(compaction.PlanCollection(tree, collector, dueKeys...))
 	require.InEpsilon(t, diskBytes-tree.GetStatus().DiskBytes, garbageBytes, 0.2)
+}
+
+func TestLowDiskSamplesAgainAndFindsSparseGarbage(t *testing.T) {
+	t.Parallel()
+	f := lsmtest.OpenFixture(t, vfs.NewMem())
+	f.Directory.Options.BlockBytes = 32 << 10
+	tree, random, value := f.Directory.NewTree(nil), rand.NewChaCha8([32]byte{}), make([]byte, 16<<10)
+	for _, key := range slices.Concat(lsmtest.ListNumberedKeys(400, 1), lsmtest.ListNumberedKeys(10, 2)) {
+		_, _ = random.Read(value)
+		tree.Add([]byte(key), value)
+	}
+	tree.Publish()
+	f.FlushTree(tree)
+	collector := newVersionCollector(2)
+	f.SampleAll(tree, collector)()
+	status := compaction.DescribePartitions(tree, collector)[0]
+	require.Equal(t, compaction.EstimateCurrent, status.EstimateState)
+	require.Zero(t, status.GarbageBytes)
+
+	usageFS := vfs.NewMem()
+	usageFS.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+	f.Directory.Options.Disk = diskspace.NewBudget(usageFS, "/", diskspace.StoreHeadroomBytes, slog.New(slog.DiscardHandler))
+	require.Equal(t, compaction.EstimateStale, compaction.DescribePartitions(tree, collector)[0].EstimateState)
+	f.SampleAll(tree, collector)()
+	status = compaction.DescribePartitions(tree, collector)[0]
+	require.Equal(t, compaction.EstimateCurrent, status.EstimateState)
+	require.Positive(t, status.GarbageBytes)
 }
 
 // Each flush stores the long names of all rows again.
