@@ -107,11 +107,17 @@ func (s *Snapshot) ScanRowPages(ctx context.Context, rows Range, kinds EntryKind
 		request := &pb.BulkScanRequest{Timestamp: uint64(s.Timestamp()), OmitsCells: kinds&Cells == 0, OmitsCounters: kinds&Counters == 0}
 		// The store reads the next page while the caller decodes this one.
 		requestPage := func(start []byte) (awaitPage func() (*pb.BulkScanResponse, error)) {
-			if bytes.Compare(start, end) < 0 {
-				awaitPage = sync.OnceValues(func() (*pb.BulkScanResponse, error) { return s.sendBulkScan(ctx, start, end, request) })
-				go func() { _, _ = awaitPage() }()
+			if bytes.Compare(start, end) >= 0 {
+				return nil
 			}
-			return
+			var response *pb.BulkScanResponse
+			var err error
+			var call sync.WaitGroup
+			call.Go(func() { response, err = s.sendBulkScan(ctx, start, end, request) })
+			return func() (*pb.BulkScanResponse, error) {
+				call.Wait()
+				return response, err
+			}
 		}
 		for awaitPage := requestPage(start); awaitPage != nil; {
 			response, err := awaitPage()
