@@ -42,10 +42,13 @@ func (s BulkScan[Row]) ScanRange(ctx context.Context, x *Index, snapshot *client
 	if filter.Domain == "" || s.getURL == nil {
 		return scan
 	}
+	return selectRows(scan, func(row Row) bool { return filter.isInDomain(x, s.getURL(row)) })
+}
+
+// selectRows yields the errors of scan, and its selected rows.
+func selectRows[Row any](scan iter.Seq2[Row, error], isSelected func(Row) bool) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		scan(func(row Row, err error) bool {
-			return (err == nil && !filter.isInDomain(x, s.getURL(row))) || yield(row, err)
-		})
+		scan(func(row Row, err error) bool { return (err == nil && !isSelected(row)) || yield(row, err) })
 	}
 }
 

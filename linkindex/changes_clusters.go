@@ -87,7 +87,7 @@ func (s *changeScan) visitClusters(ctx context.Context, clusters []changedCluste
 	for index := range clusters {
 		keys[index] = schema.BuildSizeKey(clusters[index].ContentHash)
 	}
-	sizes, err := sumFirstValues(ctx, s.snapshot, keys)
+	sizes, err := schema.SumFirstValues(ctx, s.snapshot, keys)
 	if err != nil {
 		return err
 	}

@@ -15,11 +15,7 @@ type Cluster = schema.Cluster
 
 // GetClusterSizes returns the number of live pages that have each of contentHashes.
 func GetClusterSizes(ctx context.Context, reader client.Reader, contentHashes []string) ([]int64, error) {
-	keys := make([]client.Key, len(contentHashes))
-	for index, contentHash := range contentHashes {
-		keys[index] = schema.BuildSizeKey(contentHash)
-	}
-	return sumFirstValues(ctx, reader, keys)
+	return schema.ReadClusterSizes(ctx, reader, contentHashes)
 }
 
 // ListClusterMembers returns up to limit URLs of the live pages that have

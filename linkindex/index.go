@@ -19,6 +19,7 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 	"github.com/cutwater/cutwater/linkindex/internal/indexer"
 	"github.com/cutwater/cutwater/linkindex/internal/metadata"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/linkindex/internal/verify"
 	"github.com/cutwater/cutwater/observer"
@@ -48,6 +49,7 @@ type Index struct {
 	blocks   *blocklist.Cache
 	sweeper  *blocklist.Sweeper
 	indexer  *indexer.Indexer
+	ranking  *ranking.Views
 	verifier *verify.Verifier
 }
 
@@ -60,10 +62,10 @@ func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
-	x := &Index{cluster: cluster, metadata: cache, blocks: blocklist.NewCache(cluster, cache)}
-	x.indexer = indexer.New(cache, x.blocks)
+	x := &Index{cluster: cluster, metadata: cache, blocks: blocklist.NewCache(cluster, cache), ranking: ranking.New(cluster, cache)}
+	x.indexer = indexer.New(cache, x.blocks, x.ranking)
 	x.sweeper = blocklist.NewSweeper(x.blocks, x.indexer.IndexVersions)
-	x.verifier = verify.New(cluster, cache, x.indexer)
+	x.verifier = verify.New(cluster, cache, x.indexer, x.ranking)
 	return x, nil
 }
 

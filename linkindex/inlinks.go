@@ -24,25 +24,32 @@ func CountInlinks(ctx context.Context, reader client.Reader, targets []string) (
 		}
 		keys[index] = schema.BuildCountKey(target)
 	}
-	return sumFirstValues(ctx, reader, keys)
+	return schema.SumFirstValues(ctx, reader, keys)
 }
 
 // ListInlinks returns up to limit links to target, a normalized URL, in a fixed
 // order: sources on other hosts, by domain, and then those on the same host. If afterSource is not
 // empty, the list starts after that source. A limit of zero means all.
 func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource string, limit int) ([]Inlink, error) {
-	if err := schema.ValidateURL(target); err != nil {
+	rows, err := getInlinkRange(target, afterSource)
+	if err != nil {
 		return nil, err
 	}
-	rows := client.NewPrefixRange(schema.InlinkTable, schema.BuildCountKey(target).Row)
-	rows.Start, rows.Limit = rows.Start+"\x00", limit
-	if afterSource != "" {
-		if err := schema.ValidateURL(afterSource); err != nil {
-			return nil, err
-		}
-		rows.Start = schema.BuildLinkKey(afterSource, target).Row + "\x00"
-	}
+	rows.Limit = limit
 	return schema.CollectRows(scanInlinks(ctx, reader, rows))
+}
+
+// getInlinkRange returns the links to target that follow the one from afterSource, or all if that is empty.
+func getInlinkRange(target, afterSource string) (client.Range, error) {
+	if err := schema.ValidateURL(target); err != nil {
+		return client.Range{}, err
+	}
+	rows := client.NewPrefixRange(schema.InlinkTable, schema.BuildCountKey(target).Row)
+	if rows.Start += "\x00"; afterSource == "" {
+		return rows, nil
+	}
+	rows.Start = schema.BuildLinkKey(afterSource, target).Row + "\x00"
+	return rows, schema.ValidateURL(afterSource)
 }
 
 // CountAndListInlinks combines CountInlinks and ListInlinks for one target. The first

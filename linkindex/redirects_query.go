@@ -130,16 +130,34 @@ func (t *RedirectTree) CountInlinks() int64 {
 	return count
 }
 
+// ListSourceURLs returns the URL of each of Sources.
+func (t *RedirectTree) ListSourceURLs() []string {
+	urls := make([]string, len(t.Sources))
+	for index, source := range t.Sources {
+		urls[index] = source.URL
+	}
+	return urls
+}
+
+// listNodesFrom returns the target and the sources from firstURL on, or all if that is empty.
+func (t *RedirectTree) listNodesFrom(firstURL string) ([]RedirectSource, error) {
+	nodes := append([]RedirectSource{{URL: t.Target}}, t.Sources...)
+	startIndex := slices.IndexFunc(nodes, func(node RedirectSource) bool { return firstURL == "" || node.URL == firstURL })
+	if startIndex < 0 {
+		return nil, fmt.Errorf("after.Target %.120q does not redirect to %.120q", firstURL, t.Target)
+	}
+	return nodes[startIndex:], nil
+}
+
 // ListInlinks returns up to limit links to the target and then to each source. reader
 // must have the snapshot of t. Unless after is the zero value, the list starts after the
 // link with its Target and Source. A limit of zero means all.
 func (t *RedirectTree) ListInlinks(ctx context.Context, reader client.Reader, after Inlink, limit int) ([]Inlink, error) {
-	nodes := append([]RedirectSource{{URL: t.Target}}, t.Sources...)
-	startIndex := slices.IndexFunc(nodes, func(node RedirectSource) bool { return after.Target == "" || node.URL == after.Target })
-	if startIndex < 0 {
-		return nil, fmt.Errorf("after.Target %.120q does not redirect to %.120q", after.Target, t.Target)
+	nodes, err := t.listNodesFrom(after.Target)
+	if err != nil {
+		return nil, err
 	}
-	firstLinks, err := ListInlinks(ctx, reader, nodes[startIndex].URL, after.Source, limit)
+	firstLinks, err := ListInlinks(ctx, reader, nodes[0].URL, after.Source, limit)
 	if err != nil {
 		return nil, err
 	}
@@ -149,10 +167,10 @@ func (t *RedirectTree) ListInlinks(ctx context.Context, reader client.Reader, af
 	}
 	// The counts give the length of every later list, so those are read concurrently.
 	lists := make([][]Inlink, len(nodes))
-	lists[startIndex] = firstLinks
+	lists[0] = firstLinks
 	var group errgroup.Group
 	group.SetLimit(redirectParallelism)
-	for index := startIndex + 1; index < len(nodes); index++ {
+	for index := 1; index < len(nodes); index++ {
 		if linkCount := min(nodes[index].InlinkCount, remainingCount); linkCount > 0 {
 			remainingCount -= linkCount
 			group.Go(func() (err error) {

@@ -17,18 +17,6 @@ type MalformedRowError = schema.MalformedRowError
 // of the observer. For a row that is not a page's it returns row, quoted.
 func GetRowURL(row string) string { return schema.GetRowURL(row) }
 
-func sumFirstValues(ctx context.Context, reader client.Reader, keys []client.Key) ([]int64, error) {
-	counters, err := reader.BatchSum(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	values := make([]int64, len(counters))
-	for index, counter := range counters {
-		values[index] = counter.GetValue(0)
-	}
-	return values, nil
-}
-
 // completeCells replaces the selected results of BatchGetPrefixes by whole cells.
 func completeCells(ctx context.Context, reader client.Reader, cells []client.Cell, isSelected func(index int) bool) error {
 	var keys []client.Key

@@ -39,6 +39,7 @@ const (
 	ViewRedirects          = verify.ViewRedirects
 	ViewNotModifiedRecords = verify.ViewNotModifiedRecords
 	ViewHiddenLinks        = verify.ViewHiddenLinks
+	ViewRankingRows        = verify.ViewRankingRows
 )
 
 // MaxDifferences bounds Report.Differences.

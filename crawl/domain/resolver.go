@@ -76,6 +76,11 @@ func (r *Resolver) GetDomain(host string) string {
 	return host[findPreviousLabel(host, suffixStart):]
 }
 
+// HasAllSubdomains reports whether every host under name, a result of GetDomain, has that domain too.
+func (r *Resolver) HasAllSubdomains(name string) bool {
+	return r.flagsByName[name]&flagDescendant == 0 && r.GetDomain("a."+name) == name
+}
+
 // findPreviousLabel returns the start of the label before the one at start.
 func findPreviousLabel(host string, start int) int {
 	return strings.LastIndexByte(host[:start-1], '.') + 1

@@ -48,7 +48,7 @@ func startIndex(t *testing.T, intercept interceptor) Options {
 	var nodes sync.WaitGroup
 	t.Cleanup(nodes.Wait)
 	nodes.Go(func() {
-		assert.NoError(t, observer.Run(t.Context(), storage, observer.Options{Logger: logger}, index.Observer()))
+		assert.NoError(t, index.RunWorker(t.Context(), observer.Options{Logger: logger}))
 	})
 	nodes.Go(func() {
 		assert.NoError(t, gateway.Run(t.Context(), gateway.Config{Listener: listener, Coordinators: cluster.Coordinators(), Logger: logger}))

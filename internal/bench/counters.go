@@ -62,7 +62,10 @@ func (s *session) readStatus(ctx context.Context) *api.StatusResponse {
 		s.counters.recordProcess(launcher.RoleStore, store.Usage, store.Events)
 	}
 	for _, worker := range status.Cluster.Workers {
-		s.counters.recordProcess(launcher.RoleWorker, worker.Usage, map[string]uint64{eventRepeatedRows: worker.RepeatedRowCount})
+		// The process of a second stage also has a worker of the first.
+		if worker.Observer != linkindex.RankingObserverName {
+			s.counters.recordProcess(launcher.RoleWorker, worker.Usage, map[string]uint64{eventRepeatedRows: worker.RepeatedRowCount})
+		}
 	}
 	s.counters.recordProcess(launcher.RoleGateway, status.Usage, nil)
 	s.counters.mutex.Lock()

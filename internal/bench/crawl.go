@@ -36,6 +36,8 @@ type crawlRun struct {
 	load    *load
 	prober  *prober
 	queries *queryLoad
+	// ranking is sent by the first partition.
+	ranking rankingLoad
 	// watermarks comes from the statuses of the timeline.
 	watermarks []watermark
 	// elapsed runs from the first scheduled change until the backlog has drained,
@@ -215,6 +217,9 @@ func (r *crawlRun) measureLoad(ctx context.Context, firstIndex int64) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return r.prober.runProbes(ctx, sent) })
 	group.Go(func() error { r.queries.sendQueries(ctx, drained); return nil })
+	if r.Partition.isFirst() {
+		group.Go(func() error { r.ranking.sendQueries(ctx, r.queries, drained); return nil })
+	}
 	if r.runAlongside != nil && r.Partition.isFirst() {
 		group.Go(func() error { return r.runAlongside(ctx) })
 	}
@@ -263,6 +268,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	r.prober.freshness.addMetrics(report, "freshness", "Freshness")
 	r.queries.countLatencies.addMetrics(report, "count_query", "Count query")
 	r.queries.inlinkLatencies.addMetrics(report, "inlinks_query", "Inlinks query")
+	r.ranking.addMetrics(report, "", "")
 	r.addFaultMetrics()
 	r.addTimelineMetrics()
 	return r.addLivePageCounts(ctx)

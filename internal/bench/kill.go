@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 // stablePollInterval is the resolution of the time until orphaned locks are gone.
@@ -85,7 +86,7 @@ func (s *session) listWorkerNames() []string {
 
 func listActiveWorkers(status *admin.Status) (names []string) {
 	for _, worker := range status.Workers {
-		if worker.StoreCount > 0 {
+		if worker.Observer == linkindex.ObserverName && worker.StoreCount > 0 {
 			names = append(names, worker.Name)
 		}
 	}

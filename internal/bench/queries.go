@@ -95,18 +95,24 @@ func (q *queryLoad) sendQuery(ctx context.Context, number int64, target string, 
 	}
 	answer, err := requestAnswer(ctx, target)
 	endTime := time.Now()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
 	if err != nil {
-		q.failures.addFailures(queryFailures{[]time.Duration{endTime.Sub(q.startTime)}, err.Error()})
+		q.recordFailure(err)
 		return
 	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
 	results.addSample(endTime.Sub(scheduledTime))
 	if number/2%q.recordInterval == 0 && len(q.answers) < q.maxAnswerCount {
 		// target shares the memory of all links of its page.
 		answer.Target = strings.Clone(target)
 		q.answers = append(q.answers, answer)
 	}
+}
+
+func (q *queryLoad) recordFailure(err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.failures.addFailures(queryFailures{[]time.Duration{time.Since(q.startTime)}, err.Error()})
 }
 
 func (q *queryLoad) requestCount(ctx context.Context, target string) (queryAnswer, error) {

@@ -77,6 +77,9 @@ func newReport(options Options) *Report {
 	}
 	if config := options.Cluster; options.Endpoint == "" {
 		environment.ClusterSettings = map[string]int64{}
+		if config.OmitsRankingViews {
+			environment.ClusterSettings["ranking_views"] = 0
+		}
 		for name, value := range map[string]int64{
 			"stores": int64(config.StoreCount), "replicas": int64(config.ReplicaCount), "workers": int64(config.WorkerCount),
 			"gc_retention_ns": int64(config.Retention), "dead_store_timeout_ns": int64(config.DeadStoreTimeout),

@@ -16,7 +16,7 @@ import (
 var (
 	// selectorFlagNames has the flags of which a repetition looks like a list. For all others,
 	// the last value overrides, which lets a user append to a fixed command line.
-	selectorFlagNames = []string{"domain", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir"}
+	selectorFlagNames = []string{"domain", "source-domain", "state", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir"}
 	// nonzeroFlagNames has the flags for which an empty or zero value, as from an unset shell
 	// variable, would select the default.
 	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag"}

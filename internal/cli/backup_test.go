@@ -258,8 +258,8 @@ func TestBackupFollowsRegistrationsThatChangeAfterItsSnapshot(t *testing.T) {
 	target.requireSuccess(t, "restore", "--input-dir", directory)
 	subscriptions, err := target.client.ListSubscriptions(t.Context())
 	require.NoError(t, err)
-	require.Len(t, subscriptions, 2, "the link index's observer and the replaced one")
-	require.Equal(t, result.Snapshot.Timestamp(), subscriptions[1].BackfillTimestamp, "a run clears no notification above its start timestamp")
+	require.Len(t, subscriptions, 3, "the link index's observers and the replaced one")
+	require.Equal(t, result.Snapshot.Timestamp(), subscriptions[2].BackfillTimestamp, "a run clears no notification above its start timestamp")
 	target.runObservers(t, replaced)
 	require.Equal(t, map[string]string{"counter " + client.Key{Table: "runs", Row: "row", Column: "replaced"}.String(): "[1]"}, readTable(t, target.takeSnapshot(t), "runs"))
 }
@@ -351,7 +351,7 @@ func TestRunningNodesAdoptTheRestoredSuffixList(t *testing.T) {
 	})
 	otherGateway, informedGateway := startGatewayFor(t, target.coordinators), startGatewayFor(t, target.coordinators)
 	target.requireSuccess(t, "restore", "--input-dir", directory)
-	target.runObservers(t, index.Observer())
+	target.runObservers(t, index.Observer(), index.RankingObserver())
 	// This request learns of the restore, and does not need the suffix list.
 	informedGateway.requireSuccess(t, "status")
 	for _, gateway := range []testGateway{otherGateway, informedGateway, target.testGateway} {

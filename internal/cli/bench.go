@@ -16,7 +16,7 @@ import (
 // benchClusterFlags configure the cluster that bench starts, so --endpoint excludes them.
 var benchClusterFlags = []string{
 	"data-dir", "stores", "workers", "replicas", "dead-store-timeout",
-	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "debug", "tls", "link-delay", "node-cores",
+	"memory", "split-bytes", "log-retention-bytes", "max-backlog", "worker-concurrency", "ranking-views", "debug", "tls", "link-delay", "node-cores",
 	"sync-delay", "read-delay", "disk-bandwidth",
 }
 
@@ -93,6 +93,7 @@ is the headline figure. A run that fails a check exits with 1.
 	addMemoryFlag(command, &config.StoreMemory, "store", storeMemoryUsage)
 	addStoreTuningFlags(command, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
+	addRankingViewsFlag(command, &config.OmitsRankingViews)
 	addDurationFlag(command, &options.LinkDelay, "link-delay", "time added to the round trip of each connection to a store or coordinator")
 	addDurationFlag(command, &options.Disk.SyncDelay, "sync-delay", "time added to each of their fsyncs")
 	addDurationFlag(command, &options.Disk.ReadDelay, "read-delay", "time added to each of their random reads")

@@ -26,7 +26,7 @@ func TestDeclarationsReachQueriesAndExports(t *testing.T) {
 	require.NoError(t, expected.AddChanges(strings.NewReader(strings.Join(lines, "\n"))))
 	outputDirectory := t.TempDir()
 	gateway.requireSuccess(t, "export", "--output-dir", outputDirectory)
-	comparison, err := expected.CompareExport(outputDirectory)
+	comparison, err := expected.CompareSettledExport(outputDirectory)
 	require.NoError(t, err)
 	require.Empty(t, comparison.FormatDifferences())
 }

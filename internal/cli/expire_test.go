@@ -35,7 +35,7 @@ func TestNotModifiedRecordsSurviveExportAndPreventExpiry(t *testing.T) {
 	require.NoError(t, expected.AddChanges(strings.NewReader(strings.Join(lines, "\n"))))
 	outputDirectory, imported := t.TempDir(), startIndex(t)
 	gateway.requireSuccess(t, "export", "--output-dir", outputDirectory)
-	comparison, err := expected.CompareExport(outputDirectory)
+	comparison, err := expected.CompareSettledExport(outputDirectory)
 	require.NoError(t, err)
 	require.Empty(t, comparison.FormatDifferences())
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,19 +25,21 @@ type exportResult struct {
 	OutputDirectory string           `json:"output_dir"`
 	RowCounts       map[string]int64 `json:"rows"`
 	api.Snapshot
+	api.RankingStatus
 }
 
 func newExportCommand() *cobra.Command {
 	var outputDirectory string
 	var resumes bool
+	var fileNames []string
 	exportOptions := api.ExportOptions{Format: api.FormatJSONLines}
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "export --output-dir D",
 		Short: "Write the views and the pages at one snapshot as JSON Lines or Parquet",
-		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl and
-pages.jsonl at one snapshot, or with --format parquet the same five as .parquet
-files. They appear in D, replacing those of an earlier export in that format, only
-after all five are complete.
+		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl,
+pages.jsonl, link_features.jsonl and domain_links.jsonl at one snapshot, or with
+--format parquet the same as .parquet files. They appear in D only after all are
+complete, and replace all files of an earlier export in that format.
 
 To use N machines, run one command on each, with its own D and gateway, the same
 --snapshot, and --partition 1/N, 2/N and so on.`,
@@ -45,9 +48,17 @@ To use N machines, run one command on each, with its own D and gateway, the same
 		if !exportOptions.Partition.IsWhole() && exportOptions.Exact.IsZero() {
 			return newUsageError("--partition %s requires the same --snapshot in all partitions, such as that of 'cutwater wait --json'", exportOptions.Partition)
 		}
+		if exportOptions.Files = strings.Join(fileNames, ","); fileNames != nil && exportOptions.Files == "" {
+			return newUsageError("--files is empty, expected names such as link_features,domains")
+		}
 		result, err := exportFiles(ctx, connection, outputDirectory, exportOptions, resumes)
-		if err != nil {
+		if err != nil && fileNames != nil && hasErrorCode(err, api.CodeInvalidRequest) {
+			return convertInvalidRequest(err)
+		} else if err != nil {
 			return fmt.Errorf("export to %s: %w", outputDirectory, err)
+		}
+		if result.State == api.RankingFilling {
+			connection.stderr.printLine("the export omits the ranking views, which are still being filled")
 		}
 		return connection.printResult(result, func(rows table) {
 			for _, fileName := range exportOptions.Format.ListFiles() {
@@ -60,6 +71,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	})
 	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
 	addChoiceFlag(command, &exportOptions.Format, "format", "format of the files", api.FormatJSONLines, api.FormatParquet)
+	command.Flags().StringSliceVar(&fileNames, "files", nil, "`names` of the files to write, with commas between them (default all)")
 	options.addTimeoutFlag(command, 0)
 	addSnapshotFlags(command, &exportOptions.ReadOptions)
 	addFilterFlags(command, &exportOptions.Filter.Domain, &exportOptions.Filter.URLPrefix)
@@ -89,7 +101,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	plan := run.checkpoint.Plan
-	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}, Snapshot: plan.Snapshot}
+	result := &exportResult{OutputDirectory: outputDirectory, RowCounts: map[string]int64{}, Snapshot: plan.Snapshot, RankingStatus: plan.RankingStatus}
 	for index, file := range plan.Files {
 		result.RowCounts[file.Name] = run.checkpoint.Files[index].RowCount
 	}

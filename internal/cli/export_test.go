@@ -45,7 +45,7 @@ func TestExportWritesAllFilesAndItsPagesCanBeIngested(t *testing.T) {
 	gateway.indexLines(t, sampleLines...)
 	result := decodeResult[exportResult](t, gateway.requireSuccess(t, "export", "--output-dir", directory, "--json"))
 
-	expected := map[string]int64{api.FilePages: 3, api.FileInlinks: 3, api.FileInlinkCounts: 2, api.FileClusters: 1, api.FileDomains: 2}
+	expected := map[string]int64{api.FilePages: 3, api.FileInlinks: 3, api.FileInlinkCounts: 2, api.FileClusters: 1, api.FileDomains: 2, api.FileLinkFeatures: 1, api.FileDomainLinks: 1}
 	require.Equal(t, expected, result.RowCounts)
 	lineCounts := map[string]int64{}
 	for name, content := range readDirectory(t, directory) {

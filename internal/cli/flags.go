@@ -76,20 +76,17 @@ func addPartitionFlag(command *cobra.Command, target *client.Partition, maxCount
 }
 
 func addFilterFlags(command *cobra.Command, domain, urlPrefix *string) {
-	for _, filter := range []struct {
-		target                *string
-		name, typeName, usage string
-	}{
-		{domain, "domain", "name", "only the links to this registrable domain, and its counts, summary and pages"},
-		{urlPrefix, "url-prefix", "URL", "only the links to the URLs that start with this one, and their counts and pages"},
-	} {
-		command.Flags().Var(parsedValue[string]{filter.target, filter.typeName, func(text string) (string, error) {
-			if text == "" {
-				return "", errors.New("expected a " + filter.typeName)
-			}
-			return text, nil
-		}}, filter.name, filter.usage)
-	}
+	addNonEmptyFlag(command, domain, "domain", "name", "only the links to this registrable domain, and its counts, summary and pages")
+	addNonEmptyFlag(command, urlPrefix, "url-prefix", "URL", "only the links to the URLs that start with this one, and their counts and pages")
+}
+
+func addNonEmptyFlag(command *cobra.Command, target *string, name, typeName, usage string) {
+	command.Flags().Var(parsedValue[string]{target, typeName, func(text string) (string, error) {
+		if text == "" {
+			return "", errors.New("expected a " + typeName)
+		}
+		return text, nil
+	}}, name, usage)
 }
 
 func addIntegerFlag(command *cobra.Command, target *int, minimum int, name, usage string) {

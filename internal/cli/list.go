@@ -124,7 +124,7 @@ func (q listQuery[Item]) writeJSONPage(output *bufio.Writer, page listPage[Item]
 }
 
 func newInlinksCommand() *cobra.Command {
-	var followsRedirects bool
+	var selection api.InlinkSelection
 	command := newListCommand(&cobra.Command{
 		Use:     "inlinks URL",
 		Short:   "List the links to a URL",
@@ -133,25 +133,24 @@ func newInlinksCommand() *cobra.Command {
 	}, listQuery[api.Inlink]{
 		itemsField: "inlinks",
 		fetchPage: func(ctx context.Context, gateway *api.Client, target string, options api.ListOptions) (listPage[api.Inlink], error) {
-			return fetchInlinks(ctx, gateway, target, options, followsRedirects)
+			return fetchInlinks(ctx, gateway, target, options, selection)
 		},
 		formatItem: func(link api.Inlink) string {
-			if followsRedirects {
+			if selection.FollowsRedirects {
 				return formatRow(link.Source, link.Anchor, strings.Join(link.Rel, ","), link.Via)
 			}
 			return formatRow(link.Source, link.Anchor, strings.Join(link.Rel, ","))
 		},
 	})
-	addFollowRedirectsFlag(command, &followsRedirects)
+	addFollowRedirectsFlag(command, &selection.FollowsRedirects)
+	command.Flags().BoolVar(&selection.IsExternal, "external", false, "only the links from other domains")
+	addNonEmptyFlag(command, &selection.SourceDomain, "source-domain", "name", "only the links from this registrable domain")
+	addIntegerFlag(command, &selection.MaxPerDomain, 1, "per-domain", "at most this many links from each domain")
 	return command
 }
 
-func fetchInlinks(ctx context.Context, gateway *api.Client, target string, options api.ListOptions, followsRedirects bool) (listPage[api.Inlink], error) {
-	listInlinks := gateway.ListInlinks
-	if followsRedirects {
-		listInlinks = gateway.ListRedirectedInlinks
-	}
-	response, err := listInlinks(ctx, target, options)
+func fetchInlinks(ctx context.Context, gateway *api.Client, target string, options api.ListOptions, selection api.InlinkSelection) (listPage[api.Inlink], error) {
+	response, err := gateway.ListSelectedInlinks(ctx, target, selection, options)
 	if err != nil {
 		return listPage[api.Inlink]{}, err
 	}

@@ -102,9 +102,9 @@ func startGateway(t *testing.T) testGateway {
 	return startGatewayFor(t, strings.Join(clustertest.Start(t, clustertest.Options{}).Coordinators(), ","))
 }
 
-func startGatewayFor(t *testing.T, coordinators string) testGateway {
+func startGatewayFor(t *testing.T, coordinators string, flags ...string) testGateway {
 	address := findFreeAddress(t)
-	startNode(t, "gateway", "--listen", address, "--coordinators", coordinators, "--shutdown-delay", "0")
+	startNode(t, append([]string{"gateway", "--listen", address, "--coordinators", coordinators, "--shutdown-delay", "0"}, flags...)...)
 	gateway := testGateway{endpoint: "http://" + address, coordinators: coordinators}
 	client, err := api.NewClient(gateway.endpoint)
 	require.NoError(t, err)

@@ -105,9 +105,9 @@ func TestFilteredExportReplacesAllFilesByThoseOfTheFilter(t *testing.T) {
 		require.Equal(t, slices.Sorted(maps.Keys(rowCounts)), slices.Sorted(maps.Keys(readDirectory(t, directory))))
 		return rowCounts
 	}
-	require.Len(t, exportRowCounts(), 5)
-	require.Equal(t, map[string]int64{api.FilePages: 20, api.FileInlinks: 20, api.FileInlinkCounts: 7, api.FileDomains: 1}, exportRowCounts("--domain", "shop.N.com"))
-	require.Equal(t, map[string]int64{api.FilePages: 0, api.FileInlinks: 20, api.FileInlinkCounts: 7}, exportRowCounts("--url-prefix", "https://z.org/target/"))
+	require.Len(t, exportRowCounts(), 7)
+	require.Equal(t, map[string]int64{api.FilePages: 20, api.FileInlinks: 20, api.FileInlinkCounts: 7, api.FileDomains: 1, api.FileLinkFeatures: 0, api.FileDomainLinks: 0}, exportRowCounts("--domain", "shop.N.com"))
+	require.Equal(t, map[string]int64{api.FilePages: 0, api.FileInlinks: 20, api.FileInlinkCounts: 7, api.FileLinkFeatures: 0}, exportRowCounts("--url-prefix", "https://z.org/target/"))
 	require.EqualValues(t, 1, exportRowCounts("--domain", "github.io")[api.FilePages], "user.github.io is another domain")
 }
 
@@ -122,7 +122,7 @@ func TestExportResumesAfterItsLastSegmentAtTheSameSnapshot(t *testing.T) {
 			recorder, plan := httptest.NewRecorder(), api.ExportPlan{}
 			forward.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, system.endpoint+request.URL.String(), nil))
 			assert.NoError(t, json.Unmarshal(recorder.Body.Bytes(), &plan))
-			plan.Files[len(plan.Files)-1].Segments = []api.Segment{{Range: "." + boundary}, {Range: boundary + "."}}
+			plan.Files[slices.Index(api.ListExportFiles(), api.FilePages)].Segments = []api.Segment{{Range: "." + boundary}, {Range: boundary + "."}}
 			assert.NoError(t, json.NewEncoder(response).Encode(plan))
 			return
 		case bounds == "."+boundary:

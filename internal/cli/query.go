@@ -99,6 +99,9 @@ func printDomain(ctx context.Context, connection *connection, name string, optio
 		rows.addRow("outlinks", response.Outlinks)
 		rows.addRow("inlinks", response.Inlinks)
 		rows.addRow("external_inlinks", response.ExternalInlinks)
+		if response.ReferringDomains != nil {
+			rows.addRow("referring_domains", *response.ReferringDomains)
+		}
 	})
 }
 

@@ -28,9 +28,9 @@ func TestQueriesPrintTextAndJSON(t *testing.T) {
 		"inlinks https://target.example/":      "https://a.example/\t\t\nhttps://a.example/long\tA & B\tnofollow\n",
 		"inlinks https://unknown.example/":     "",
 		"duplicates https://a.example/long":    "https://a.example/\nhttps://a.example/long\n",
-		"domain www.a.example":                 "domain            a.example\npages             2\noutlinks          3\ninlinks           1\nexternal_inlinks  0\n",
+		"domain www.a.example":                 "domain             a.example\npages              2\noutlinks           3\ninlinks            1\nexternal_inlinks   0\nreferring_domains  0\n",
 		"page https://unknown.example/":        "url    https://unknown.example/\nstate  absent\n",
-		"page https://a.example/deleted":       "url         https://a.example/deleted\nstate       deleted\nfetched_at  2020-01-03T00:00:00Z\n",
+		"page https://a.example/deleted":       "url              https://a.example/deleted\nstate            deleted\ndeletion_reason  gone\nfetched_at       2020-01-03T00:00:00Z\n",
 		"page https://a.example/long": "url           https://a.example/long\nstate         live\nfetched_at    2020-01-01T00:00:00Z\ncontent_hash  h1\nlinks         2\n\n" +
 			"https://a.example/\nhttps://target.example/  \"A & B\"  [nofollow]\n",
 	} {

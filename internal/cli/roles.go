@@ -120,10 +120,7 @@ func newWorkerCommand() *cobra.Command {
 			}
 			options.monitor.SetReady()
 			options.logger.Info("worker is ready", "index_id", index.GetCreationTimestamp())
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			go index.FollowBlockList(ctx)
-			return observer.Run(ctx, storage, observerOptions, index.Observer())
+			return index.RunWorker(ctx, observerOptions)
 		})
 	})
 	addIntegerFlag(command, &observerOptions.Concurrency, 1, "concurrency", workerConcurrencyUsage)
@@ -150,6 +147,7 @@ func newGatewayCommand() *cobra.Command {
 		return gateway.Run(ctx, config)
 	})
 	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
+	addRankingViewsFlag(command, &config.OmitsRankingViews)
 	addDurationFlag(command, &config.ShutdownDelay, "shutdown-delay", "how long to go on serving, as not ready, after SIGTERM")
 	addDurationFlag(command, &config.ShutdownTimeout, "shutdown-timeout", "how long the requests in flight may take after that (default 30s)")
 	return command

@@ -158,7 +158,8 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	}
 	addGroup("Local cluster", newDemoCommand(), newUpCommand())
 	addGroup("Input", newIngestCommand(), newWaitCommand(), newBlockCommand(), newUnblockCommand(), newBlocksCommand(), newExpireCommand())
-	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(), newExportCommand(), newWatchCommand(), newFeedCommand(), newConvertCheckpointCommand())
+	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(),
+		newFeaturesCommand(), newReferrersCommand(), newTopCommand(), newExportCommand(), newWatchCommand(), newFeedCommand(), newConvertCheckpointCommand())
 	addGroup("Operations", newStatusCommand(), newScanCommand(), newObserversCommand(), newRemoveObserverCommand(), newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverShardsCommand())
 	addGroup("Nodes", newCertCommand(), newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())

@@ -79,8 +79,10 @@ func TestObserversAreListedAndRemoved(t *testing.T) {
 
 	system.requireSuccess(t, "remove-observer", `abandoned\x1b`)
 	require.Contains(t, system.runCommand(t, "remove-observer", "unknown").requireExitCode(t, exitFailure).stderr, "no registered observer")
-	require.Contains(t, system.runCommand(t, "remove-observer", "links").requireExitCode(t, exitFailure).stderr, "cannot be removed")
+	for _, name := range []string{"links", "ranking"} {
+		require.Contains(t, system.runCommand(t, "remove-observer", name).requireExitCode(t, exitFailure).stderr, "cannot be removed")
+	}
 	remaining := decodeResult[api.ObserversResponse](t, system.requireSuccess(t, "observers", "--json")).Observers
-	require.Len(t, remaining, 1)
-	require.Equal(t, "links", remaining[0].Name)
+	require.Len(t, remaining, 2)
+	require.Equal(t, []string{"links", "ranking"}, []string{remaining[0].Name, remaining[1].Name})
 }

@@ -58,6 +58,7 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 			formatDuration(time.Duration(index.LagMilliseconds)*time.Millisecond), formatCount(index.Backlog, "page"), index.QuarantinedCount))
 	}
 	addObserverRows(rows, status)
+	addRankingRow(rows, status.Index)
 
 	var unavailableCount, lockCount int
 	var sizeBytes int64

@@ -48,6 +48,7 @@ are in D/logs.`,
 	addMemoryFlag(command, &config.StoreMemory, "store", storeMemoryUsage)
 	addStoreTuningFlags(command, &config.SplitBytes, &config.LogRetentionBytes, &config.MaxBacklog)
 	addIntegerFlag(command, &config.WorkerConcurrency, 1, "worker-concurrency", workerConcurrencyUsage)
+	addRankingViewsFlag(command, &config.OmitsRankingViews)
 	addLogLevelFlag(command, &config.LogLevel, "level of the logs of the nodes")
 	command.Flags().BoolVar(&config.EnableDebug, "debug", false, debugUsage+" of every node")
 	command.Flags().BoolVar(&config.EnableTLS, "tls", false, localTLSUsage)

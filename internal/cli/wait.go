@@ -12,27 +12,37 @@ import (
 )
 
 func newWaitCommand() *cobra.Command {
+	var skipsRankingViews bool
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "wait",
 		Short: "Wait until queries show everything committed so far",
 		Long: `Return once default queries show every change that was committed before the call.
-Fail, naming them, if quarantined pages prevent that.`,
+That includes the ranking views, and their fill after an upgrade. Fail, naming them,
+if quarantined pages prevent that.`,
 		Example: "  cutwater ingest crawl.jsonl && cutwater wait --timeout 5m",
 		Args:    requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		response, err := waitForIndex(ctx, connection)
+		response, err := waitForViews(ctx, connection, skipsRankingViews)
 		if err != nil {
 			return err
 		}
 		return connection.printResult(response, func(rows table) { rows.addRow("up to date at snapshot " + response.Token.String()) })
 	})
 	options.addTimeoutFlag(command, 0)
+	command.Flags().BoolVar(&skipsRankingViews, "skip-ranking-views", false, "wait only for the other views")
 	return command
 }
 
 func waitForIndex(ctx context.Context, connection *connection) (*api.WaitResponse, error) {
+	return waitForViews(ctx, connection, false)
+}
+
+func waitForViews(ctx context.Context, connection *connection, skipsRankingViews bool) (*api.WaitResponse, error) {
 	defer connection.stderr.showElapsed("waiting for the index")()
 	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.WaitResponse, error) {
+		if skipsRankingViews {
+			return connection.gateway.WaitForFirstStage(ctx, client.Token{})
+		}
 		return connection.gateway.Wait(ctx, client.Token{})
 	})
 	if err == nil {

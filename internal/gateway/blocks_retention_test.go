@@ -51,6 +51,7 @@ func TestBlockChangeAndExpiryOutlastTheRetention(t *testing.T) {
 				defer cancel()
 				index, err := linkindex.Open(ctx, clusterClient)
 				require.NoError(t, err)
+				require.NoError(t, index.ConfigureRankingViews(ctx, true))
 				startWorker(t, cluster)
 				s := newService(ctx, ctx, clusterClient, index, 0, defaultIngestLimits, slog.New(slog.DiscardHandler))
 				handle := map[string]func(context.Context, *request) (any, error){"block": s.handleBlock, "unblock": s.handleUnblock, "expire": s.handleExpire}[name]

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/export"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any, error) {
@@ -30,7 +32,16 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 		return nil, err
 	}
 	source := export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}
-	files, err := export.PlanFiles(ctx, source, cmp.Or(api.ExportFormat(format), api.FormatJSONLines), partition)
+	var fileNames []string
+	ranking, err := s.getRankingStatus(ctx, snapshot.Timestamp())
+	if err == nil {
+		fileNames, err = incoming.selectExportFiles(cmp.Or(api.ExportFormat(format), api.FormatJSONLines), filter, checkRankingComplete(ranking, options))
+	}
+	if err != nil {
+		release()
+		return nil, err
+	}
+	files, err := export.PlanFiles(ctx, source, fileNames, partition)
 	if errors.Is(err, client.ErrOverloaded) {
 		// The refusal may last until garbage collection proceeds, which the pins of retries would prevent.
 		release()
@@ -38,7 +49,29 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	}
 	// The requests for segments take the pin over, on whichever gateway they arrive.
 	s.releaseAfter(cursorPinTimeout, release)
-	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Token())}, err
+	return api.ExportPlan{Files: files, Snapshot: s.describeSnapshot(snapshot.Token()), RankingStatus: ranking}, err
+}
+
+// selectExportFiles returns the files of the parameter files, or else all that the index has.
+// rankingErr is the refusal of the files of the ranking views, or nil.
+func (r *request) selectExportFiles(format api.ExportFormat, filter linkindex.Filter, rankingErr error) ([]string, error) {
+	fileNames, isSelected := format.ListFiles(), map[string]bool{}
+	if !r.parameters.Has("files") {
+		return slices.DeleteFunc(fileNames, func(fileName string) bool { return rankingErr != nil && api.IsRankingFile(fileName) }), nil
+	}
+	for name := range strings.SplitSeq(r.parameters.Get("files"), ",") {
+		fileName := strings.TrimSuffix(strings.TrimSpace(name), "."+string(format)) + "." + string(format)
+		if isSelected[fileName] = true; !slices.Contains(fileNames, fileName) {
+			return nil, newInvalidRequestError("parameter files has %.100q, expected any of these, with or without its extension: %s", name, strings.Join(fileNames, ", "))
+		}
+		if _, err := export.FindFile(fileName).GetRange(filter); err != nil {
+			return nil, err
+		}
+		if rankingErr != nil && api.IsRankingFile(fileName) {
+			return nil, rankingErr
+		}
+	}
+	return slices.DeleteFunc(fileNames, func(fileName string) bool { return !isSelected[fileName] }), nil
 }
 
 func (s *service) handleExport(ctx context.Context, incoming *request) (any, error) {
@@ -79,6 +112,13 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if err := export.CheckRange(ctx, snapshot, rows); err != nil {
 		return nil, fmt.Errorf("export %s: %w", fileName, err)
 	}
+	ranking, err := s.getRankingStatus(ctx, snapshot.Timestamp())
+	if err == nil && api.IsRankingFile(fileName) {
+		err = checkRankingComplete(ranking, options)
+	}
+	if err != nil {
+		return nil, err
+	}
 
 	header, description := incoming.writer.Header(), s.describeSnapshot(snapshot.Token())
 	output := incoming.newStreamWriter(api.GetExportFormat(fileName))
@@ -86,6 +126,9 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	header.Set(api.HeaderSnapshot, description.Token.String())
 	header.Set(api.HeaderIndexID, description.IndexID.String())
 	header.Set(api.HeaderSnapshotAge, strconv.FormatInt(description.AgeMilliseconds, 10))
+	if header.Set(api.HeaderRankingViews, ranking.State); ranking.Watermark != 0 {
+		header.Set(api.HeaderRankingWatermark, ranking.Watermark.String())
+	}
 	header.Set("Trailer", api.TrailerRowCount)
 	var rowCount int64
 	// The client opens its other files once the headers tell it the snapshot.

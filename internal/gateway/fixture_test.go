@@ -88,9 +88,9 @@ func openTestIndex(t testing.TB, cluster *clustertest.Cluster) (*client.Client, 
 
 func startWorker(t testing.TB, cluster *clustertest.Cluster) (stop func()) {
 	t.Helper()
-	clusterClient, index := openTestIndex(t, cluster)
+	_, index := openTestIndex(t, cluster)
 	return startInBackground(t, func(ctx context.Context) error {
-		return observer.Run(ctx, clusterClient, observer.Options{Logger: slog.New(slog.DiscardHandler)}, index.Observer())
+		return index.RunWorker(ctx, observer.Options{Logger: slog.New(slog.DiscardHandler)})
 	})
 }
 

@@ -54,6 +54,8 @@ type Config struct {
 	ShutdownDelay time.Duration
 	// ShutdownTimeout is how long the requests in flight may take after that. The default is 30 s.
 	ShutdownTimeout time.Duration
+	// OmitsRankingViews leaves a new or upgraded index without the ranking views.
+	OmitsRankingViews bool
 	// Logger receives the log. nil means slog.Default().
 	Logger *slog.Logger
 	// MemoryBudget sizes the queues and the admission limits.
@@ -119,7 +121,7 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 		err := client.RunWithClient(requestContext, clientConfig, func(ctx context.Context, cluster *client.Client) error {
 			current.Store(&service{cluster: cluster})
 			startServer()
-			return current.serveCluster(ctx, running, cluster, limits, logger)
+			return current.serveCluster(ctx, running, cluster, limits, !config.OmitsRankingViews, logger)
 		})
 		if requestContext.Err() != nil {
 			return nil

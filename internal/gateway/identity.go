@@ -32,11 +32,15 @@ type currentService struct{ atomic.Pointer[service] }
 func (s *service) isOpen() bool { return s != nil && s.index != nil }
 
 // serveCluster opens the index of cluster, and serves it until ctx ends.
-func (c *currentService) serveCluster(ctx, running context.Context, cluster *client.Client, limits ingestLimits, logger *slog.Logger) error {
+func (c *currentService) serveCluster(ctx, running context.Context, cluster *client.Client, limits ingestLimits, enablesRankingViews bool, logger *slog.Logger) error {
 	index, err := linkindex.OpenWhenAvailable(ctx, cluster, logger)
 	if err != nil {
 		return err
 	}
+	// A new index then has complete views from its first request on. runSchemaUpgrades repeats a call that fails.
+	configureContext, cancel := context.WithTimeout(ctx, configureTimeout)
+	_ = index.ConfigureRankingViews(configureContext, enablesRankingViews)
+	cancel()
 	// Each snapshot that an earlier run of this gateway returned from a wait was stable in all
 	// shards. A floor at the present would make queries wait for the lock of a dead writer.
 	if err := cluster.AdvanceViews(ctx); err != nil {
@@ -46,7 +50,8 @@ func (c *currentService) serveCluster(ctx, running context.Context, cluster *cli
 	c.Store(s)
 	logger.Info("gateway is ready", "index_id", index.GetCreationTimestamp())
 	var background sync.WaitGroup
-	background.Go(func() { s.runSchemaUpgrades(ctx) })
+	background.Go(func() { s.runSchemaUpgrades(ctx, enablesRankingViews) })
+	background.Go(func() { index.FollowRankingWatermark(ctx) })
 	background.Go(func() { index.MaintainBlocks(ctx, logger) })
 	background.Wait()
 	s.liveBatcher.WaitForBatches()

@@ -15,14 +15,19 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// lookupParallelism bounds the lists that one lookup reads at once.
-const lookupParallelism = 64
+const (
+	// lookupParallelism bounds the lists that one lookup reads at once.
+	lookupParallelism = 64
+	// treeParallelism bounds its redirect trees, each of which can take megabytes.
+	treeParallelism = 8
+)
 
-var lookupViews = []string{api.ViewCount, api.ViewInlinks, api.ViewDuplicates, api.ViewDomain, api.ViewPage}
+var lookupViews = []string{api.ViewCount, api.ViewInlinks, api.ViewDuplicates, api.ViewDomain, api.ViewPage, api.ViewFeatures}
 
 // lookup is a validated api.LookupRequest.
 type lookup struct {
-	views map[string]bool
+	views            map[string]bool
+	followsRedirects bool
 	// limit bounds each of listCount lists.
 	limit, listCount int
 	// urls holds the valid URLs, normalized, and results the result of each.
@@ -31,19 +36,21 @@ type lookup struct {
 }
 
 func (s *service) handleLookup(ctx context.Context, incoming *request) (any, error) {
-	options, err := incoming.getReadOptions()
-	if err != nil {
+	options, optionsErr := incoming.getReadOptions()
+	followsRedirects, redirectsErr := incoming.getBool(followRedirectsParameter)
+	if err := cmp.Or(optionsErr, redirectsErr); err != nil {
 		return nil, err
 	}
 	body, err := s.decodeLookupBody(ctx, incoming)
 	if err != nil {
 		return nil, err
 	}
+	body.FollowRedirects = body.FollowRedirects || followsRedirects
 	query, err := newLookup(body)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.reserveMemory(incoming, int64(query.listCount*query.limit)*listItemBytes); err != nil {
+	if err := s.reserveMemory(incoming, query.estimateMemory(len(body.URLs))); err != nil {
 		return nil, err
 	}
 	results := make([]api.LookupResult, len(body.URLs))
@@ -56,26 +63,57 @@ func (s *service) handleLookup(ctx context.Context, incoming *request) (any, err
 		results[index].URL = url
 		query.urls, query.results = append(query.urls, url), append(query.results, &results[index])
 	}
-	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) error { return query.readResults(ctx, reader, s.index) })
+	snapshot, ranking, err := s.readLookup(ctx, query, options)
 	if err != nil {
-		return nil, err
+		return nil, classifyUpgradeError(err, options)
+	}
+	inlinksView := api.ViewInlinks
+	if query.followsRedirects {
+		inlinksView = redirectedInlinksView
 	}
 	for _, result := range query.results {
 		if result.Inlinks != nil {
-			paginateInlinks(result.Inlinks, listQuery{url: result.URL, limit: query.limit}, snapshot)
+			paginateInlinks(result.Inlinks, listQuery{view: inlinksView, url: result.URL, limit: query.limit}, snapshot)
 		}
 		if result.Duplicates != nil {
 			paginateMembers(result.Duplicates, listQuery{url: result.URL, limit: query.limit}, snapshot)
 		}
 	}
-	return api.LookupResponse{Results: results, Snapshot: snapshot}, nil
+	return api.LookupResponse{Results: results, Snapshot: snapshot, RankingStatus: ranking}, nil
+}
+
+// readLookup depends on the ranking views only if query has a view that includes them.
+func (s *service) readLookup(ctx context.Context, query *lookup, options api.ReadOptions) (api.Snapshot, api.RankingStatus, error) {
+	read := func(reader client.Reader, hasRankingViews bool) error {
+		return query.readResults(ctx, reader, s.index, hasRankingViews)
+	}
+	switch {
+	case query.views[api.ViewFeatures]:
+		return s.readRankingViews(ctx, options, func(reader client.Reader) error { return read(reader, true) })
+	case query.views[api.ViewDomain]:
+		return s.readAllViews(ctx, options, read)
+	default:
+		snapshot, err := s.readViews(ctx, options, func(reader client.Reader) error { return read(reader, false) })
+		return snapshot, api.RankingStatus{}, err
+	}
+}
+
+func (l *lookup) estimateMemory(urlCount int) int64 {
+	itemCount := l.listCount * l.limit
+	if l.followsRedirects {
+		itemCount += min(urlCount, treeParallelism) * linkindex.MaxRedirectSources
+	}
+	if l.views[api.ViewFeatures] {
+		return int64(itemCount*listItemBytes + urlCount*featureItemBytes)
+	}
+	return int64(itemCount * listItemBytes)
 }
 
 func newLookup(body api.LookupRequest) (*lookup, error) {
 	if len(body.URLs) == 0 || len(body.URLs) > api.MaxLookupURLs {
 		return nil, newInvalidRequestError("field urls has %d items, expected 1 to %d", len(body.URLs), api.MaxLookupURLs)
 	}
-	query := &lookup{views: map[string]bool{api.ViewCount: len(body.Views) == 0}}
+	query := &lookup{views: map[string]bool{api.ViewCount: len(body.Views) == 0}, followsRedirects: body.FollowRedirects}
 	for _, view := range body.Views {
 		if !slices.Contains(lookupViews, view) {
 			return nil, newInvalidRequestError("field views has %.100q, expected any of: %s", view, strings.Join(lookupViews, ", "))
@@ -109,12 +147,16 @@ func (l *lookup) readPages(ctx context.Context, reader client.Reader) ([]linkind
 }
 
 // readResults sets every requested view of l.results, so it may be run again.
-func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *linkindex.Index) (err error) {
-	var counts []int64
-	if l.views[api.ViewCount] || l.views[api.ViewInlinks] {
-		if counts, err = linkindex.CountInlinks(ctx, reader, l.urls); err != nil {
-			return err
-		}
+func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *linkindex.Index, hasRankingViews bool) (err error) {
+	switch {
+	case !l.views[api.ViewCount] && !l.views[api.ViewInlinks] && !l.views[api.ViewFeatures]:
+	case l.followsRedirects:
+		err = l.readRedirectedLinkViews(ctx, reader, index)
+	default:
+		err = l.readLinkViews(ctx, reader)
+	}
+	if err != nil {
+		return err
 	}
 	var pages []linkindex.Page
 	if l.views[api.ViewPage] || l.views[api.ViewDuplicates] {
@@ -128,13 +170,13 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 			return err
 		}
 	}
-	var summaries []linkindex.DomainSummary
+	var domains []api.RankedDomain
 	if l.views[api.ViewDomain] {
 		names := make([]string, len(l.urls))
 		for urlIndex, url := range l.urls {
 			names[urlIndex] = index.GetURLDomain(url)
 		}
-		if summaries, err = linkindex.GetDomainSummaries(ctx, reader, names); err != nil {
+		if domains, err = readDomains(ctx, reader, names, hasRankingViews); err != nil {
 			return err
 		}
 	}
@@ -142,20 +184,11 @@ func (l *lookup) readResults(ctx context.Context, reader client.Reader, index *l
 	group.SetLimit(lookupParallelism)
 	for urlIndex, result := range l.results {
 		query := listQuery{url: result.URL, limit: l.limit}
-		if l.views[api.ViewCount] {
-			result.Count = &counts[urlIndex]
-		}
 		if l.views[api.ViewDomain] {
-			result.Domain = new(api.DomainSummary(summaries[urlIndex]))
+			result.Domain = &domains[urlIndex]
 		}
 		if l.views[api.ViewPage] {
 			result.Page = new(summarizePage(pages[urlIndex]))
-		}
-		if l.views[api.ViewInlinks] {
-			group.Go(func() (err error) {
-				result.Inlinks, err = readInlinkList(ctx, reader, query, counts[urlIndex])
-				return err
-			})
 		}
 		if l.views[api.ViewDuplicates] {
 			result.Duplicates = &clusters[urlIndex]

@@ -11,7 +11,7 @@ import (
 )
 
 func (s *service) handleObservers(ctx context.Context, _ *request) (any, error) {
-	observers, err := s.listObservers(ctx, "")
+	observers, err := s.listObservers(ctx)
 	return api.ObserversResponse{Observers: observers}, err
 }
 
@@ -21,13 +21,15 @@ func countBacklog(unblockedCount, blockedCount, quarantinedCount int) int {
 	return unblockedCount + blockedCount - quarantinedCount
 }
 
-// listObservers returns the progress of every observer but excludedName.
-func (s *service) listObservers(ctx context.Context, excludedName string) ([]api.ObserverStatus, error) {
+// listObservers returns the progress of every observer but excludedNames.
+func (s *service) listObservers(ctx context.Context, excludedNames ...string) ([]api.ObserverStatus, error) {
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list observers: %w", err)
 	}
-	subscriptions = slices.DeleteFunc(subscriptions, func(subscription client.Subscription) bool { return subscription.Observer == excludedName })
+	subscriptions = slices.DeleteFunc(subscriptions, func(subscription client.Subscription) bool {
+		return slices.Contains(excludedNames, subscription.Observer)
+	})
 	observers := make([]api.ObserverStatus, len(subscriptions))
 	for index, subscription := range subscriptions {
 		progress, err := s.cluster.GetProgress(ctx, subscription)
@@ -52,7 +54,7 @@ func (s *service) handleRemoveObserver(ctx context.Context, incoming *request) (
 	switch {
 	case err != nil:
 		return nil, err
-	case name == linkindex.ObserverName:
+	case name == linkindex.ObserverName || name == linkindex.RankingObserverName:
 		return nil, newInvalidRequestError("observer %q maintains the link index, and cannot be removed", name)
 	}
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)

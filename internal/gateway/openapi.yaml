@@ -101,6 +101,10 @@ paths:
           in: query
           description: Wait for the changes at or below this timestamp. The default, also for 0, is all that were committed before the call.
           schema: {$ref: "#/components/schemas/Token"}
+        - name: skip_ranking_views
+          in: query
+          description: Wait neither for the ranking views nor for their fill.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/index_id"
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -141,6 +145,18 @@ paths:
       parameters:
         - $ref: "#/components/parameters/url"
         - $ref: "#/components/parameters/follow_redirects"
+        - name: external
+          in: query
+          description: Only the links from other domains. No filter changes `count`.
+          schema: {type: boolean, default: false}
+        - name: source_domain
+          in: query
+          description: Only the links from this registrable domain.
+          schema: {type: string, minLength: 1}
+        - name: per_domain
+          in: query
+          description: Only the first links from each domain.
+          schema: {type: integer, minimum: 1, maximum: 10000}
         - $ref: "#/components/parameters/limit"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/fresh"
@@ -248,12 +264,136 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/features:
+    get:
+      operationId: getFeatures
+      tags: [queries]
+      summary: Get the external links, referring domains and top anchors of a URL
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - name: consolidate
+          in: query
+          description: Return the sums over the URL, and up to 1,000 of its redirects and duplicates.
+          schema: {type: boolean, default: false}
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The features, which are all zeros for an unknown URL.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FeaturesResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/referrers:
+    get:
+      operationId: listReferrers
+      tags: [queries]
+      summary: List the domains that link to a domain
+      parameters:
+        - name: domain
+          in: query
+          required: true
+          description: A host or a URL, which is reduced to its registrable domain.
+          schema: {type: string, minLength: 1}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: One page of the other domains, in byte order.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ReferrersResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/top/urls:
+    get:
+      operationId: listTopURLs
+      tags: [queries]
+      summary: List the URLs with the most referring domains
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - name: domain
+          in: query
+          description: Only the URLs of this registrable domain.
+          schema: {type: string, minLength: 1}
+        - name: state
+          in: query
+          description: Only the URLs that have no indexed version, or that are deleted for the reason `gone`.
+          schema: {type: string, enum: [absent, gone]}
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The greatest first, with ties by domain and then by URL.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TopURLsResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/top/domains:
+    get:
+      operationId: listTopDomains
+      tags: [queries]
+      summary: List the domains with the most referring domains
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The greatest first, with ties by name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TopDomainsResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/top/clusters:
+    get:
+      operationId: listTopClusters
+      tags: [queries]
+      summary: List the largest duplicate clusters
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The greatest first, with ties by content hash.
+          content: {application/json: {schema: {$ref: "#/components/schemas/TopClustersResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/lookup:
     post:
       operationId: lookUpURLs
       tags: [queries]
       summary: Query several URLs and views at one snapshot
       parameters:
+        - $ref: "#/components/parameters/follow_redirects"
         - $ref: "#/components/parameters/fresh"
         - $ref: "#/components/parameters/min_snapshot"
         - $ref: "#/components/parameters/indexed_through"
@@ -284,6 +424,10 @@ paths:
         - name: format
           in: query
           schema: {type: string, enum: [jsonl, parquet], default: jsonl}
+        - name: files
+          in: query
+          description: The files, with or without their extension and with commas between them. The default is all that the index has.
+          schema: {type: string}
         - $ref: "#/components/parameters/domain"
         - $ref: "#/components/parameters/url_prefix"
         - $ref: "#/components/parameters/partition"
@@ -319,8 +463,8 @@ paths:
           required: true
           schema:
             type: string
-            enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl,
-              inlink_counts.parquet, inlinks.parquet, clusters.parquet, domains.parquet, pages.parquet]
+            enum: [inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl, pages.jsonl, link_features.jsonl, domain_links.jsonl,
+              inlink_counts.parquet, inlinks.parquet, clusters.parquet, domains.parquet, pages.parquet, link_features.parquet, domain_links.parquet]
         - name: range
           in: query
           description: The `range` of a segment from `/v1/export`. The default is the whole file.
@@ -344,6 +488,8 @@ paths:
             Cutwater-Snapshot: {required: true, schema: {$ref: "#/components/schemas/Token"}}
             Cutwater-Index-Id: {required: true, schema: {$ref: "#/components/schemas/Timestamp"}}
             Cutwater-Snapshot-Age-Ms: {required: true, schema: {type: integer, minimum: 0}}
+            Cutwater-Ranking-Views: {required: true, schema: {type: string, enum: [complete, filling, disabled]}}
+            Cutwater-Ranking-Watermark: {schema: {$ref: "#/components/schemas/Timestamp"}}
           content:
             application/vnd.apache.parquet:
               schema: {type: string, format: binary}
@@ -357,6 +503,8 @@ paths:
                     - $ref: "#/components/schemas/ClusterRow"
                     - $ref: "#/components/schemas/DomainSummary"
                     - $ref: "#/components/schemas/PageChange"
+                    - $ref: "#/components/schemas/LinkFeatures"
+                    - $ref: "#/components/schemas/DomainLink"
                     - {type: object, required: [row_count], properties: {row_count: {type: integer, minimum: 0}}}
                     - $ref: "#/components/schemas/ErrorResponse"
         "429": {$ref: "#/components/responses/RetryableError"}
@@ -1426,10 +1574,83 @@ components:
         outlinks: {$ref: "#/components/schemas/Count"}
         inlinks: {$ref: "#/components/schemas/Count"}
         external_inlinks: {$ref: "#/components/schemas/Count", description: Those of `inlinks` from another domain.}
+        referring_domains: {$ref: "#/components/schemas/Count", description: Absent unless the ranking views are complete.}
     DomainResponse:
       allOf:
         - $ref: "#/components/schemas/DomainSummary"
         - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
+    RankingStatus:
+      type: object
+      properties:
+        ranking_views: {type: string, enum: [complete, filling, disabled]}
+        ranking_watermark: {$ref: "#/components/schemas/Timestamp", description: The ranking views reflect every change at or below it. Absent if the gateway knows of none for the snapshot.}
+        ranking_lag_ms: {$ref: "#/components/schemas/Count", description: How far `ranking_watermark` is behind the snapshot.}
+    LinkFeatures:
+      type: object
+      required: [target, external_inlinks, followed_external_inlinks, referring_domains, anchors]
+      properties:
+        target: {type: string}
+        external_inlinks: {$ref: "#/components/schemas/Count"}
+        followed_external_inlinks: {$ref: "#/components/schemas/Count"}
+        referring_domains: {$ref: "#/components/schemas/Count"}
+        anchors:
+          type: array
+          description: The commonest non-empty anchors of the external links, with ties in byte order.
+          maxItems: 32
+          items: {type: object, required: [text, links], properties: {text: {type: string}, links: {$ref: "#/components/schemas/Count"}}}
+    Features:
+      allOf:
+        - $ref: "#/components/schemas/LinkFeatures"
+        - {type: object, required: [inlinks], properties: {inlinks: {$ref: "#/components/schemas/Count"}}}
+    FeaturesResponse:
+      allOf:
+        - $ref: "#/components/schemas/Features"
+        - type: object
+          properties:
+            consolidated:
+              type: object
+              description: Present with `consolidate`.
+              required: [url_count, truncated]
+              properties:
+                url_count: {$ref: "#/components/schemas/Count", description: The other URLs that are included.}
+                truncated: {type: boolean, description: There are more.}
+        - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
+    DomainLink:
+      type: object
+      required: [source_domain, target_domain, links, followed_links]
+      properties:
+        source_domain: {type: string}
+        target_domain: {type: string}
+        links: {$ref: "#/components/schemas/Count"}
+        followed_links: {$ref: "#/components/schemas/Count"}
+    ReferrersResponse:
+      allOf:
+        - type: object
+          required: [domain, referring_domains, referrers]
+          properties:
+            domain: {type: string}
+            referring_domains: {$ref: "#/components/schemas/Count"}
+            referrers: {type: array, items: {$ref: "#/components/schemas/DomainLink"}}
+            next_cursor: {type: string, description: Absent on the last page.}
+        - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
+    TopURLsResponse:
+      allOf:
+        - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/LinkFeatures"}}}}
+        - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
+    TopDomainsResponse:
+      allOf:
+        - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/DomainSummary"}}}}
+        - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
+    TopClustersResponse:
+      allOf:
+        - {type: object, required: [results], properties: {results: {type: array, items: {$ref: "#/components/schemas/ClusterRow"}}}}
+        - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
     PageSummary:
       type: object
       required: [state, link_count, pending]
@@ -1473,7 +1694,8 @@ components:
         views:
           type: array
           description: The default is `count` alone.
-          items: {type: string, enum: [count, inlinks, duplicates, domain, page]}
+          items: {type: string, enum: [count, inlinks, duplicates, domain, page, features]}
+        follow_redirects: {type: boolean, description: "Makes `count`, `inlinks` and `features` include the URLs that redirect to each URL."}
         limit: {type: integer, minimum: 0, maximum: 10000, description: "Items per list. All lists together hold 10,000 at most. The default, also for 0, is 100 or as many as fit."}
     LookupResponse:
       allOf:
@@ -1494,7 +1716,10 @@ components:
                   duplicates: {$ref: "#/components/schemas/Cluster"}
                   domain: {$ref: "#/components/schemas/DomainSummary"}
                   page: {$ref: "#/components/schemas/PageSummary"}
+                  features: {$ref: "#/components/schemas/Features"}
+                  redirects: {$ref: "#/components/schemas/FollowedRedirects"}
         - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
 
     BeginEvent:
       type: object
@@ -1612,6 +1837,7 @@ components:
                   name: {type: string}
                   segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
         - $ref: "#/components/schemas/Snapshot"
+        - $ref: "#/components/schemas/RankingStatus"
 
     Segment:
       type: object
@@ -1764,6 +1990,7 @@ components:
         lock_count: {$ref: "#/components/schemas/Count"}
         stable_timestamp: {$ref: "#/components/schemas/Timestamp"}
     IndexStatus:
+      allOf: [{$ref: "#/components/schemas/RankingStatus"}]
       type: object
       required: [processed, lag_ms, backlog, blocked_count, quarantined_count, blocked_rows]
       properties:

@@ -37,7 +37,7 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, statusWatermarkTimeout)
 		defer cancel()
 		var err error
-		if response.Observers, err = s.listObservers(ctx, linkindex.ObserverName); err != nil {
+		if response.Observers, err = s.listObservers(ctx, linkindex.ObserverName, linkindex.RankingObserverName); err != nil {
 			response.ObserversError = err.Error()
 		}
 	})
@@ -65,7 +65,13 @@ func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) 
 	if err != nil {
 		return nil, err
 	}
+	// The state is unknown while the shard of the metadata is unavailable.
+	ranking, err := s.getRankingStatus(ctx, watermark.Visible)
+	if err != nil {
+		ranking = api.RankingStatus{}
+	}
 	return &api.IndexStatus{
+		RankingStatus:    ranking,
 		Processed:        watermark.Processed,
 		LagMilliseconds:  watermark.Visible.Time().Sub(watermark.Processed.Time()).Milliseconds(),
 		Backlog:          countBacklog(watermark.Backlog, watermark.BlockedCount, watermark.QuarantinedCount),

@@ -55,9 +55,14 @@ func TestExportWritesEveryFileAtOneSnapshot(t *testing.T) {
 		},
 		api.FileClusters: {`{"content_hash":"h","size":2,"canonical_url":"http://b.org/","preferred_url":"http://b.org/"}`},
 		api.FileDomains: {
-			`{"domain":"a.com","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0}`,
-			`{"domain":"b.org","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0}`,
-			`{"domain":"target.com","pages":0,"outlinks":0,"inlinks":2,"external_inlinks":2}`,
+			`{"domain":"a.com","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0,"referring_domains":0}`,
+			`{"domain":"b.org","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0,"referring_domains":0}`,
+			`{"domain":"target.com","pages":0,"outlinks":0,"inlinks":2,"external_inlinks":2,"referring_domains":2}`,
+		},
+		api.FileLinkFeatures: {`{"target":"http://target.com/","external_inlinks":2,"followed_external_inlinks":1,"referring_domains":2,"anchors":[{"text":"say \"T\"","links":1}]}`},
+		api.FileDomainLinks: {
+			`{"source_domain":"a.com","target_domain":"target.com","links":1,"followed_links":0}`,
+			`{"source_domain":"b.org","target_domain":"target.com","links":1,"followed_links":1}`,
 		},
 	} {
 		require.ElementsMatch(t, expected, strings.Split(strings.TrimSuffix(files[fileName], "\n"), "\n"))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
@@ -68,6 +69,26 @@ func (r *request) getNamedURL(name string, normalize func(string) (string, error
 		return "", newInvalidRequestError("parameter %s is %.200q: %v", name, rawURL, err)
 	}
 	return normalized, nil
+}
+
+// getHost returns the normalized host of a parameter that is a host name or a URL.
+func (r *request) getHost(name string) (string, error) {
+	if _, err := r.getRequired(name); err != nil {
+		return "", err
+	}
+	return r.getOptionalHost(name)
+}
+
+// getOptionalHost is getHost, but returns "" for an absent parameter.
+func (r *request) getOptionalHost(name string) (string, error) {
+	if !r.parameters.Has(name) {
+		return "", nil
+	}
+	host, err := domain.NormalizeName(r.parameters.Get(name))
+	if err != nil {
+		return "", newInvalidRequestError("parameter %s is %.200q: %v", name, r.parameters.Get(name), err)
+	}
+	return host, nil
 }
 
 func (r *request) getBool(name string) (bool, error) {
@@ -132,9 +153,9 @@ func (r *request) getReadOptions() (options api.ReadOptions, err error) {
 	return options, nil
 }
 
-// listQuery asks for one page of the list of a view for url.
+// listQuery asks for one page of the list of view for url, which is a host in a list of referrers.
 type listQuery struct {
-	url string
+	view, url string
 	// after is the last URL of the previous page, or empty.
 	after   string
 	limit   int
@@ -143,10 +164,8 @@ type listQuery struct {
 	cursorSnapshot client.Token
 }
 
-func (r *request) getListQuery(view string) (query listQuery, err error) {
-	if query.url, err = r.getURL(); err != nil {
-		return query, err
-	}
+func (r *request) getListQuery(view, subject string) (query listQuery, err error) {
+	query.view, query.url = view, subject
 	if query.options, err = r.getReadOptions(); err != nil {
 		return query, err
 	}

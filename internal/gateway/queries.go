@@ -1,11 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
-	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -37,7 +37,16 @@ func (s *service) handleCount(ctx context.Context, incoming *request) (any, erro
 
 // admitListQuery parses a request for one page of view, and reserves the memory of its items.
 func (s *service) admitListQuery(incoming *request, view string) (listQuery, error) {
-	query, err := incoming.getListQuery(view)
+	url, err := incoming.getURL()
+	if err != nil {
+		return listQuery{}, err
+	}
+	return s.admitListOf(incoming, view, url)
+}
+
+// admitListOf is admitListQuery for subject in place of the parameter url.
+func (s *service) admitListOf(incoming *request, view, subject string) (listQuery, error) {
+	query, err := incoming.getListQuery(view, subject)
 	if err != nil {
 		return query, err
 	}
@@ -46,19 +55,20 @@ func (s *service) admitListQuery(incoming *request, view string) (listQuery, err
 }
 
 func (s *service) handleInlinks(ctx context.Context, incoming *request) (any, error) {
-	if followsRedirects, err := incoming.getBool(followRedirectsParameter); err != nil {
+	filter, filterErr := incoming.getInlinkFilter()
+	followsRedirects, redirectsErr := incoming.getBool(followRedirectsParameter)
+	if err := cmp.Or(filterErr, redirectsErr); err != nil {
 		return nil, err
 	} else if followsRedirects {
-		return s.listRedirectedInlinks(ctx, incoming)
+		return s.listRedirectedInlinks(ctx, incoming, filter)
 	}
-	query, err := s.admitListQuery(incoming, api.ViewInlinks)
+	query, err := s.admitListQuery(incoming, filter.qualifyView(api.ViewInlinks))
 	if err != nil {
 		return nil, err
 	}
 	var list *api.InlinkList
-	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) error {
-		count, links, err := linkindex.CountAndListInlinks(ctx, reader, query.url, query.after, query.limit+1)
-		list = newInlinkList(count, links)
+	snapshot, err := s.readViews(ctx, query.options, func(reader client.Reader) (err error) {
+		list, err = filter.readInlinks(ctx, reader, s.index, query)
 		return err
 	})
 	if err != nil {
@@ -89,7 +99,11 @@ func newInlinkList(count int64, links []linkindex.Inlink) *api.InlinkList {
 func paginateInlinks(list *api.InlinkList, query listQuery, snapshot api.Snapshot) {
 	if len(list.Inlinks) > query.limit {
 		list.Inlinks = list.Inlinks[:query.limit]
-		list.NextCursor = encodeCursor(api.ViewInlinks, query.url, snapshot, list.Inlinks[query.limit-1].Source)
+		last := list.Inlinks[query.limit-1]
+		if last.Via != "" {
+			last.Source += positionSeparator + last.Via
+		}
+		list.NextCursor = encodeCursor(query.view, query.url, snapshot, last.Source)
 	}
 }
 
@@ -170,27 +184,23 @@ func paginateMembers(cluster *api.Cluster, query listQuery, snapshot api.Snapsho
 }
 
 func (s *service) handleDomain(ctx context.Context, incoming *request) (any, error) {
-	name, err := incoming.getRequired("name")
+	host, err := incoming.getHost("name")
 	if err != nil {
 		return nil, err
-	}
-	host, err := domain.NormalizeName(name)
-	if err != nil {
-		return nil, newInvalidRequestError("parameter name is %.200q: %v", name, err)
 	}
 	options, err := incoming.getReadOptions()
 	if err != nil {
 		return nil, err
 	}
-	var summaries []linkindex.DomainSummary
-	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
-		summaries, err = linkindex.GetDomainSummaries(ctx, reader, []string{s.index.GetDomain(host)})
+	var domains []api.RankedDomain
+	snapshot, ranking, err := s.readAllViews(ctx, options, func(reader client.Reader, hasRankingViews bool) (err error) {
+		domains, err = readDomains(ctx, reader, []string{s.index.GetDomain(host)}, hasRankingViews)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return api.DomainResponse{DomainSummary: api.DomainSummary(summaries[0]), Snapshot: snapshot}, nil
+	return api.DomainResponse{RankedDomain: domains[0], Snapshot: snapshot, RankingStatus: ranking}, nil
 }
 
 func (s *service) handlePage(ctx context.Context, incoming *request) (any, error) {

@@ -33,7 +33,7 @@ var sampleLines = []string{
 func TestQueryResponseFormats(t *testing.T) {
 	gateway, _ := startSystem(t)
 	gateway.indexLines(sampleLines...)
-	snapshotFields := regexp.MustCompile(`,"snapshot":"[1-9][0-9]*\.[\w-]+","index_id":"[1-9][0-9]*","snapshot_age_ms":[0-9]+}\n$`)
+	snapshotFields := regexp.MustCompile(`,"snapshot":"[1-9][0-9]*\.[\w-]+","index_id":"[1-9][0-9]*","snapshot_age_ms":[0-9]+(,"ranking_views":"complete","ranking_watermark":"[1-9][0-9]*","ranking_lag_ms":[0-9]+)?}\n$`)
 	for target, expected := range map[string]string{
 		"count?url=HTTP://Target.com:80%23fragment": `{"target":"http://target.com/","count":2}`,
 		"count?url=http://unknown.com/":             `{"target":"http://unknown.com/","count":0}`,
@@ -43,8 +43,8 @@ func TestQueryResponseFormats(t *testing.T) {
 		"duplicates?url=http://www.a.com/": `{"url":"http://www.a.com/","content_hash":"h","size":2,"canonical_url":"http://b.org/","preferred_url":"http://b.org/",
 			"members":["http://b.org/","http://www.a.com/"]}`,
 		"duplicates?url=http://b.org/gone": `{"url":"http://b.org/gone","content_hash":"","size":0,"canonical_url":"","preferred_url":"","members":[]}`,
-		"domain?name=WWW.A.com":            `{"domain":"a.com","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0}`,
-		"domain?name=http://target.com/x":  `{"domain":"target.com","pages":0,"outlinks":0,"inlinks":2,"external_inlinks":2}`,
+		"domain?name=WWW.A.com":            `{"domain":"a.com","pages":1,"outlinks":1,"inlinks":0,"external_inlinks":0,"referring_domains":0}`,
+		"domain?name=http://target.com/x":  `{"domain":"target.com","pages":0,"outlinks":0,"inlinks":2,"external_inlinks":2,"referring_domains":2}`,
 		"page?url=http://b.org/": `{"url":"http://b.org/","state":"live","fetched_at":"1970-01-01T00:00:01Z","content_hash":"h",
 			"link_count":1,"pending":false,"links":[{"url":"http://target.com/","anchor":"","rel":[]}]}`,
 		"page?url=http://b.org/old": `{"url":"http://b.org/old","state":"redirect","fetched_at":"1970-01-01T00:00:01Z",
@@ -173,7 +173,7 @@ func TestLookupReturnsSeveralViewsAtOneSnapshot(t *testing.T) {
 	require.Len(t, response.Results, 3)
 	target, invalid, page := response.Results[0], response.Results[1], response.Results[2]
 	require.Equal(t, []any{targetURL, int64(2), api.StateAbsent}, []any{target.URL, *target.Count, target.Page.State})
-	require.Equal(t, api.DomainSummary{Domain: "target.com", Inlinks: 2, ExternalInlinks: 2}, *target.Domain)
+	require.Equal(t, api.RankedDomain{DomainSummary: api.DomainSummary{Domain: "target.com", Inlinks: 2, ExternalInlinks: 2}, ReferringDomains: new(int64(2))}, *target.Domain)
 	require.Equal(t, api.LookupResult{URL: "not a URL", Error: invalid.Error}, invalid)
 	require.Contains(t, invalid.Error, "invalid URL")
 	require.Equal(t, api.PageSummary{State: api.StateLive, FetchedAt: time.Unix(1, 0).UTC(), ContentHash: "h", LinkCount: 1}, *page.Page)

@@ -15,7 +15,7 @@ const (
 	followRedirectsParameter = "follow_redirects"
 	// redirectedInlinksView keeps the cursors of the two kinds of inlink list apart.
 	redirectedInlinksView = "inlinks with follow_redirects"
-	// positionSeparator is between the target and the source of a link in a cursor. No URL has it.
+	// positionSeparator is between the source of a link in a cursor and its api.Inlink.Via. No URL has it.
 	positionSeparator = "\x00"
 )
 
@@ -32,14 +32,19 @@ func (s *service) readRedirectTree(ctx context.Context, incoming *request, targe
 		}
 		return read(reader, tree)
 	})
-	if errors.Is(err, linkindex.ErrUpgradeIncomplete) {
-		code := api.CodeUnavailable
-		if !options.Exact.IsZero() {
-			code = api.CodeSnapshotTooOld
-		}
-		err = newError(code, "%v", err)
+	return tree, snapshot, classifyUpgradeError(err, options)
+}
+
+// classifyUpgradeError returns any error but linkindex.ErrUpgradeIncomplete unchanged.
+func classifyUpgradeError(err error, options api.ReadOptions) error {
+	switch {
+	case !errors.Is(err, linkindex.ErrUpgradeIncomplete):
+		return err
+	case options.Exact.IsZero():
+		return newError(api.CodeUnavailable, "%v", err)
+	default:
+		return newError(api.CodeSnapshotTooOld, "%v", err)
 	}
-	return tree, snapshot, err
 }
 
 func summarizeRedirects(tree *linkindex.RedirectTree) *api.FollowedRedirects {
@@ -78,30 +83,33 @@ func (s *service) countRedirectedInlinks(ctx context.Context, incoming *request,
 	return api.CountResponse{Target: target, Count: tree.CountInlinks(), Redirects: summarizeRedirects(tree), Snapshot: snapshot}, nil
 }
 
-func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request) (any, error) {
-	query, err := s.admitListQuery(incoming, redirectedInlinksView)
+func (s *service) listRedirectedInlinks(ctx context.Context, incoming *request, filter inlinkFilter) (any, error) {
+	query, err := s.admitListQuery(incoming, filter.qualifyView(redirectedInlinksView))
 	if err != nil {
 		return nil, err
 	}
-	var after linkindex.Inlink
-	after.Target, after.Source, _ = strings.Cut(query.after, positionSeparator)
-	var links []linkindex.Inlink
+	var list *api.InlinkList
 	tree, snapshot, err := s.readRedirectTree(ctx, incoming, query.url, query.options, s.index.GetUnblockedRedirectTree, func(reader client.Reader, tree *linkindex.RedirectTree) (err error) {
-		links, err = tree.ListInlinks(ctx, reader, after, query.limit+1)
+		list, err = filter.readRedirectedInlinks(ctx, reader, s.index, tree, query)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	list := newInlinkList(tree.CountInlinks(), links[:min(len(links), query.limit)])
-	for index := range list.Inlinks {
-		if target := links[index].Target; target != query.url {
-			list.Inlinks[index].Via = target
+	paginateInlinks(list, query, snapshot)
+	return api.InlinksResponse{Target: query.url, InlinkList: *list, Redirects: summarizeRedirects(tree), Snapshot: snapshot}, nil
+}
+
+// readRedirectedInlinks is readInlinks for all URLs of tree.
+func (f inlinkFilter) readRedirectedInlinks(ctx context.Context, reader client.Reader, index *linkindex.Index, tree *linkindex.RedirectTree, query listQuery) (*api.InlinkList, error) {
+	var after linkindex.Inlink
+	after.Source, after.Target, _ = strings.Cut(query.after, positionSeparator)
+	links, err := index.ListFilteredRedirectedInlinks(ctx, reader, tree, f.resolveDomain(index), after, query.limit+1)
+	list := newInlinkList(tree.CountInlinks(), links)
+	for linkIndex, link := range links {
+		if link.Target != query.url {
+			list.Inlinks[linkIndex].Via = link.Target
 		}
 	}
-	if len(links) > query.limit {
-		last := links[query.limit-1]
-		list.NextCursor = encodeCursor(redirectedInlinksView, query.url, snapshot, last.Target+positionSeparator+last.Source)
-	}
-	return api.InlinksResponse{Target: query.url, InlinkList: *list, Redirects: summarizeRedirects(tree), Snapshot: snapshot}, nil
+	return list, err
 }

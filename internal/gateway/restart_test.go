@@ -41,7 +41,7 @@ func holdUndecidedLock(ctx context.Context, t *testing.T, cluster *clustertest.C
 func startService(ctx context.Context, t *testing.T, clusterClient *client.Client) *service {
 	var current currentService
 	go func() {
-		_ = current.serveCluster(ctx, ctx, clusterClient, defaultIngestLimits, slog.New(slog.DiscardHandler))
+		_ = current.serveCluster(ctx, ctx, clusterClient, defaultIngestLimits, true, slog.New(slog.DiscardHandler))
 	}()
 	for current.checkOpen() != nil {
 		require.NoError(t, rpc.Sleep(ctx, time.Millisecond))

@@ -107,6 +107,7 @@ func startRollbackFixture(t *testing.T, coordinatorCount int) *rollbackFixture {
 func (f *rollbackFixture) restartService() {
 	clusterClient, index := openTestIndex(f.t, f.cluster)
 	ctx := f.t.Context()
+	require.NoError(f.t, index.ConfigureRankingViews(ctx, true))
 	f.service = newService(ctx, ctx, clusterClient, index, index.GetCreationTimestamp(), defaultIngestLimits, slog.New(slog.DiscardHandler))
 }
 

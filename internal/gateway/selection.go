@@ -4,17 +4,14 @@ import (
 	"context"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
 // getFilter returns the parameters domain and url_prefix, normalized.
 func (s *service) getFilter(ctx context.Context, incoming *request) (filter linkindex.Filter, err error) {
-	if name := incoming.parameters.Get("domain"); incoming.parameters.Has("domain") {
-		host, err := domain.NormalizeName(name)
-		if err != nil {
-			return filter, newInvalidRequestError("parameter domain is %.200q: %v", name, err)
-		}
+	if host, err := incoming.getOptionalHost("domain"); err != nil {
+		return filter, err
+	} else if host != "" {
 		// This may be the gateway's first request since a restore replaced the suffix list.
 		if err := s.index.Reload(ctx); err != nil {
 			return filter, err

@@ -12,15 +12,18 @@ import (
 // restore, which send no request.
 const upgradeCheckInterval = 250 * time.Millisecond
 
-// runSchemaUpgrades upgrades the index, and each that a restore puts in its place, until ctx ends.
-func (s *service) runSchemaUpgrades(ctx context.Context) {
+// configureTimeout bounds the delay of a gateway's start by an unavailable shard.
+const configureTimeout = 10 * time.Second
+
+// runSchemaUpgrades upgrades the index, and each that a restore or a rollback puts in its place, until ctx ends.
+func (s *service) runSchemaUpgrades(ctx context.Context, enablesRankingViews bool) {
 	// The index ID cannot tell: one that is read during a restore is already that of its result.
 	var upgradedHistoryStart client.Timestamp
-	hasUpgraded := false
+	var upgradedTimeline client.Timeline
 	for {
-		if historyStart := s.cluster.GetHistoryStart(); !hasUpgraded || historyStart != upgradedHistoryStart {
-			if err := s.index.UpgradeSchema(ctx); err == nil {
-				upgradedHistoryStart, hasUpgraded = historyStart, true
+		if historyStart, timeline := s.cluster.GetHistoryStart(), s.cluster.GetTimeline(); timeline != upgradedTimeline || historyStart != upgradedHistoryStart {
+			if err := s.upgradeIndex(ctx, enablesRankingViews); err == nil {
+				upgradedHistoryStart, upgradedTimeline = historyStart, timeline
 			} else if ctx.Err() == nil && !isTransientError(err) {
 				s.logger.Warn("schema upgrade failed and will be retried", "error", err)
 			}
@@ -29,4 +32,21 @@ func (s *service) runSchemaUpgrades(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (s *service) upgradeIndex(ctx context.Context, enablesRankingViews bool) error {
+	if err := s.index.UpgradeSchema(ctx); err != nil {
+		return err
+	}
+	if err := s.index.ConfigureRankingViews(ctx, enablesRankingViews); err != nil {
+		return err
+	}
+	if err := s.index.FillRankingViews(ctx); err != nil {
+		return err
+	}
+	state, err := s.index.GetRankingState(ctx)
+	if err == nil && state.Phase.IsFinal() && state.Phase.IsEnabled() != enablesRankingViews {
+		s.logger.Warn("--ranking-views has no effect, since the index keeps its first setting", "ranking_views", state.Phase)
+	}
+	return err
 }

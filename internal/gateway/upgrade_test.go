@@ -49,7 +49,7 @@ func TestGatewayThatStartsDuringRestoreUpgradesTheSchema(t *testing.T) {
 		gateway := &service{logger: slog.New(slog.DiscardHandler)}
 		gateway.cluster, gateway.index = openTestIndex(t, cluster)
 		startInBackground(t, func(ctx context.Context) error {
-			gateway.runSchemaUpgrades(ctx)
+			gateway.runSchemaUpgrades(ctx, true)
 			return nil
 		})
 		// In virtual time, the first check is then complete.

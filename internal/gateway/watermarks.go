@@ -22,6 +22,8 @@ type watermarks struct {
 	visible routing.Maximum[client.Timestamp]
 	// processed is a watermark whose changes are reflected at visible.
 	processed routing.Maximum[client.Timestamp]
+	// processedByAllStages is processed for the ranking views too.
+	processedByAllStages routing.Maximum[client.Timestamp]
 }
 
 // getWatermarks returns those of the current timeline.
@@ -56,7 +58,9 @@ func (s *service) runInOneTimeline(ctx context.Context, run func(*watermarks) er
 }
 
 func (s *service) handleWait(ctx context.Context, incoming *request) (any, error) {
-	through, err := incoming.getToken("through", lowerBoundAdvice)
+	through, throughErr := incoming.getToken("through", lowerBoundAdvice)
+	skipsRankingViews, skipErr := incoming.getBool("skip_ranking_views")
+	err := cmp.Or(throughErr, skipErr)
 	if err != nil {
 		return nil, err
 	}
@@ -67,9 +71,13 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 		if err != nil {
 			return err
 		}
-		err = s.waitUntilIndexed(ctx, marks, cmp.Or(through, marks.timeline.NewToken(now)))
+		processed, wait := &marks.processedByAllStages, s.index.WaitForAllViews
+		if skipsRankingViews {
+			processed, wait = &marks.processed, s.waitForFirstStage
+		}
+		err = s.waitAndRaise(ctx, marks, cmp.Or(through, marks.timeline.NewToken(now)), processed, wait)
 		// Loading processed first ensures that visible reflects its changes.
-		response.Processed = marks.processed.Load()
+		response.Processed = processed.Load()
 		response.Snapshot = s.describeSnapshot(marks.timeline.NewToken(marks.visible.Load()))
 		return err
 	})
@@ -79,20 +87,32 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 // waitUntilIndexed returns once every snapshot at or above marks.floor reflects all changes
 // committed at or below through. It may send no request, so its result holds only in marks.timeline.
 func (s *service) waitUntilIndexed(ctx context.Context, marks *watermarks, through client.Token) error {
+	return s.waitAndRaise(ctx, marks, through, &marks.processed, s.waitForFirstStage)
+}
+
+func (s *service) waitForFirstStage(ctx context.Context, through client.Timestamp) (observer.Watermark, error) {
+	return observer.Wait(ctx, s.cluster, s.index.Observer(), through)
+}
+
+// waitAndRaise raises marks to the result of wait, unless known, its field for that function, has reached through.
+func (s *service) waitAndRaise(ctx context.Context, marks *watermarks, through client.Token, known *routing.Maximum[client.Timestamp],
+	wait func(context.Context, client.Timestamp) (observer.Watermark, error),
+) error {
 	if err := s.cluster.CheckToken(ctx, through); err != nil {
 		return err
 	}
 	// A watermark from before a restore says nothing about the restored notifications.
-	if processed := marks.processed.Load(); through.IsZero() || (through.Timestamp() <= processed && processed >= s.index.GetCreationTimestamp()) {
+	if processed := known.Load(); through.IsZero() || (through.Timestamp() <= processed && processed >= s.index.GetCreationTimestamp()) {
 		return nil
 	}
-	watermark, err := observer.Wait(ctx, s.cluster, s.index.Observer(), through.Timestamp())
+	watermark, err := wait(ctx, through.Timestamp())
 	if err != nil {
 		return fmt.Errorf("wait until the changes through timestamp %s are indexed: %w", through.Timestamp(), err)
 	}
 	marks.floor.Raise(watermark.Visible)
 	marks.visible.Raise(watermark.Visible)
 	marks.processed.Raise(watermark.Processed)
+	known.Raise(watermark.Processed)
 	return nil
 }
 

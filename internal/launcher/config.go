@@ -76,6 +76,8 @@ type Config struct {
 	MaxBacklog int
 	// WorkerConcurrency is the number of batches that each worker processes at once.
 	WorkerConcurrency int
+	// OmitsRankingViews leaves a new or upgraded index without the ranking views.
+	OmitsRankingViews bool
 
 	// EnableDebug makes every node serve net/http/pprof at its Process.MonitorAddress.
 	EnableDebug bool

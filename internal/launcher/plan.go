@@ -119,6 +119,9 @@ func buildArguments(config *Config, process Process, coordinators []string) []st
 		// No load balancer has another gateway to turn to, and the workers that a request
 		// may wait for stop at the same time.
 		arguments = append(arguments, "--shutdown-delay=0", "--shutdown-timeout=5s")
+		if config.OmitsRankingViews {
+			arguments = append(arguments, "--ranking-views=false")
+		}
 	}
 	return append(arguments, config.NodeArguments[process.Name]...)
 }

@@ -15,7 +15,13 @@ COLUMN_TYPES_BY_TABLE = {
     "inlink_counts": {"target": "VARCHAR", "count": "BIGINT"},
     "inlinks": {"target": "VARCHAR", "source": "VARCHAR", "anchor": "VARCHAR", "rel": "VARCHAR[]"},
     "clusters": {"content_hash": "VARCHAR", "size": "BIGINT", "canonical_url": "VARCHAR", "preferred_url": "VARCHAR"},
-    "domains": {"domain": "VARCHAR"} | dict.fromkeys(["pages", "outlinks", "inlinks", "external_inlinks"], "BIGINT"),
+    "domains": {"domain": "VARCHAR"}
+    | dict.fromkeys(["pages", "outlinks", "inlinks", "external_inlinks", "referring_domains"], "BIGINT"),
+    "link_features": {"target": "VARCHAR"}
+    | dict.fromkeys(["external_inlinks", "followed_external_inlinks", "referring_domains"], "BIGINT")
+    | {"anchors": 'STRUCT("text" VARCHAR, links BIGINT)[]'},
+    "domain_links": dict.fromkeys(["source_domain", "target_domain"], "VARCHAR")
+    | dict.fromkeys(["links", "followed_links"], "BIGINT"),
     "pages": {
         "url": "VARCHAR",
         "fetched_at": "TIMESTAMP WITH TIME ZONE",
@@ -77,8 +83,9 @@ class ParquetExportTest(unittest.TestCase):
                 cluster.run_command("ingest", corpus_directory, expected_exit_code=1)
             cluster.run_command("wait")
             row_counts = self.compare_exports(cluster)
-            self.assertEqual(row_counts, cluster.run_command("verify")["row_counts"])
             self.assertGreater(min(row_counts.values()), 0)
+            del row_counts["link_features"], row_counts["domain_links"]
+            self.assertEqual(row_counts, cluster.run_command("verify")["row_counts"])
 
     def compare_exports(self, cluster: Cluster) -> dict[str, int]:
         """Return the number of rows of each table."""

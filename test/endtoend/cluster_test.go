@@ -166,13 +166,18 @@ func (c *cluster) requireGeneratedCrawl(t *testing.T, seed uint64, changeCount i
 	exportDirectory := c.exportViews(t)
 	var expected reference.Index
 	pipeGeneratedChanges(t, seed, changeCount, func(changes io.Reader) { require.NoError(t, expected.AddChanges(changes)) })
-	requireExport(t, &expected, exportDirectory)
+	requireNoDifferences(t, expected.CompareSettledExport, exportDirectory)
 	c.requireVerified(t)
 }
 
 func requireExport(t *testing.T, expected *reference.Index, exportDirectory string) {
 	t.Helper()
-	comparison, err := expected.CompareExport(exportDirectory)
+	requireNoDifferences(t, expected.CompareExport, exportDirectory)
+}
+
+func requireNoDifferences(t *testing.T, compareExport func(string) (reference.Comparison, error), exportDirectory string) {
+	t.Helper()
+	comparison, err := compareExport(exportDirectory)
 	require.NoError(t, err)
 	if differences := comparison.FormatDifferences(); differences != "" {
 		require.FailNow(t, "the export differs from the reference", differences)

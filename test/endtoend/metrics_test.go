@@ -104,9 +104,9 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	processes := c.readManifest(t).Processes
 	coordinators, stores := c.listProcesses(t, launcher.RoleCoordinator), c.listProcesses(t, launcher.RoleStore)
 	waitForReadiness(t, http.StatusOK, processes...)
-	waitForMetric := func(processes []launcher.Process, name string, isExpected func(float64) bool) {
+	waitForMetric := func(processes []launcher.Process, name string, isExpected func(float64) bool, labelValues ...string) {
 		t.Helper()
-		waitUntil(t, name+" has the expected value", func() bool { return isExpected(sumMetric(scrapeMetrics(t, processes...), name)) })
+		waitUntil(t, name+" has the expected value", func() bool { return isExpected(sumMetric(scrapeMetrics(t, processes...), name, labelValues...)) })
 	}
 	isPositive, isZero := func(value float64) bool { return value > 0 }, func(value float64) bool { return value == 0 }
 
@@ -119,7 +119,9 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	c.runClient(t, nil, "wait")
 	waitForMetric(stores, "observer_backlog_rows", isZero)
 	waitForMetric(stores, "observer_watermark_age_seconds", func(value float64) bool { return value < 3 })
-	waitForMetric(coordinators, "cluster_workers", func(value float64) bool { return value == 2 })
+	for _, observerName := range []string{"links", "ranking"} {
+		waitForMetric(coordinators, "cluster_workers", func(value float64) bool { return value == 2 }, observerName)
+	}
 
 	statusCode, _ := fetchURL(t, c.endpoint+"/v1/count")
 	require.Equal(t, http.StatusBadRequest, statusCode)

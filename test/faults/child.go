@@ -211,7 +211,7 @@ func (c *child) runWorkload(ctx context.Context) error {
 			group, ctx := errgroup.WithContext(ctx)
 			group.Go(func() error { return c.runBackfilledObservers(ctx, storage) })
 			group.Go(func() error {
-				return observer.Run(ctx, cluster, observer.Options{Name: c.Name, Logger: c.logger}, append(storage.ListObservers(), index.Observer())...)
+				return observer.Run(ctx, cluster, observer.Options{Name: c.Name, Logger: c.logger}, append(storage.ListObservers(), index.Observer(), index.RankingObserver())...)
 			})
 			return group.Wait()
 		}

@@ -49,15 +49,20 @@ type Copy struct {
 	batchEnd client.Token
 }
 
-// New returns the copy of an export at snapshot, given the content of each file.
+// New returns the copy of an export at snapshot, given the content of each file. It omits the
+// ranking views, for which the feed has no events.
 func New(snapshot client.Token, contentByFile map[string][]byte) (*Copy, error) {
 	c := &Copy{Checkpoint: snapshot, EventCounts: map[string]int{}, rows: map[string]jsonRow{}}
 	for fileName, content := range contentByFile {
+		if api.IsRankingFile(fileName) {
+			continue
+		}
 		for line := range bytes.Lines(content) {
 			var row jsonRow
 			if err := json.Unmarshal(line, &row); err != nil {
 				return nil, fmt.Errorf("%s: %w", fileName, err)
 			}
+			delete(row, "referring_domains")
 			c.rows[formatRowKey(fileName, row)] = row
 		}
 	}

@@ -92,7 +92,7 @@ func (s *system) requireContent() {
 	}
 	exportDirectory := t.TempDir()
 	s.runCommand("", "export", "--output-dir", exportDirectory)
-	comparison, err := index.CompareExport(exportDirectory)
+	comparison, err := index.CompareSettledExport(exportDirectory)
 	require.NoError(t, err)
 	require.Empty(t, comparison.FormatDifferences())
 

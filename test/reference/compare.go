@@ -52,13 +52,16 @@ func (c Comparison) FormatDifferences() string {
 // rows. It ignores unknown fields and the order of rows, of links and of rel
 // values. The error reports a file that is missing or does not parse.
 func (x *Index) CompareExport(exportDirectory string) (Comparison, error) {
-	files := []exportFile{
+	return compareFiles(exportDirectory, []exportFile{
 		{"pages.jsonl", x.listPages, func() row { return &pageLine{} }},
 		{"inlinks.jsonl", x.listInlinks, func() row { return &inlinkRow{} }},
 		{"inlink_counts.jsonl", x.listInlinkCounts, func() row { return &countRow{} }},
 		{"clusters.jsonl", x.listClusters, func() row { return &clusterRow{} }},
 		{"domains.jsonl", x.listDomains, func() row { return &domainRow{} }},
-	}
+	})
+}
+
+func compareFiles(exportDirectory string, files []exportFile) (Comparison, error) {
 	comparison := make(Comparison, len(files))
 	var group errgroup.Group
 	for index, file := range files {

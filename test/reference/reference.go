@@ -1,4 +1,4 @@
-// Package reference recomputes the five export files from JSON Lines input, in
+// Package reference recomputes the export files from JSON Lines input, in
 // memory, and compares them with an export. It is the oracle of the end-to-end
 // tests, so it imports nothing from this module and shares no logic with the index.
 //

@@ -149,7 +149,7 @@ func (s *simulation) runWorker(ctx context.Context, options observer.Options, st
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return observer.Run(ctx, storage.Client, options, append(storage.ListObservers(), index.Observer())...)
+		return observer.Run(ctx, storage.Client, options, append(storage.ListObservers(), index.Observer(), index.RankingObserver())...)
 	})
 	group.Go(func() error {
 		select {

@@ -119,7 +119,15 @@ func (c *Client) IngestWithPriority(ctx context.Context, body []byte, priority P
 // its deadline the call fails with CodeTimeout, or with CodeBlocked if pages wait
 // for an unavailable shard.
 func (c *Client) Wait(ctx context.Context, through client.Token) (*WaitResponse, error) {
-	query := url.Values{}
+	return c.sendWait(ctx, through, url.Values{})
+}
+
+// WaitForFirstStage is Wait without regard to the ranking views.
+func (c *Client) WaitForFirstStage(ctx context.Context, through client.Token) (*WaitResponse, error) {
+	return c.sendWait(ctx, through, url.Values{"skip_ranking_views": {"true"}})
+}
+
+func (c *Client) sendWait(ctx context.Context, through client.Token, query url.Values) (*WaitResponse, error) {
 	setToken(query, "through", through)
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) > 2*waitResponseMargin {
 		query.Set("timeout", (time.Until(deadline) - waitResponseMargin).Round(time.Millisecond).String())

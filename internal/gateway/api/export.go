@@ -26,6 +26,8 @@ const (
 	FileClusters     = "clusters.jsonl"
 	FileDomains      = "domains.jsonl"
 	FilePages        = "pages.jsonl"
+	FileLinkFeatures = "link_features.jsonl"
+	FileDomainLinks  = "domain_links.jsonl"
 )
 
 // The HTTP fields of an export response.
@@ -36,6 +38,9 @@ const (
 	HeaderIndexID = "Cutwater-Index-Id"
 	// HeaderSnapshotAge holds the snapshot's age in milliseconds.
 	HeaderSnapshotAge = "Cutwater-Snapshot-Age-Ms"
+	// HeaderRankingViews holds RankingStatus.State, and HeaderRankingWatermark its Watermark unless that is zero.
+	HeaderRankingViews     = "Cutwater-Ranking-Views"
+	HeaderRankingWatermark = "Cutwater-Ranking-Watermark"
 	// TrailerRowCount holds the number of rows. Only a complete stream has it.
 	TrailerRowCount = "Cutwater-Row-Count"
 )
@@ -86,10 +91,16 @@ func (f ExportFormat) ListFiles() []string {
 
 // ListExportFiles returns the names of all export files in FormatJSONLines.
 func ListExportFiles() []string {
-	return []string{FileInlinkCounts, FileInlinks, FileClusters, FileDomains, FilePages}
+	return []string{FileInlinkCounts, FileInlinks, FileClusters, FileDomains, FilePages, FileLinkFeatures, FileDomainLinks}
 }
 
-// Export opens all of ListExportFiles at one pinned snapshot and calls
+// IsRankingFile reports whether the export file fileName, of any format, needs complete ranking views.
+func IsRankingFile(fileName string) bool {
+	fileName = FormatJSONLines.GetFileName(fileName)
+	return fileName == FileLinkFeatures || fileName == FileDomainLinks
+}
+
+// Export opens those of ListExportFiles that the index has at one pinned snapshot, and calls
 // consume for each file concurrently. It returns the first error, or an error if
 // consume returns nil before its stream has returned io.EOF.
 func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(fileName string, stream *ExportStream) error) (Snapshot, error) {
@@ -103,6 +114,9 @@ func (c *Client) Export(ctx context.Context, options ReadOptions, consume func(f
 		}
 	}()
 	for _, fileName := range fileNames {
+		if IsRankingFile(fileName) && streams[0].response.Header.Get(HeaderRankingViews) != RankingComplete {
+			break
+		}
 		stream, err := c.OpenExport(ctx, fileName, options)
 		if err != nil {
 			return Snapshot{}, err

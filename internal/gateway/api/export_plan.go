@@ -26,12 +26,15 @@ type ExportOptions struct {
 	Filter    Filter
 	Format    ExportFormat
 	Partition client.Partition
+	// Files, unless it is empty, has the names of the files to write, with commas between them.
+	Files string
 }
 
 // ExportPlan lists the requests that make up an export.
 type ExportPlan struct {
 	Files []PlannedFile `json:"files"`
 	Snapshot
+	RankingStatus
 }
 
 // PlannedFile is the concatenation of its segments, of which it has at least one.
@@ -51,6 +54,9 @@ type Segment struct {
 // PlanExport selects a snapshot, which stays pinned while its segments are requested.
 func (c *Client) PlanExport(ctx context.Context, options ExportOptions) (*ExportPlan, error) {
 	query := options.Filter.encodeQuery(url.Values{"format": {string(options.Format)}, "partition": {options.Partition.String()}})
+	if options.Files != "" {
+		query.Set("files", options.Files)
+	}
 	return call[ExportPlan](ctx, c, http.MethodGet, "/v1/export", options.encodeQuery(query), nil)
 }
 

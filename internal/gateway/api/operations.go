@@ -99,6 +99,7 @@ type IndexStatus struct {
 	BlockedCount     int          `json:"blocked_count"`
 	QuarantinedCount int          `json:"quarantined_count"`
 	BlockedRows      []BlockedRow `json:"blocked_rows"`
+	RankingStatus
 }
 
 // IngestStatus holds the ingest counters of one gateway since it started.

@@ -44,14 +44,10 @@ func (c *Client) GetRedirects(ctx context.Context, pageURL string, options ReadO
 
 // CountRedirectedInlinks is CountInlinks with the links to the URLs that redirect to target.
 func (c *Client) CountRedirectedInlinks(ctx context.Context, target string, options ReadOptions) (*CountResponse, error) {
-	return call[CountResponse](ctx, c, http.MethodGet, "/v1/count", options.encodeQuery(newRedirectedQuery(target)), nil)
+	return call[CountResponse](ctx, c, http.MethodGet, "/v1/count", options.encodeQuery(url.Values{"url": {target}, "follow_redirects": {"true"}}), nil)
 }
 
 // ListRedirectedInlinks is ListInlinks with the links to the URLs that redirect to target.
 func (c *Client) ListRedirectedInlinks(ctx context.Context, target string, options ListOptions) (*InlinksResponse, error) {
-	return call[InlinksResponse](ctx, c, http.MethodGet, "/v1/inlinks", options.encodeQuery(newRedirectedQuery(target)), nil)
-}
-
-func newRedirectedQuery(target string) url.Values {
-	return url.Values{"url": {target}, "follow_redirects": {"true"}}
+	return c.ListSelectedInlinks(ctx, target, InlinkSelection{FollowsRedirects: true}, options)
 }

@@ -191,8 +191,9 @@ type DomainSummary struct {
 
 // DomainResponse is the summary of one domain.
 type DomainResponse struct {
-	DomainSummary
+	RankedDomain
 	Snapshot
+	RankingStatus
 }
 
 // The values of PageSummary.State.
@@ -245,6 +246,7 @@ const (
 	ViewDuplicates = "duplicates"
 	ViewDomain     = "domain"
 	ViewPage       = "page"
+	ViewFeatures   = "features"
 )
 
 // LookupRequest asks for several views of several URLs at one snapshot.
@@ -255,6 +257,8 @@ type LookupRequest struct {
 	// Limit bounds each list. Zero means DefaultListLimit, or less if the lists
 	// together would exceed MaxListLimit.
 	Limit int `json:"limit,omitempty"`
+	// FollowRedirects makes ViewCount, ViewInlinks and ViewFeatures include the URLs that redirect to each URL.
+	FollowRedirects bool `json:"follow_redirects,omitempty"`
 }
 
 // LookupResult holds the requested views of one URL; the others are nil.
@@ -262,16 +266,21 @@ type LookupResult struct {
 	// URL is normalized, unless Error is set.
 	URL string `json:"url"`
 	// Error says why URL is invalid. No view is then set.
-	Error      string         `json:"error,omitempty"`
-	Count      *int64         `json:"count,omitempty"`
-	Inlinks    *InlinkList    `json:"inlinks,omitempty"`
-	Duplicates *Cluster       `json:"duplicates,omitempty"`
-	Domain     *DomainSummary `json:"domain,omitempty"`
-	Page       *PageSummary   `json:"page,omitempty"`
+	Error      string        `json:"error,omitempty"`
+	Count      *int64        `json:"count,omitempty"`
+	Inlinks    *InlinkList   `json:"inlinks,omitempty"`
+	Duplicates *Cluster      `json:"duplicates,omitempty"`
+	Domain     *RankedDomain `json:"domain,omitempty"`
+	Page       *PageSummary  `json:"page,omitempty"`
+	Features   *Features     `json:"features,omitempty"`
+	// Redirects is nil unless the lookup follows redirects.
+	Redirects *FollowedRedirects `json:"redirects,omitempty"`
 }
 
 // LookupResponse has one result per requested URL, in request order.
 type LookupResponse struct {
 	Results []LookupResult `json:"results"`
 	Snapshot
+	// RankingStatus is set for ViewFeatures and ViewDomain.
+	RankingStatus
 }

@@ -56,8 +56,10 @@ func init() {
 	addFiles(api.FileInlinkCounts, linkindex.InlinkCountScan, appendInlinkCountLine, newInlinkCountRecord)
 	addFiles(api.FileInlinks, linkindex.InlinkScan, appendInlinkLine, newInlinkRecord)
 	addFiles(api.FileClusters, linkindex.ClusterScan, AppendClusterLine, newClusterRecord)
-	addFiles(api.FileDomains, linkindex.DomainScan, appendDomainLine, newDomainRecord)
+	addFiles(api.FileDomains, linkindex.RankedDomainScan, appendDomainLine, newDomainRecord)
 	addFiles(api.FilePages, linkindex.PageScan, jsonl.AppendExportedLine, newPageRecord)
+	addFiles(api.FileLinkFeatures, linkindex.FeatureScan, AppendFeaturesLine, newFeaturesRecord)
+	addFiles(api.FileDomainLinks, linkindex.DomainLinkScan, AppendDomainLinkLine, newDomainLinkRecord)
 }
 
 // addFiles registers the JSON Lines file fileName and its Parquet form.

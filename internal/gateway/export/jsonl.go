@@ -101,9 +101,12 @@ func AppendClusterLine(line []byte, cluster linkindex.Cluster) []byte {
 	return append(line, "}\n"...)
 }
 
-func appendDomainLine(line []byte, summary linkindex.DomainSummary) []byte {
-	line = AppendStringField(line, `{"domain":`, summary.Domain)
-	return append(AppendDomainTotals(append(line, ','), summary), "}\n"...)
+func appendDomainLine(line []byte, ranked linkindex.RankedDomain) []byte {
+	line = AppendStringField(line, `{"domain":`, ranked.Domain)
+	if line = AppendDomainTotals(append(line, ','), ranked.DomainSummary); ranked.ReferringDomains != nil {
+		line = AppendNumberField(line, `,"referring_domains":`, *ranked.ReferringDomains)
+	}
+	return append(line, "}\n"...)
 }
 
 // AppendDomainTotals appends the four numbers of summary as fields.

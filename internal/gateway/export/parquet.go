@@ -127,15 +127,16 @@ func newClusterRecord(cluster linkindex.Cluster) (clusterRecord, int) {
 }
 
 type domainRecord struct {
-	Domain          string `parquet:"domain"`
-	Pages           int64  `parquet:"pages"`
-	Outlinks        int64  `parquet:"outlinks"`
-	Inlinks         int64  `parquet:"inlinks"`
-	ExternalInlinks int64  `parquet:"external_inlinks"`
+	Domain           string `parquet:"domain"`
+	Pages            int64  `parquet:"pages"`
+	Outlinks         int64  `parquet:"outlinks"`
+	Inlinks          int64  `parquet:"inlinks"`
+	ExternalInlinks  int64  `parquet:"external_inlinks"`
+	ReferringDomains *int64 `parquet:"referring_domains,optional"`
 }
 
-func newDomainRecord(summary linkindex.DomainSummary) (domainRecord, int) {
-	return domainRecord(summary), len(summary.Domain)
+func newDomainRecord(ranked linkindex.RankedDomain) (domainRecord, int) {
+	return domainRecord{ranked.Domain, ranked.Pages, ranked.Outlinks, ranked.Inlinks, ranked.ExternalInlinks, ranked.ReferringDomains}, len(ranked.Domain)
 }
 
 type pageRecord struct {

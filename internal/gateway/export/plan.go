@@ -20,22 +20,22 @@ const (
 	// piecesPerShard cuts the largest shards into pieces of less than segmentBytes.
 	piecesPerShard = 256
 	// tableCount is the number of tables of the files. Links and their counts share one.
-	tableCount = 4
+	tableCount = 6
 )
 
-// PlanFiles returns the files to which the filter of source applies, with the segments
+// PlanFiles returns those of fileNames to which the filter of source applies, with the segments
 // of one partition. The segments of all partitions have each row exactly once.
-func PlanFiles(ctx context.Context, source Source, format api.ExportFormat, partition client.Partition) ([]api.PlannedFile, error) {
+func PlanFiles(ctx context.Context, source Source, fileNames []string, partition client.Partition) ([]api.PlannedFile, error) {
 	if err := source.Filter.Validate(); err != nil {
 		return nil, err
 	}
 	var files []api.PlannedFile
-	for _, fileName := range format.ListFiles() {
+	for _, fileName := range fileNames {
 		rows, err := FindFile(fileName).GetRange(source.Filter)
 		if errors.Is(err, linkindex.ErrInvalidFilter) {
 			continue
 		}
-		spans, err := cutPartition(ctx, source, rows, format, partition)
+		spans, err := cutPartition(ctx, source, rows, api.GetExportFormat(fileName), partition)
 		if err == nil && files == nil {
 			rows.Start = string(spans[0].Start)
 			err = CheckRange(ctx, source.Snapshot, rows)

@@ -8,6 +8,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -18,19 +19,21 @@ type Differ struct {
 	transaction client.ReadWriter
 	domains     *domain.Resolver
 	inlinks     schema.InlinkWriter
+	// updates is nil in an index without the ranking views.
+	updates *ranking.Updates
 	// writtenBytes estimates the size of the writes so far.
 	writtenBytes int
 
 	domainDeltas map[string]*domainDelta
 	// Links are sorted, so consecutive targets usually have the same origin.
-	lastOrigin      string
-	lastOriginDelta *domainDelta
-	origins         schema.StringArena
+	lastOrigin, lastDomain string
+	lastOriginDelta        *domainDelta
+	origins                schema.StringArena
 
 	// The page being indexed.
-	row             string
-	sourceDelta     *domainDelta
-	indexed, source schema.PageDecoder
+	row, sourceDomain string
+	sourceDelta       *domainDelta
+	indexed, source   schema.PageDecoder
 }
 
 // NewDiffer returns a differ for one transaction. Call FlushDomainDeltas after the last page.
@@ -57,6 +60,7 @@ func (d *Differ) IndexPage(row string, source, indexed client.Cell) error {
 		return err
 	}
 	d.row, d.sourceDelta = row, d.getDomainDelta(url)
+	d.sourceDomain = d.lastDomain
 	if err := d.diffLinks(); err != nil {
 		return err
 	}
@@ -68,6 +72,10 @@ func (d *Differ) IndexPage(row string, source, indexed client.Cell) error {
 	}
 	oldHash, newHash := getClusterHash(&d.indexed), getClusterHash(&d.source)
 	schema.MoveClusterMember(d.transaction, url, oldHash, newHash)
+	if d.updates != nil {
+		d.updates.MoveClusterMember(oldHash, newHash)
+		d.updates.MovePage(url, d.sourceDomain, ranking.GetPageState(&d.indexed), ranking.GetPageState(&d.source))
+	}
 	if newHash != "" && newHash == oldHash && !d.source.HasEqualDeclarations(&d.indexed) {
 		d.transaction.Delete(schema.BuildDeclarationChangeKey(newHash, url))
 	}
@@ -116,12 +124,16 @@ func (d *Differ) diffLinks() error {
 			target := d.takeTarget(&d.indexed)
 			d.inlinks.RemoveLink(d.row, target)
 			d.addDomainLinks(target, -1)
+			d.queueLink(&d.indexed, -1)
 		case order > 0:
 			target := d.takeTarget(&d.source)
 			d.inlinks.AddLink(d.row, target, d.source.Anchor, d.source.Rel)
 			d.addDomainLinks(target, 1)
+			d.queueLink(&d.source, 1)
 		case d.indexed.Rel != d.source.Rel || !bytes.Equal(d.indexed.Anchor, d.source.Anchor):
 			d.inlinks.UpdateLink(d.row, d.takeTarget(&d.source), d.source.Anchor, d.source.Rel)
+			d.queueLink(&d.indexed, -1)
+			d.queueLink(&d.source, 1)
 		}
 		if order == 0 && d.indexed.HasEqualUnreadLinks(&d.source) {
 			break
@@ -152,6 +164,13 @@ func (d *Differ) addDomainLinks(target string, linkCount int64) {
 	}
 }
 
+// queueLink passes the current link of page to the second stage, if it is between different domains.
+func (d *Differ) queueLink(page *schema.PageDecoder, delta int64) {
+	if d.updates != nil && d.getDomainDelta(schema.AliasString(page.Target)) != d.sourceDelta {
+		d.updates.AddLink(d.sourceDomain, d.lastDomain, page.Target, page.Anchor, page.Rel, delta)
+	}
+}
+
 // getDomainDelta returns the same pointer for all URLs of one domain.
 func (d *Differ) getDomainDelta(url string) *domainDelta {
 	if !schema.HasOrigin(url, d.lastOrigin) {
@@ -162,7 +181,7 @@ func (d *Differ) getDomainDelta(url string) *domainDelta {
 			delta = new(domainDelta)
 			d.domainDeltas[name] = delta
 		}
-		d.lastOriginDelta = delta
+		d.lastOriginDelta, d.lastDomain = delta, name
 	}
 	return d.lastOriginDelta
 }

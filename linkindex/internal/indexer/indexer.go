@@ -7,6 +7,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 	"github.com/cutwater/cutwater/linkindex/internal/metadata"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -14,11 +15,12 @@ import (
 type Indexer struct {
 	metadata *metadata.Cache
 	blocks   *blocklist.Cache
+	ranking  *ranking.Views
 }
 
 // New returns an indexer that computes domains by cache, and enforces blocks.
-func New(cache *metadata.Cache, blocks *blocklist.Cache) *Indexer {
-	return &Indexer{metadata: cache, blocks: blocks}
+func New(cache *metadata.Cache, blocks *blocklist.Cache, rankingViews *ranking.Views) *Indexer {
+	return &Indexer{metadata: cache, blocks: blocks, ranking: rankingViews}
 }
 
 // IndexPages brings the views from the indexed version of each page in rows to
@@ -52,14 +54,19 @@ func (x *Indexer) IndexVersions(ctx context.Context, transaction client.ReadWrit
 		return err
 	}
 	differ := NewDiffer(transaction, x.metadata.GetDomains())
+	if differ.updates, err = x.ranking.BeginUpdates(ctx, transaction, cells); err != nil {
+		return err
+	}
 	for index, row := range rows {
 		if err := differ.IndexPage(row, cells[2*index], cells[2*index+1]); err != nil {
 			return fmt.Errorf("index page %s: %w", schema.GetRowURL(row), err)
 		}
-		if err := schema.CheckBatchWriteBytes(len(rows), rewrittenBytes+differ.writtenBytes); err != nil {
+		if err := schema.CheckBatchWriteBytes(len(rows), rewrittenBytes+differ.writtenBytes+differ.updates.CountBytes()); err != nil {
 			return err
 		}
 	}
-	differ.FlushDomainDeltas()
+	if differ.FlushDomainDeltas(); differ.updates != nil {
+		differ.updates.Flush()
+	}
 	return nil
 }

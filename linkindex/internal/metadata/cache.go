@@ -86,7 +86,7 @@ func (c *Cache) RefreshInCurrentHistory(ctx context.Context) error {
 func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList []byte, storedTimestamp client.Timestamp, err error) {
 	isMissing := false
 	commitTimestamp, err := cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		cells, err := transaction.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.SuffixListKey})
+		cells, err := transaction.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.SuffixListKey, schema.RankingPhaseKey})
 		if err != nil {
 			return err
 		}
@@ -98,6 +98,8 @@ func initializeMetadata(ctx context.Context, cluster *client.Client) (suffixList
 				return err
 			}
 			transaction.Set(schema.SchemaVersionKey, []byte(schema.SchemaVersion))
+			// Every backup then has the cell, and replaces that of the cluster which restores it.
+			transaction.Set(schema.RankingPhaseKey, cells[2].Value)
 		} else if !schema.IsSupportedSchema(version) {
 			return newSchemaVersionError(version)
 		}

@@ -3,23 +3,17 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const (
-	// UpgradeRowPrefix and the end of a range of pages form a row of MetadataTable. Its value
-	// is the start of the part that remains. The row is deleted with the last batch.
+	// UpgradeRowPrefix starts the rows of the upgrade's cursors.
 	UpgradeRowPrefix = "upgrade/"
 	// UpgradeBatchPages makes one transaction read a few megabytes.
 	UpgradeBatchPages = 2048
-	// upgradeParallelism bounds the ranges that one call scans at once.
-	upgradeParallelism = 8
 )
 
 // UpgradeSchema returns once the index has SchemaVersion. Any number of calls may run concurrently.
@@ -49,19 +43,15 @@ func AdvanceUpgrade(ctx context.Context, cluster *client.Client) (cursors []clie
 		}
 		switch string(version.Value) {
 		case schema.PreviousSchemaVersion:
-			ranges, err := cluster.ListRanges(ctx, schema.PageTable)
-			for _, rows := range ranges {
-				transaction.Set(client.Key{Table: schema.MetadataTable, Row: UpgradeRowPrefix + rows.End, Column: schema.ValueColumn}, []byte(rows.Start))
-			}
 			transaction.Set(schema.SchemaVersionKey, []byte(schema.UpgradingSchemaVersion))
-			return err
+			return CreateCursors(ctx, cluster, transaction, UpgradeRowPrefix)
 		case schema.UpgradingSchemaVersion:
-			if cursors, err = schema.CollectRows(transaction.Scan(ctx, client.NewPrefixRange(schema.MetadataTable, UpgradeRowPrefix))); len(cursors) == 0 {
-				transaction.Set(schema.SchemaVersionKey, []byte(schema.SchemaVersion))
+			if cursors, err = ListCursors(ctx, transaction, UpgradeRowPrefix); len(cursors) == 0 {
+				completeUpgrade(transaction)
 			}
 			return err
 		case schema.RedirectSchemaVersion:
-			transaction.Set(schema.SchemaVersionKey, []byte(schema.SchemaVersion))
+			completeUpgrade(transaction)
 			return nil
 		default:
 			return newSchemaVersionError(string(version.Value))
@@ -70,22 +60,20 @@ func AdvanceUpgrade(ctx context.Context, cluster *client.Client) (cursors []clie
 	return cursors, isComplete, err
 }
 
+// completeUpgrade also resets the phase of the ranking views, which after a restore is that of the replaced index.
+func completeUpgrade(transaction client.ReadWriter) {
+	transaction.Set(schema.SchemaVersionKey, []byte(schema.SchemaVersion))
+	transaction.Set(schema.RankingPhaseKey, nil)
+}
+
 func backfillRanges(ctx context.Context, cluster *client.Client, cursors []client.Cell) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(upgradeParallelism)
-	// A random order gives concurrent calls different ranges.
-	for _, index := range rand.Perm(len(cursors)) {
-		group.Go(func() (err error) {
-			for hasMore := true; hasMore && err == nil; {
-				_, err = cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
-					hasMore, err = BackfillRedirects(ctx, transaction, cursors[index].Key, UpgradeBatchPages)
-					return err
-				})
-			}
+	return AdvanceCursors(ctx, cursors, func(ctx context.Context, cursorKey client.Key) (hasMore bool, err error) {
+		_, err = cluster.Update(ctx, func(transaction client.ReadWriter) (err error) {
+			hasMore, err = BackfillRedirects(ctx, transaction, cursorKey, UpgradeBatchPages)
 			return err
 		})
-	}
-	return group.Wait()
+		return hasMore, err
+	})
 }
 
 // BackfillRedirects writes the redirects among the next pageLimit pages of a range, and

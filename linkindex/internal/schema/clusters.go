@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"context"
 	"encoding/binary"
 	"strings"
 
@@ -61,6 +62,15 @@ func decodeMemberKey(row string) (contentHash, url string, ok bool) {
 // BuildSizeKey returns the counter of the size of a cluster.
 func BuildSizeKey(contentHash string) client.Key {
 	return client.Key{Table: ClusterSizeTable, Row: EncodeClusterKey(contentHash), Column: ValueColumn}
+}
+
+// ReadClusterSizes returns the number of live pages that have each of contentHashes.
+func ReadClusterSizes(ctx context.Context, reader client.Reader, contentHashes []string) ([]int64, error) {
+	keys := make([]client.Key, len(contentHashes))
+	for index, contentHash := range contentHashes {
+		keys[index] = BuildSizeKey(contentHash)
+	}
+	return SumFirstValues(ctx, reader, keys)
 }
 
 // BuildMemberKey returns the empty cell that makes url a member of a cluster.

@@ -70,3 +70,14 @@ func validateLinks(change *crawl.Change) error {
 	}
 	return nil
 }
+
+// ReadValidatedHeader is ReadHeader, but also fails if a link is malformed.
+func (d *PageDecoder) ReadValidatedHeader(url string, value []byte) error {
+	for isValid := d.ReadHeader(url, value) == nil; isValid; {
+		isValid = d.ReadLink()
+	}
+	if d.Err != nil {
+		return d.Err
+	}
+	return d.ReadHeader(url, value)
+}

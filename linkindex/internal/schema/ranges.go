@@ -23,3 +23,16 @@ func GetHostRange(table, host string) client.Range {
 	writeReversedHost(&reversed, host)
 	return client.Range{Table: table, Start: reversed.String() + ".", End: client.NewPrefixRange(table, reversed.String()+"/").End}
 }
+
+// GetSourceRange returns the links to target from host and its subdomains, except for those from
+// the target's own host.
+func GetSourceRange(target, host string) client.Range {
+	rows, prefix := GetHostRange(InlinkTable, host), BuildCountKey(target).Row+string(rune(otherHostMarker))
+	rows.Start, rows.End = prefix+rows.Start, prefix+rows.End
+	return rows
+}
+
+// GetSameHostStart returns the row from which the links to target are those from its own host.
+func GetSameHostStart(target string) string {
+	return BuildCountKey(target).Row + string(rune(sameHostMarker))
+}

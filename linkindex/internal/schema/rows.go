@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"iter"
 
@@ -26,6 +28,12 @@ func (e *MalformedRowError) Error() string {
 
 // Unwrap returns the cause.
 func (e *MalformedRowError) Unwrap() error { return e.Cause }
+
+// IsMalformedRow reports whether err is or wraps a *MalformedRowError.
+func IsMalformedRow(err error) bool {
+	_, isMalformed := errors.AsType[*MalformedRowError](err)
+	return isMalformed
+}
 
 // DecodeRows maps a scan through decode. An error of the scan ends the sequence;
 // an error of decode does not.
@@ -63,4 +71,17 @@ type ReplacementWriter struct{ client.ReadWriter }
 // Set implements client.ReadWriter.
 func (w ReplacementWriter) Set(key client.Key, value []byte) {
 	w.Copy(client.Cell{Key: key, Value: value, Exists: true}, key.Column)
+}
+
+// SumFirstValues returns the first value of the counter at each of keys.
+func SumFirstValues(ctx context.Context, reader client.Reader, keys []client.Key) ([]int64, error) {
+	counters, err := reader.BatchSum(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]int64, len(counters))
+	for index, counter := range counters {
+		values[index] = counter.GetValue(0)
+	}
+	return values, nil
 }

@@ -32,6 +32,9 @@ var (
 	SuffixListKey    = client.Key{Table: MetadataTable, Row: "suffix_list", Column: ValueColumn}
 )
 
+// RankingPhaseKey says whether the index has the ranking views. It is empty until that is decided.
+var RankingPhaseKey = client.Key{Table: MetadataTable, Row: "ranking_views", Column: ValueColumn}
+
 // IsSupportedSchema reports whether Open accepts an index with the schema version.
 func IsSupportedSchema(version string) bool {
 	return HasRedirectView(version) || version == UpgradingSchemaVersion || version == PreviousSchemaVersion

@@ -217,6 +217,9 @@ func (r differingRow) describe() Difference {
 }
 
 func formatRowID(id rowID) string {
+	if quantity, isRanking := id.findQuantity(); isRanking {
+		return quantity.String()
+	}
 	switch id.view {
 	case ViewInlinks, ViewRedirects:
 		return id.key + " from " + id.subkey

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -25,7 +26,7 @@ const (
 )
 
 // VerifiedTables is sorted.
-var VerifiedTables = []string{schema.ClusterMemberTable, schema.ClusterSizeTable, schema.DomainTable, schema.HiddenLinkTable, schema.InlinkTable, schema.PageTable, schema.RedirectTable}
+var VerifiedTables = append([]string{schema.ClusterMemberTable, schema.ClusterSizeTable, schema.DomainTable, schema.HiddenLinkTable, schema.InlinkTable, schema.PageTable, schema.RedirectTable}, ranking.Tables...)
 
 // runPass is a whole pass.
 func (v *Verification) runPass(ctx context.Context, pass scanPass, handleResult func(*rangeResult) error) error {
@@ -61,7 +62,7 @@ func (v *Verification) beginPass(ctx context.Context, pass scanPass) error {
 // range pending and succeeds, the results have covered every row exactly once.
 func (v *Verification) continuePass(ctx context.Context, deadline time.Time, handleResult func(*rangeResult) error) error {
 	state := &v.State
-	argument, err := encodeGob(verifyArgument{state.Pass, v.suffixList, v.hasRedirects, v.blocks})
+	argument, err := encodeGob(verifyArgument{state.Pass, v.suffixList, v.hasRedirects, v.blocks, v.rankingPhase})
 	if err != nil {
 		return err
 	}
@@ -119,6 +120,9 @@ func (r *passRun) scanFirstRows(ctx context.Context, rows *client.SizedRange) er
 			return err
 		}
 		result.Defects = append(result.Defects, defects...)
+	}
+	if err := r.checkRankingRows(ctx, &result); err != nil {
+		return err
 	}
 	r.stateLock <- struct{}{}
 	defer func() { <-r.stateLock }()

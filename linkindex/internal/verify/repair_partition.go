@@ -46,7 +46,7 @@ func (p *partitioner) addRow(side side, id rowID, value rowValue) {
 		return
 	}
 	// The cells of one page stay together, so that correcting them reads it once.
-	if id.subkey != "" {
+	if _, isRanking := id.findQuantity(); id.subkey != "" && !isRanking {
 		rowHash = xxh3.HashStringSeed(id.subkey, p.filter.Seed)
 	}
 	if index := rowHash%p.partitionCount - p.firstIndex; index < uint64(len(p.partitions)) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -19,6 +20,10 @@ func (r *repairIteration) correctDefects(ctx context.Context, transaction client
 		switch found.View {
 		case ViewPages:
 			pageRows = append(pageRows, found.Key.Row)
+		case ViewRankingRows:
+			if found.Expected == "" {
+				cellKeys = append(cellKeys, found.Key)
+			}
 		case ViewInlinks, ViewClusterMembers, ViewRedirects, ViewHiddenLinks, ViewNotModifiedRecords:
 			cellKeys = append(cellKeys, found.Key)
 		default:
@@ -27,7 +32,7 @@ func (r *repairIteration) correctDefects(ctx context.Context, transaction client
 	}
 	cells, cellErr := transaction.BatchGetPrefixes(ctx, cellKeys, 1)
 	counters, counterErr := r.snapshot.BatchSum(ctx, counterKeys)
-	if err := cmp.Or(cellErr, counterErr); err != nil {
+	if err := cmp.Or(cellErr, counterErr, r.correctRankingDefects(ctx, transaction, defects)); err != nil {
 		return err
 	}
 	for _, cell := range cells {
@@ -90,6 +95,7 @@ func (r *repairIteration) correctPages(ctx context.Context, transaction client.R
 // deltas since then have not changed, and writes each cell as it should be now.
 func (r *repairIteration) correctRows(ctx context.Context, transaction client.ReadWriter, rows []differingRow) error {
 	var cellRows []differingRow
+	var corrections []ranking.Correction
 	for _, row := range rows {
 		deltas := row.sides[expectedSide].numbers
 		for index, number := range row.sides[actualSide].numbers {
@@ -104,10 +110,14 @@ func (r *repairIteration) correctRows(ctx context.Context, transaction client.Re
 		case ViewDomains:
 			transaction.Add(schema.BuildDomainKey(row.id.key), deltas[:]...)
 		default:
-			cellRows = append(cellRows, row)
+			if quantity, isRanking := row.id.findQuantity(); isRanking {
+				corrections = append(corrections, ranking.Correction{Quantity: quantity, Amount: deltas[0]})
+			} else {
+				cellRows = append(cellRows, row)
+			}
 		}
 	}
-	return r.correctCells(ctx, transaction, cellRows)
+	return cmp.Or(ranking.CorrectQuantities(ctx, transaction, r.domains, corrections), r.correctCells(ctx, transaction, cellRows))
 }
 
 // correctCells corrects links, redirects and cluster members, sorted by subkey, which is the

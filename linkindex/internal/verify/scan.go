@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -19,7 +20,7 @@ import (
 // maxResultBytes is the size of the rows and defects at which the scan of a range stops early.
 const maxResultBytes = 1 << 20
 
-var verifyReducer = client.RegisterReducer("linkindex.verify.2", newVerifyFunction)
+var verifyReducer = client.RegisterReducer("linkindex.verify.3", newVerifyFunction)
 
 // scanPass is one scan of all tables.
 type scanPass struct {
@@ -49,6 +50,7 @@ type verifyArgument struct {
 	// HasRedirects is false until the upgrade has completed that view.
 	HasRedirects bool
 	Blocks       []blocklist.BlockStatus
+	RankingPhase ranking.Phase
 }
 
 // rangeResult is the result of verifyReducer.
@@ -63,6 +65,9 @@ type rangeResult struct {
 	Defects   []defect
 	// UnindexedRows has the pages whose source version is not the indexed one.
 	UnindexedRows []string
+	// RankingRowCount counts the quantities of the ranking views, and RankingKeys is for ranking.FindDefects.
+	RankingRowCount int64
+	RankingKeys     []client.Key
 	// pendingPages has those of them that are no defect. The caller of the reducer sets it.
 	pendingPages []pendingPage
 }
@@ -101,6 +106,7 @@ func newVerifyFunction(encoded []byte) (client.ReduceFunction, error) {
 		collector := newRowCollector(&pass.Filter)
 		scan := &rangeScan{sink: collector, domains: domains, reportsDefects: pass.isFirst(), hasRedirects: argument.HasRedirects}
 		scan.blocks, scan.allBlocks = blocklist.Matcher{Set: activeBlocks, Resolver: domains}, blocklist.Matcher{Set: allBlocks, Resolver: domains}
+		scan.beginRankingAudit(argument.RankingPhase)
 		if !pass.collectsRows() {
 			scan.result.Buckets = make([]bucketSum, pass.countBuckets())
 			scan.sink = &digest{&pass.Filter, pass.BucketBits, scan.result.Buckets}
@@ -129,6 +135,11 @@ type rangeScan struct {
 	// blocks has the active blocks, and allBlocks also those that are being applied or removed.
 	blocks, allBlocks blocklist.Matcher
 
+	rankingPhase ranking.Phase
+	audit        ranking.Audit
+	// isPageCounted reports that pageRow has a cell in ranking.CountedColumn.
+	isPageCounted bool
+
 	result      rangeResult
 	defectBytes int
 
@@ -149,6 +160,7 @@ func newLinkValue(anchor string, rel crawl.Rel) rowValue {
 }
 
 func (s *rangeScan) addEntry(entry *client.Entry) {
+	s.addRankingEntry(entry)
 	key, counts := schema.AliasEntryKey(entry), &s.result.RowCounts
 	switch table, isCounter := schema.AliasString(entry.Table), entry.Sum != nil; {
 	case table == schema.InlinkTable && !isCounter:
@@ -202,6 +214,8 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 	switch string(entry.Column) {
 	case schema.SourceColumn:
 		s.source = client.Cell{Value: entry.Value, Exists: true}
+	case ranking.CountedColumn:
+		s.isPageCounted = true
 	case schema.NotModifiedColumn:
 		if _, err := schema.DecodeFetchTime(entry.Value); err != nil {
 			s.reportMalformedEntry(ViewNotModifiedRecords, entry, err)
@@ -250,7 +264,8 @@ func (s *rangeScan) finishPageRow() {
 	if s.reportsDefects && (s.source.Exists != s.indexed.Exists || !bytes.Equal(s.source.Value, s.indexed.Value)) {
 		s.result.UnindexedRows, s.defectBytes = append(s.result.UnindexedRows, string(s.pageRow)), s.defectBytes+len(s.pageRow)
 	}
-	s.source, s.indexed = client.Cell{}, client.Cell{}
+	s.recomputeRankingRows()
+	s.source, s.indexed, s.isPageCounted = client.Cell{}, client.Cell{}, false
 }
 
 // recomputePage adds what a version of the page url contributes to each view, which is
@@ -258,11 +273,8 @@ func (s *rangeScan) finishPageRow() {
 // logic with the observer's diff.
 func (s *rangeScan) recomputePage(url string, encoded []byte) error {
 	page := &s.page
-	for isValid := page.ReadHeader(url, encoded) == nil; isValid; {
-		isValid = page.ReadLink()
-	}
-	if page.Err != nil || page.ReadHeader(url, encoded) != nil {
-		return page.Err
+	if err := page.ReadValidatedHeader(url, encoded); err != nil {
+		return err
 	}
 	if page.Kind == crawl.KindRedirect && s.hasRedirects {
 		s.sink.addRow(expectedSide, rowID{ViewRedirects, schema.AliasString(page.RedirectTo), url}, newRowValue(1))

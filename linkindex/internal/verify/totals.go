@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -53,7 +54,12 @@ const (
 	totalHiddenLinkRows
 	// totalRedirectViews is 1 if the stored schema version has the redirect view.
 	totalRedirectViews
-	totalCount
+	// totalCompleteRankingPhases is 1 if the ranking views are complete.
+	totalCompleteRankingPhases
+	totalExternalLinks
+	// totalMissingRankingAmounts starts the expected minus the stored sum of each ranking.Kind.
+	totalMissingRankingAmounts
+	totalCount = totalMissingRankingAmounts + int(ranking.KindCount)
 )
 
 // rowBitmap is a set of rows with false positives, which hide a missing row but never
@@ -137,6 +143,9 @@ func (r *RangeCounter) AddCell(table, row, column, value []byte, isCopy bool) {
 		if string(row) == schema.SchemaVersionKey.Row && schema.HasRedirectView(string(value)) {
 			r.totals[totalRedirectViews]++
 		}
+		if string(row) == schema.RankingPhaseKey.Row && ranking.Phase(value) == ranking.PhaseComplete {
+			r.totals[totalCompleteRankingPhases]++
+		}
 	case schema.HiddenLinkTable:
 		r.countRow(totalHiddenLinkRows, column)
 	case schema.RedirectTable:
@@ -147,6 +156,8 @@ func (r *RangeCounter) AddCell(table, row, column, value []byte, isCopy bool) {
 		r.countRow(totalMemberRows, column)
 	case schema.PageTable:
 		r.addPageCell(row, column, value, isCopy)
+	default:
+		r.addRankingEntry(client.Entry{Table: table, Row: row, Column: column, Value: value})
 	}
 }
 
@@ -178,9 +189,13 @@ func (r *RangeCounter) addPageCell(row, column, value []byte, isCopy bool) {
 func (r *RangeCounter) addIndexedVersion(value []byte) {
 	if r.decoder.ReadHeader("", value) != nil {
 		r.totals[totalMalformedPages]++
-	} else if r.decoder.Kind == crawl.KindRedirect {
+		return
+	}
+	r.totals.addRankingAmount(ranking.KindPageState, int64(ranking.GetPageState(&r.decoder)))
+	switch r.decoder.Kind {
+	case crawl.KindRedirect:
 		r.totals[totalRedirectPages]++
-	} else if r.decoder.Kind == crawl.KindLive {
+	case crawl.KindLive:
 		r.totals[totalLivePages]++
 		if r.decoder.HasHiddenLinks() {
 			r.totals[totalHiddenLinkPages]++
@@ -204,6 +219,9 @@ func (r *RangeCounter) AddCounter(table, column []byte, values []int64) {
 		r.totals[totalDomainPages] += counter.GetValue(schema.PagesField)
 		r.totals[totalDomainOutlinks] += counter.GetValue(schema.OutlinksField)
 		r.totals[totalDomainInlinks] += counter.GetValue(schema.InlinksField)
+		r.totals[totalExternalLinks] += counter.GetValue(schema.ExternalInlinksField)
+	default:
+		r.addRankingEntry(client.Entry{Table: table, Column: column, Sum: []int64{counter.GetValue(0)}})
 	}
 }
 
@@ -219,7 +237,7 @@ func (r *RangeCounter) AddNotification(observerName string, table, row []byte) {
 func (t *TotalsChecker) CheckTotals(hasNotifications bool) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var problems []string
+	problems := t.totals.listRankingProblems()
 	addProblem := func(isPresent bool, format string, arguments ...any) {
 		if isPresent {
 			problems = append(problems, fmt.Sprintf(format, arguments...))

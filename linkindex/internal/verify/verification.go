@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -33,6 +35,8 @@ type Verification struct {
 	releasePin       func()
 	suffixList       []byte
 	hasRedirects     bool
+	rankingPhase     ranking.Phase
+	domains          *domain.Resolver
 	blocks           []blocklist.BlockStatus
 	maxCollectedRows int64
 	State            State
@@ -44,6 +48,9 @@ type State struct {
 	Report            Report
 	// LinkCount is the number of recomputed links.
 	LinkCount int64
+	// RankingProcessed is the watermark of the second stage's own queue.
+	RankingProcessed client.Timestamp
+	RankingRowCount  int64
 
 	PassNumber int
 	Pass       scanPass
@@ -75,12 +82,16 @@ func (x *Verifier) BeginVerification(ctx context.Context) (*Verification, error)
 	if err != nil {
 		return nil, fmt.Errorf("verify: read watermark: %w", err)
 	}
+	rankingProgress, err := x.getRankingProgress(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("verify: read the progress of the ranking views: %w", err)
+	}
 	// A timestamp allocated now is above watermark.Visible.
 	timestamp, err := x.cluster.AllocateTimestamp(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	v, err := x.openVerification(ctx, State{CreationTimestamp: x.metadata.GetCreationTimestamp(), Report: Report{Snapshot: timestamp, Processed: watermark.Processed}})
+	v, err := x.openVerification(ctx, State{CreationTimestamp: x.metadata.GetCreationTimestamp(), Report: Report{Snapshot: timestamp, Processed: watermark.Processed}, RankingProcessed: rankingProgress.Processed})
 	if err != nil {
 		return nil, err
 	}
@@ -104,8 +115,7 @@ func (x *Verifier) ResumeVerification(ctx context.Context, checkpoint []byte) (*
 	if len(state.Buckets) != state.Pass.countBuckets() {
 		return nil, fmt.Errorf("%w: it has %d buckets, expected %d", ErrInvalidCheckpoint, len(state.Buckets), state.Pass.countBuckets())
 	}
-	// The client learns of a new history with a timestamp.
-	if _, err := x.cluster.AllocateTimestamp(ctx); err != nil {
+	if err := x.metadata.RefreshInCurrentHistory(ctx); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
 	if creation := x.metadata.GetCreationTimestamp(); state.CreationTimestamp != creation {
@@ -115,7 +125,7 @@ func (x *Verifier) ResumeVerification(ctx context.Context, checkpoint []byte) (*
 }
 
 func (x *Verifier) openVerification(ctx context.Context, state State) (*Verification, error) {
-	v := &Verification{cluster: x.cluster, State: state, maxCollectedRows: defaultMaxCollectedRows}
+	v := &Verification{cluster: x.cluster, domains: x.metadata.GetDomains(), State: state, maxCollectedRows: defaultMaxCollectedRows}
 	var suffixList client.Cell
 	var err error
 	if v.snapshot, err = x.cluster.NewSnapshotAt(ctx, state.Report.Snapshot); err == nil {
@@ -127,7 +137,11 @@ func (x *Verifier) openVerification(ctx context.Context, state State) (*Verifica
 	if err == nil {
 		v.hasRedirects, err = schema.IsRedirectViewComplete(ctx, v.snapshot)
 	}
+	var rankingState ranking.State
 	if err == nil {
+		rankingState, err = ranking.ReadState(ctx, v.snapshot)
+	}
+	if v.rankingPhase = rankingState.Phase; err == nil {
 		v.releasePin, err = v.snapshot.Pin(ctx)
 	}
 	if err != nil {
@@ -192,6 +206,7 @@ func (v *Verification) addResult(result *rangeResult) error {
 		state.Buckets[index].addSum(sum)
 	}
 	state.Rows, state.LinkCount = append(state.Rows, result.Rows...), state.LinkCount+result.LinkCount
+	state.RankingRowCount += result.RankingRowCount
 	state.Report.RowCounts.addCounts(result.RowCounts)
 	for _, found := range result.Defects {
 		state.Report.addDifference(found.Difference)
@@ -249,5 +264,5 @@ func newRefinementPass(filter hashFilter) scanPass {
 func (v *Verification) estimateRowCount() int64 {
 	counts := v.State.Report.RowCounts
 	// A recomputed link can name three rows that are not stored, and a page three.
-	return 3*(v.State.LinkCount+counts.Pages) + counts.Inlinks + counts.InlinkCounts + 2*counts.Clusters + counts.Domains
+	return 3*(v.State.LinkCount+counts.Pages) + counts.Inlinks + counts.InlinkCounts + 2*counts.Clusters + counts.Domains + v.State.RankingRowCount
 }

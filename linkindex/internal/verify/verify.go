@@ -7,6 +7,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/indexer"
 	"github.com/cutwater/cutwater/linkindex/internal/metadata"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 )
 
 // The values of Difference.View.
@@ -20,6 +21,9 @@ const (
 	ViewRedirects          = "redirects"
 	ViewNotModifiedRecords = "sightings"
 	ViewHiddenLinks        = "hidden_links"
+	// ViewRankingRows is for a row of the ranking views that is malformed or contradicts another. A
+	// wrong number in those views has a name of its own, such as "link_features.anchors".
+	ViewRankingRows = "ranking_rows"
 )
 
 // MaxDifferences bounds Report.Differences.
@@ -66,11 +70,12 @@ type Verifier struct {
 	cluster  *client.Client
 	metadata *metadata.Cache
 	indexer  *indexer.Indexer
+	ranking  *ranking.Views
 }
 
 // New returns the verifier of the index of cluster. Only a repair uses pages.
-func New(cluster *client.Client, cache *metadata.Cache, pages *indexer.Indexer) *Verifier {
-	return &Verifier{cluster: cluster, metadata: cache, indexer: pages}
+func New(cluster *client.Client, cache *metadata.Cache, pages *indexer.Indexer, rankingViews *ranking.Views) *Verifier {
+	return &Verifier{cluster: cluster, metadata: cache, indexer: pages, ranking: rankingViews}
 }
 
 // Verify runs a whole verification at a new snapshot.

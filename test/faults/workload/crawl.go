@@ -165,7 +165,7 @@ func (c *Crawl) ingestBatch(ctx context.Context, sendRequest requestSender, body
 	})
 }
 
-// runProbe ingests links to a new target, waits, and counts them with a default query.
+// runProbe ingests links to a new target, waits, and counts them with a default query of each stage.
 func (c *Crawl) runProbe(ctx context.Context, sendRequest requestSender) error {
 	probeIndex := int(c.batchCount.Add(1))
 	sourceCount := 1 + probeIndex%3
@@ -174,6 +174,17 @@ func (c *Crawl) runProbe(ctx context.Context, sendRequest requestSender) error {
 		return err
 	}
 	if err := sendRequest(ctx, "wait", c.waitForIndex); err != nil {
+		return err
+	}
+	if err := sendRequest(ctx, "features", func(ctx context.Context) error {
+		response, err := c.Gateway.GetFeatures(ctx, target, false, api.ReadOptions{})
+		if err == nil {
+			subject := fmt.Sprintf("external inlinks of %s at snapshot %s", target, response.Token)
+			// The first source is in the target's domain.
+			c.recordComparison(CheckQueryAfterWait, subject, strconv.Itoa(sourceCount-1), strconv.FormatInt(response.ExternalInlinks, 10))
+		}
+		return err
+	}); err != nil {
 		return err
 	}
 	return sendRequest(ctx, "count", func(ctx context.Context) error {
@@ -215,8 +226,8 @@ func (c *Crawl) recordVerification(ctx context.Context, check string) error {
 	return nil
 }
 
-// compareExport compares an export with the views of input or, if input is nil,
-// with the views of the export's own pages.
+// compareExport compares an export with all views of input or, if input is nil,
+// with the first stage's views of the export's own pages.
 func (c *Crawl) compareExport(ctx context.Context, check string, input []byte) error {
 	exportDirectory, err := os.MkdirTemp(c.Directory, "export-")
 	if err != nil {
@@ -235,17 +246,19 @@ func (c *Crawl) compareExport(ctx context.Context, check string, input []byte) e
 		}
 		return os.WriteFile(filepath.Join(exportDirectory, fileName), content, 0o644)
 	})
+	var index reference.Index
+	compareExport := index.CompareSettledExport
 	if err == nil && input == nil {
+		compareExport = index.CompareExport
 		input, err = os.ReadFile(filepath.Join(exportDirectory, api.FilePages))
 	}
 	if err != nil {
 		return err
 	}
-	var index reference.Index
 	if err := index.AddChanges(bytes.NewReader(input)); err != nil {
 		return err
 	}
-	comparison, err := index.CompareExport(exportDirectory)
+	comparison, err := compareExport(exportDirectory)
 	if err != nil {
 		return err
 	}

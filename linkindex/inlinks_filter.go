@@ -1,0 +1,132 @@
+package linkindex
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// A filtered scan reads between these numbers of links at a time. It reads few after a seek,
+// since the next domain may have many links too.
+const minFilteredPageLinks, maxFilteredPageLinks = 32, 4096
+
+// InlinkFilter selects some of the links to a target. The zero value selects all.
+type InlinkFilter struct {
+	// IsExternal selects the links from other domains than the target's.
+	IsExternal bool
+	// SourceDomain, unless it is empty, is a result of Index.GetDomain and selects the links from it.
+	SourceDomain string
+	// MaxPerDomain, unless it is zero, selects the first links from each domain.
+	MaxPerDomain int
+}
+
+// ListFilteredInlinks is ListInlinks for the links that filter selects. It seeks past the others,
+// so its time depends only on the length of the result.
+func (x *Index) ListFilteredInlinks(ctx context.Context, reader client.Reader, target string, filter InlinkFilter, afterSource string, limit int) ([]Inlink, error) {
+	rows, err := getInlinkRange(target, afterSource)
+	if err != nil {
+		return nil, err
+	}
+	scan := filteredScan{InlinkFilter: filter, reader: reader, domains: x.metadata.GetDomains(), target: target, targetDomain: x.GetURLDomain(target), rows: rows}
+	return scan.listLinks(ctx, limit)
+}
+
+// ListFilteredRedirectedInlinks is tree.ListInlinks with filter, which applies to the list of each URL of tree on its own.
+func (x *Index) ListFilteredRedirectedInlinks(ctx context.Context, reader client.Reader, tree *RedirectTree, filter InlinkFilter, after Inlink, limit int) (links []Inlink, _ error) {
+	if filter == (InlinkFilter{}) {
+		return tree.ListInlinks(ctx, reader, after, limit)
+	}
+	nodes, err := tree.listNodesFrom(after.Target)
+	for index := 0; err == nil && index < len(nodes) && (limit == 0 || len(links) < limit); index++ {
+		if index == 0 || nodes[index].InlinkCount > 0 {
+			var part []Inlink
+			part, err = x.ListFilteredInlinks(ctx, reader, nodes[index].URL, filter, after.Source, max(limit-len(links), 0))
+			links, after = append(links, part...), Inlink{}
+		}
+	}
+	return links, err
+}
+
+// filteredScan reads the links that its filter selects in rows, a part of the links to target.
+type filteredScan struct {
+	InlinkFilter
+	reader               client.Reader
+	domains              *domain.Resolver
+	target, targetDomain string
+	rows                 client.Range
+	// linkCounts has the selected links of each domain, those before rows too.
+	linkCounts map[string]int
+}
+
+func (s filteredScan) listLinks(ctx context.Context, limit int) (links []Inlink, _ error) {
+	var decoder schema.InlinkDecoder
+	remaining := s.rows
+	if s.linkCounts = map[string]int{}; s.SourceDomain != "" {
+		remaining.Start = max(remaining.Start, schema.GetSourceRange(s.target, s.SourceDomain).Start)
+	}
+	for remaining.Limit = min(max(limit, minFilteredPageLinks), maxFilteredPageLinks); remaining.Start < remaining.End; {
+		cells, err := schema.CollectRows(s.reader.Scan(ctx, remaining))
+		for index := 0; index < len(cells) && err == nil; index++ {
+			cell, link, isSelected := cells[index], Inlink{}, false
+			if cell.Row < remaining.Start {
+				continue
+			}
+			if link, err = decoder.DecodeLink(cell.Key, client.Write{Value: cell.Value}); err == nil {
+				isSelected, remaining.Start, err = s.selectLink(ctx, cell.Row, urlnorm.GetHost(link.Source))
+			}
+			if isSelected {
+				if links = append(links, link); len(links) == limit {
+					return links, nil
+				}
+			}
+		}
+		if err != nil || len(cells) < remaining.Limit {
+			return links, err
+		}
+		if remaining.Limit = min(2*remaining.Limit, maxFilteredPageLinks); remaining.Start > cells[len(cells)-1].Row+"\x00" {
+			remaining.Limit = minFilteredPageLinks
+		}
+	}
+	return links, nil
+}
+
+// selectLink also returns the next row that the filter may select.
+func (s filteredScan) selectLink(ctx context.Context, row, sourceHost string) (isSelected bool, nextRow string, err error) {
+	sourceDomain := s.domains.GetDomain(sourceHost)
+	isSelected = (!s.IsExternal || sourceDomain != s.targetDomain) && (s.SourceDomain == "" || sourceDomain == s.SourceDomain)
+	if isSelected && s.MaxPerDomain > 0 {
+		isSelected, err = s.countLink(ctx, sourceDomain)
+	}
+	sameHostStart := schema.GetSameHostStart(s.target)
+	switch {
+	case isSelected || err != nil:
+	case row >= sameHostStart:
+		nextRow = s.rows.End
+	case s.SourceDomain != "" && row >= schema.GetSourceRange(s.target, s.SourceDomain).End:
+		nextRow = sameHostStart
+	case s.domains.HasAllSubdomains(sourceDomain):
+		nextRow = schema.GetSourceRange(s.target, sourceDomain).End
+	default:
+		// The links from a host follow those from its subdomains.
+		nextRow = schema.GetSourceRange(s.target, sourceHost).End
+	}
+	return isSelected, max(nextRow, row+"\x00"), err
+}
+
+// countLink reports whether another link from sourceDomain is within MaxPerDomain.
+func (s filteredScan) countLink(ctx context.Context, sourceDomain string) (bool, error) {
+	earlier := s
+	earlier.InlinkFilter = InlinkFilter{SourceDomain: sourceDomain}
+	if earlier.rows.Start, earlier.rows.End = "", s.rows.Start; s.linkCounts[sourceDomain] == 0 {
+		// That range is empty, and needs no request, unless an earlier page may have links from the domain.
+		earlierLinks, err := earlier.listLinks(ctx, s.MaxPerDomain)
+		if s.linkCounts[sourceDomain] = len(earlierLinks); err != nil {
+			return false, err
+		}
+	}
+	s.linkCounts[sourceDomain]++
+	return s.linkCounts[sourceDomain] <= s.MaxPerDomain, nil
+}

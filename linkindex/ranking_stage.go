@@ -1,0 +1,85 @@
+package linkindex
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
+	"github.com/cutwater/cutwater/observer"
+)
+
+// RankingObserverName is the name of Index.RankingObserver.
+const RankingObserverName = ranking.ObserverName
+
+// RankingState is the Phase of the ranking views, which holds from the snapshot Since on.
+type RankingState = ranking.State
+
+// The values of RankingState.Phase. Queries of the ranking views need RankingComplete.
+const (
+	RankingUndecided = ranking.PhaseUndecided
+	RankingDisabled  = ranking.PhaseDisabled
+	RankingFilling   = ranking.PhaseFilling
+	RankingComplete  = ranking.PhaseComplete
+)
+
+// rankingStateInterval separates a worker's calls of GetRankingState.
+const rankingStateInterval = 100 * time.Millisecond
+
+// ConfigureRankingViews decides whether the index has the ranking views. Only the first call after
+// the creation of the index, or after the end of UpgradeSchema, has an effect. Every gateway calls it.
+func (x *Index) ConfigureRankingViews(ctx context.Context, isEnabled bool) error {
+	return x.ranking.Configure(ctx, isEnabled)
+}
+
+// FillRankingViews returns once the ranking views include the pages that were indexed before
+// ConfigureRankingViews. It needs workers, and works under load. Every gateway calls it.
+func (x *Index) FillRankingViews(ctx context.Context) error { return x.ranking.Fill(ctx) }
+
+// GetRankingState sends no request once it has returned RankingDisabled or RankingComplete.
+func (x *Index) GetRankingState(ctx context.Context) (RankingState, error) {
+	return x.ranking.GetState(ctx)
+}
+
+// RankingObserver returns the observer of the second stage, which maintains the ranking views.
+func (x *Index) RankingObserver() observer.Observer { return x.ranking.Observer() }
+
+// RunWorker is observer.Run for Observer and, if the index has the ranking views, for
+// RankingObserver. It includes FollowBlockList. Each stage has its own limit of transactions in
+// progress, so a backlog of the second does not delay the first.
+func (x *Index) RunWorker(ctx context.Context, options observer.Options) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { x.FollowBlockList(ctx); return nil })
+	group.Go(func() error { return observer.Run(ctx, x.cluster, options, x.Observer()) })
+	hasStarted := false
+	// The polls continue, so that the first stage has the state of a new timeline before it needs it.
+	_ = indexwait.PollUntil(ctx, rankingStateInterval, func() (bool, error) {
+		if state, _ := x.ranking.GetState(ctx); state.Phase.IsEnabled() && !hasStarted {
+			hasStarted = true
+			rankingOptions := options
+			rankingOptions.MemoryBytes /= 4
+			group.Go(func() error { return observer.Run(ctx, x.cluster, rankingOptions, x.RankingObserver()) })
+		}
+		return false, nil
+	})
+	return group.Wait()
+}
+
+// WaitForAllViews is observer.Wait for both stages, if the index has the second, and for the end
+// of FillRankingViews.
+func (x *Index) WaitForAllViews(ctx context.Context, through client.Timestamp) (observer.Watermark, error) {
+	return x.ranking.Wait(ctx, through)
+}
+
+// FollowRankingWatermark keeps GetRankingWatermark current until ctx ends.
+func (x *Index) FollowRankingWatermark(ctx context.Context) { x.ranking.FollowWatermark(ctx) }
+
+// GetRankingWatermark returns a timestamp up to which the ranking views reflect every page change
+// at snapshot. It sends no request, and returns zero if neither FollowRankingWatermark nor
+// WaitForAllViews has found one.
+func (x *Index) GetRankingWatermark(snapshot client.Timestamp) client.Timestamp {
+	return x.ranking.GetWatermark(snapshot)
+}
