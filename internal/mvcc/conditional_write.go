@@ -30,8 +30,7 @@ func (v Version) EncodePatch(value []byte) []byte {
 	if !v.CanBeBase {
 		return nil
 	}
-	const typicalPatchBytes = 512
-	encoded, isUseful := patch.Append(binary.BigEndian.AppendUint64(make([]byte, 0, typicalPatchBytes), v.Timestamp), v.Value, value)
+	encoded, isUseful := patch.Append(binary.BigEndian.AppendUint64(nil, v.Timestamp), v.Value, value)
 	if !isUseful {
 		return nil
 	}

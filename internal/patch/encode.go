@@ -3,6 +3,7 @@ package patch
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"github.com/cockroachdb/crlib/crbytes"
 )
@@ -13,7 +14,8 @@ const (
 	// The base is indexed by the windowLength bytes at each multiple of indexStride.
 	windowLength, indexStride = 16, 8
 	// inlineSlotCount keeps the index of a base of up to 4 KiB on the stack.
-	inlineSlotCount = 1024
+	inlineSlotCount   = 1024
+	typicalPatchBytes = 768
 )
 
 // Append appends to buffer the patch that turns base into value. isUseful is false, and the
@@ -24,7 +26,8 @@ func Append(buffer, base, value []byte) (extended []byte, isUseful bool) {
 		return buffer, false
 	}
 	e := encoder{base: base, value: value, maxLength: len(buffer) + len(value)/2}
-	e.output = binary.LittleEndian.AppendUint32(binary.AppendUvarint(buffer, uint64(len(value))), computeChecksum(value))
+	e.output = slices.Grow(buffer, min(len(value)/2, typicalPatchBytes))
+	e.output = binary.LittleEndian.AppendUint32(binary.AppendUvarint(e.output, uint64(len(value))), computeChecksum(value))
 	suffixLength := countCommonSuffix(base, value)
 	baseEnd, valueEnd := len(base)-suffixLength, len(value)-suffixLength
 	if e.appendMatches(baseEnd, valueEnd); !e.hasSpaceForLiteral(valueEnd) {

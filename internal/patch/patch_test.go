@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 func generateBytes(random *rand.Rand, length, alphabetSize int) []byte {
@@ -122,4 +124,24 @@ func BenchmarkPatch(b *testing.B) {
 			rebuilt, _ = Apply(rebuilt, base, encoded)
 		}
 	})
+}
+
+func TestSimilarCellsBecomePatchesOfTheFirst(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	first := generateBytes(random, 1000, 256)
+	values := [][]byte{first, editValue(random, first, 2), nil, generateBytes(random, 1000, 256), first}
+	var cells []*pb.Cell
+	for _, value := range values {
+		cells = append(cells, &pb.Cell{Value: value})
+	}
+	EncodeCells(cells)
+	for index, cell := range cells {
+		require.Equal(t, index == 1 || index == 4, cell.IsPatch)
+		require.Equal(t, cell.IsPatch, len(cell.Value) < len(values[index]))
+	}
+	require.ErrorIs(t, DecodeCells([]*pb.Cell{cells[3], cells[1]}), ErrInvalid)
+	require.NoError(t, DecodeCells(cells))
+	for index, cell := range cells {
+		require.Equal(t, values[index], cell.Value)
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/patch"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -64,7 +65,8 @@ func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription
 		// Shards of another table can have an observer of the same name.
 		if rowName, isInTable := bytes.CutPrefix(row.Row, tablePrefix); isInTable {
 			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: client.Timestamp(row.Timestamp)})
-			if len(row.Cells) > 0 {
+			// Without its cells, the row's transaction reads them.
+			if len(row.Cells) > 0 && patch.DecodeCells(row.Cells) == nil {
 				keepCells(claim.Rows[len(claim.Rows)-1].Row, row.Cells)
 			}
 		}

@@ -1424,8 +1424,10 @@ type Cell struct {
 	// If not zero, the cell is a reference to the version with this commit
 	// timestamp, and so cannot itself be referred to.
 	OriginalTimestamp uint64 `protobuf:"varint,5,opt,name=original_timestamp,json=originalTimestamp,proto3" json:"original_timestamp,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Only in a claim: value is a patch of the value of the row's first cell.
+	IsPatch       bool `protobuf:"varint,6,opt,name=is_patch,json=isPatch,proto3" json:"is_patch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cell) Reset() {
@@ -1491,6 +1493,13 @@ func (x *Cell) GetOriginalTimestamp() uint64 {
 		return x.OriginalTimestamp
 	}
 	return 0
+}
+
+func (x *Cell) GetIsPatch() bool {
+	if x != nil {
+		return x.IsPatch
+	}
+	return false
 }
 
 // ColumnAddress is a position inside a row, in which cells precede counters.
@@ -4387,13 +4396,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tRESTORING\x10\x14\"f\n" +
 	"\rShardLocation\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x93\x01\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xae\x01\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1c\n" +
 	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12-\n" +
-	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\"F\n" +
+	"\x12original_timestamp\x18\x05 \x01(\x04R\x11originalTimestamp\x12\x19\n" +
+	"\bis_patch\x18\x06 \x01(\bR\aisPatch\"F\n" +
 	"\rColumnAddress\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +

@@ -519,6 +519,7 @@ func (m *Cell) CloneVT() *Cell {
 	r := new(Cell)
 	r.Timestamp = m.Timestamp
 	r.OriginalTimestamp = m.OriginalTimestamp
+	r.IsPatch = m.IsPatch
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2717,6 +2718,9 @@ func (this *Cell) EqualVT(that *Cell) bool {
 		return false
 	}
 	if this.OriginalTimestamp != that.OriginalTimestamp {
+		return false
+	}
+	if this.IsPatch != that.IsPatch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5363,6 +5367,16 @@ func (m *Cell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPatch {
+		i--
+		if m.IsPatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.OriginalTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalTimestamp))
@@ -8552,6 +8566,9 @@ func (m *Cell) SizeVT() (n int) {
 	}
 	if m.OriginalTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OriginalTimestamp))
+	}
+	if m.IsPatch {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12474,6 +12491,26 @@ func (m *Cell) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21442,6 +21479,26 @@ func (m *Cell) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/patch"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -44,6 +45,9 @@ func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest)
 	response.Rows = rows
 	d.readCells(c, request, rows)
 	dropExcessCells(rows, min(int(request.MaxRowCount)*claimBytesPerRow, maxClaimCellBytes))
+	for _, row := range rows {
+		patch.EncodeCells(row.Cells)
+	}
 	return response
 }
 
