@@ -100,6 +100,11 @@ func (b *LinkBuilder) Reset(sourceURL string) {
 // AddReference resolves reference against base and adds the result as Add
 // does. A reference that does not resolve is counted and dropped.
 func (b *LinkBuilder) AddReference(base *urlnorm.Base, reference, anchor string, rel Rel) {
+	b.AddValidReference(base, reference, replaceInvalidUTF8(anchor), rel)
+}
+
+// AddValidReference is AddReference for an anchor that is known to be valid UTF-8.
+func (b *LinkBuilder) AddValidReference(base *urlnorm.Base, reference, anchor string, rel Rel) {
 	if target, ok := b.resolveReference(base, reference); ok {
 		b.addLink(target, anchor, rel)
 	}
@@ -113,13 +118,13 @@ func (b *LinkBuilder) AddElement(base *urlnorm.Base, reference, text, imageText 
 	if !ok {
 		return
 	}
-	anchor := cmp.Or(text, imageText)
+	anchor := replaceInvalidUTF8(cmp.Or(text, imageText))
 	switch index := b.addLink(target, anchor, rel); {
 	case index == len(b.hasText):
 		b.hasText = append(b.hasText, text != "")
 	case index >= 0 && !b.hasText[index] && (text != "" || b.links[index].Anchor == ""):
 		b.hasText[index] = text != ""
-		b.replaceAnchor(&b.links[index], sanitizeAnchor(anchor))
+		b.replaceAnchor(&b.links[index], truncateAnchor(anchor))
 	}
 }
 
@@ -157,9 +162,11 @@ func (b *LinkBuilder) resolveReference(base *urlnorm.Base, reference string) (ta
 // has it, and the other flags hold if any copy does. The anchor is made valid
 // UTF-8 and cut to MaxAnchorBytes. Once a link exceeds a per-page limit, no new
 // target is accepted, but copies of the kept links still merge their flags.
-func (b *LinkBuilder) Add(target, anchor string, rel Rel) { b.addLink(target, anchor, rel) }
+func (b *LinkBuilder) Add(target, anchor string, rel Rel) {
+	b.addLink(target, replaceInvalidUTF8(anchor), rel)
+}
 
-// addLink returns the index of the link in b.links, or -1 if it is dropped.
+// addLink returns the index of the link in b.links, or -1 if it is dropped. anchor is valid UTF-8.
 func (b *LinkBuilder) addLink(target, anchor string, rel Rel) int {
 	if target == b.sourceURL {
 		b.stats.Self++
@@ -171,7 +178,7 @@ func (b *LinkBuilder) addLink(target, anchor string, rel Rel) int {
 		b.stats.Duplicate++
 		return index
 	}
-	anchor = sanitizeAnchor(anchor)
+	anchor = truncateAnchor(anchor)
 	byteCount := b.byteCount + len(b.sourceURL) + len(target) + len(anchor)
 	if b.stats.OverLimit > 0 || len(b.links) == MaxLinksPerPage || byteCount > MaxLinkBytesPerPage {
 		b.stats.OverLimit++
@@ -230,10 +237,14 @@ func (b *LinkBuilder) listSortedLinks() []Link {
 	return b.sortedLinks
 }
 
-func sanitizeAnchor(anchor string) string {
-	if !utf8.ValidString(anchor) {
-		anchor = strings.ToValidUTF8(anchor, "\uFFFD")
+func replaceInvalidUTF8(text string) string {
+	if utf8.ValidString(text) {
+		return text
 	}
+	return strings.ToValidUTF8(text, "\uFFFD")
+}
+
+func truncateAnchor(anchor string) string {
 	if len(anchor) <= MaxAnchorBytes {
 		return anchor
 	}

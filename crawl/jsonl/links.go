@@ -13,25 +13,35 @@ import (
 func (p *Parser) decodeLinks() error {
 	p.builder.Reset(p.url)
 	base := urlnorm.NewBase(p.url, nil)
-	return p.scanner.readList(']', func() (err error) {
+	return p.scanner.readList(']', func() error {
 		p.hasLinkItem = true
-		var link crawl.Link
-		switch p.scanner.peekByte() {
-		case '"':
-			link.URL, err = p.decodeString("links[]")
-			if isEmbeddedJSON(link.URL, "{") && strings.Contains(link.URL, `"url"`) {
-				link, err = decodeEmbeddedJSON(p, link.URL, p.decodeLinkObject)
-			}
-		case '{':
-			link, err = p.decodeLinkObject()
-		default:
-			err = p.rejectType("links[]", "string or object")
+		p.scanner.peekByte()
+		if link, rest, ok := cutPlainLink(p.scanner.unread); ok {
+			p.scanner.unread = rest
+			p.builder.AddValidReference(base, link.URL, link.Anchor, link.Rel)
+			return nil
 		}
+		link, err := p.decodeLink()
 		if err == nil {
 			p.builder.AddReference(base, link.URL, link.Anchor, link.Rel)
 		}
 		return err
 	})
+}
+
+func (p *Parser) decodeLink() (link crawl.Link, err error) {
+	switch p.scanner.peekByte() {
+	case '"':
+		link.URL, err = p.decodeString("links[]")
+		if isEmbeddedJSON(link.URL, "{") && strings.Contains(link.URL, `"url"`) {
+			return decodeEmbeddedJSON(p, link.URL, p.decodeLinkObject)
+		}
+		return link, err
+	case '{':
+		return p.decodeLinkObject()
+	default:
+		return link, p.rejectType("links[]", "string or object")
+	}
 }
 
 // decodeLinkObject returns a link whose URL is not resolved yet. "text" and "nofollow"

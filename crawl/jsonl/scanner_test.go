@@ -30,7 +30,8 @@ func TestCountPlainBytesMatchesByteLoopForEveryPair(t *testing.T) {
 // its re-encoding by encoding/json, which has other whitespace, escapes and order.
 func TestParserAgreesWithStandardLibraryOnEditedLines(t *testing.T) {
 	const line = `{"url":"https://example.com/a","fetched_at":"2020-01-01T00:00:00Z","x":[{},1],"truncated":false,` +
-		`"links":["c",{"url":"/x","anchor":"a\u00e9<\n","rel":["ugc","x"],"y":null},{"rel":[],"url":"https://example.org/"}]}`
+		`"links":["c",{"url":"/x","anchor":"a\u00e9<\n","rel":["ugc","x"],"y":null},{"rel":[],"url":"https://example.org/"},` +
+		`{"url":"/p","anchor":"é","rel":[]}, {"url": "/q", "rel": ["ugc"]},{"url":"/r","anchor":""}]}`
 	insertions := rapid.SampledFrom([]string{"", "", " ", "\t", "\r\n", ",", ":", `"`, `\`, "{", "}", "[", "]", "\x00", "\f", "n", "null", "é"})
 	var parser Parser
 	rapid.Check(t, func(t *rapid.T) {
