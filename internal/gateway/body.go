@@ -17,6 +17,10 @@ import (
 // discardIdleTimeout ends the reading of a refused body whose client has stopped sending.
 const discardIdleTimeout = 5 * time.Second
 
+const discardBufferBytes = 64 << 10
+
+var discardBufferPool = sync.Pool{New: func() any { return new([discardBufferBytes]byte) }}
+
 var errBodyClosed = errors.New("request body is closed")
 
 // writeRefusal sends failure, and then reads the rest of the body for up to rejectedStreamTimeout.
@@ -34,8 +38,11 @@ func (r *request) writeRefusal(failure *api.Error) {
 	if !isDiscarding || controller.Flush() != nil {
 		return
 	}
+	// io.Discard would make a system call for each 8 KiB, just when the gateway is overloaded.
+	buffer, _ := discardBufferPool.Get().(*[discardBufferBytes]byte)
+	defer discardBufferPool.Put(buffer)
 	for startTime := time.Now(); time.Since(startTime) < rejectedStreamTimeout && r.setReadDeadline(time.Now().Add(discardIdleTimeout)) == nil; {
-		if _, err := io.CopyN(io.Discard, r.Body, 32<<10); err != nil {
+		if _, err := r.Body.Read(buffer[:]); err != nil {
 			return
 		}
 	}
