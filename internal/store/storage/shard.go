@@ -204,4 +204,6 @@ func (s *Shard) Close() {
 	defer s.catalogMutex.Unlock()
 	s.replaceManifest(nil)
 	s.Tree.Close()
+	// Other shards may now have dead ranges in their files.
+	s.engine.WakeScheduler()
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
-	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -161,23 +160,12 @@ func (h *history) verifyData() {
 	})
 }
 
-// advanceSafePoint does what the coordinator does, in the same order.
-func advanceSafePoint(f *fixture.Fixture, ctx context.Context) error {
-	timestamp, err := f.Router.AllocateTimestamp(ctx)
-	for _, command := range []*pb.SafePointCommand{{Fence: timestamp}, {Fence: timestamp, SafePoint: timestamp}} {
-		if err == nil {
-			err = f.Router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_SafePoint{SafePoint: command}}, nil)
-		}
-	}
-	return err
-}
-
 // runLoad commits steps, and at times lets the stores collect, or merges two shards.
 func (h *history) runLoad(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
 		switch _ = h.commitStep(ctx); random.IntN(40) {
 		case 0:
-			_ = advanceSafePoint(h.f, ctx)
+			_ = h.f.AdvanceSafePoint(ctx)
 		case 1:
 			if status, err := routing.CallCoordinator(ctx, h.f.Router, pb.CoordinatorClient.GetStatus, &pb.Empty{}); err == nil && len(status.Shards) > 1 {
 				pair := status.Shards[random.IntN(len(status.Shards)-1):]
@@ -232,7 +220,7 @@ func TestPowerLossAtRandomEngineOperations(t *testing.T) {
 				// Once every row is deleted, no crash may have left a file behind.
 				f.RetryUntilSuccess("delete all rows", func() error { return h.deleteRows(f.Ctx) })
 				f.WaitUntil("the run files are nearly empty", func() bool {
-					return advanceSafePoint(f, f.Ctx) == nil && !slices.ContainsFunc(f.StoreNodes, func(node *clustertest.Node) bool { return measureRunFiles(node.Disk) > 16<<10 })
+					return f.AdvanceSafePoint(f.Ctx) == nil && !slices.ContainsFunc(f.StoreNodes, func(node *clustertest.Node) bool { return measureRunFiles(node.Disk) > 16<<10 })
 				})
 			})
 		})

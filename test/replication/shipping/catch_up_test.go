@@ -1,0 +1,49 @@
+package shipping
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+func TestReturningStoreReceivesOnlyWhatItMissed(t *testing.T) {
+	t.Parallel()
+	for name, isRolledBack := range map[string]bool{"stopped": false, "old disk": true} {
+		t.Run(name, func(t *testing.T) {
+			runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+				const missedCount = 8
+				node := f.followers[0]
+				f.overwriteRows(fixture.LeftRow, 80)
+				if !isRolledBack {
+					node.Stop()
+				}
+				disk := node.Disk.CrashClone(vfs.CrashCloneCfg{})
+				f.writeRows(fixture.RightRow, missedCount)
+				time.Sleep(5 * time.Second)
+				fixture.RestartWithDisk(node, disk)
+				f.WaitUntil("a snapshot is reported", func() bool { return f.CountEvents("snapshots_installed") > 0 })
+				time.Sleep(settleDuration)
+				require.Less(t, f.countStoreEvents(node, "catch_up_bytes")+f.countStoreEvents(node, "shipped_bytes"), missedCount*valueBytes*3/2)
+				f.requireIdenticalFiles()
+				f.requireRowsOn(node)
+			})
+		})
+	}
+}
+
+func TestNewReplicaReadsFromAllPeers(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		target := f.AddStore()
+		f.writeRows(fixture.LeftRow, 16)
+		sectionCount := f.CountMessages(func(m fixture.Message) bool {
+			return m.To == target.Name && m.From != f.leader.Name && len(m.FileChunk.GetData()) >= valueBytes
+		})
+		f.MoveReplica(fixture.LeftRow, f.followers[0], target)
+		require.Positive(t, sectionCount.Load())
+		f.requireRowsOn(target)
+	})
+}

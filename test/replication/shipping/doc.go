@@ -1,0 +1,2 @@
+// Package shipping tests that replicas install each other's run files.
+package shipping
