@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/queue"
@@ -29,9 +30,16 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 	splitBytes, logRetentionBytes := storage.GetDefaultSizes(n.Disk, config.MemoryBytes)
 	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, logRetentionBytes)
 	s := &store{node: n, config: config, ctx: ctx, router: router, barriers: barrierState{signal: make(chan struct{}, 1)}, heartbeatSignal: make(chan struct{}, 1)}
+	peers := &shipping.Client{
+		ResolveAddress: s.ResolveAddress,
+		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
+	}
 	s.engine = storage.NewEngine(ctx, storage.Config{
 		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
 		Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, OpenLog: n.OpenLog, SyncDirectory: n.SyncDirectory, Fail: n.Fail,
+		RepairFromPeer: func(file table.FileDescriptor) error {
+			return peers.RepairFile(ctx, s.engine.Directory, file, s.listRepairSources())
+		},
 	})
 	s.admission = admission.NewController(admission.Config{
 		StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine, FindShardID: router.FindCachedShardID,
@@ -40,10 +48,6 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 	s.pipeline = commit.NewPipeline(ctx, commit.Config{
 		ProposeAll: func(proposals []multiraft.Proposal) { s.host.ProposeAll(proposals) }, GetSchedule: router.GetSchedule, Tasks: &s.tasks,
 	})
-	peers := &shipping.Client{
-		ResolveAddress: s.ResolveAddress,
-		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
-	}
 	s.replicas = replica.NewSet(ctx, replica.Config{
 		NodeID: n.GetID(), StoreName: n.Name, Engine: s.engine, Peers: peers, Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, ListLogs: n.ListLogs,
 		NewLeader: func(r *replica.Replica, term uint64) replica.Leader {

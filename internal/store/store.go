@@ -146,6 +146,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.leaders.RunStableUpdates)
 		s.tasks.Go(func() { s.leaders.RunMaintenance(s.dispatcher.MaintainQueues, s.resharder.FinishPendingChanges) })
 		s.tasks.Go(storage.NewScheduler(s.engine, s.replicas.ListStoredShards).Run)
+		s.tasks.Go(s.engine.RunScrubber)
 		s.tasks.Go(s.snapshots.ExpireStagedFiles)
 		s.tasks.Go(func() { s.node.AwaitReadiness(s.ctx, s.checkCaughtUp) })
 		s.tasks.Go(func() { s.node.ReportRecoveryWaits(s.ctx, s.host, s.describeMissingStore) })

@@ -51,13 +51,29 @@ func (d *Directory) getRecordPath(number uint64) string {
 	return d.Options.FS.PathJoin(d.GetRecordDirectory(), strconv.FormatUint(number, 10))
 }
 
+// openIndexBlock returns a copy of the payload of a received block.
+func openIndexBlock(block []byte) ([]byte, error) {
+	if len(block) <= blockTrailerBytes || verifyBlock(block) != nil {
+		return nil, fmt.Errorf("%w: the file index arrived empty or damaged", ErrIncompleteTransfer)
+	}
+	return slices.Clone(block[:len(block)-blockTrailerBytes]), nil
+}
+
+func (f *File) checkReceivedSection(index int, data []byte) error {
+	if s := &f.sections[index]; len(data) != s.getLength() || f.verifySection(s, data) != nil {
+		return fmt.Errorf("%w: section %d arrived damaged", ErrIncompleteTransfer, index)
+	}
+	return nil
+}
+
 // CreateCopy returns an empty copy, for the index block of File.SelectSections.
 func (d *Directory) CreateCopy(ctx context.Context, treeID uint64, content Content, indexBlock []byte) (*Copy, error) {
-	if len(indexBlock) <= blockTrailerBytes || verifyBlock(indexBlock) != nil {
-		return nil, fmt.Errorf("%w: the index of file %s is empty or damaged", ErrIncompleteTransfer, content.ID)
+	fileIndex, err := openIndexBlock(indexBlock)
+	if err != nil {
+		return nil, err
 	}
 	content.Sections = slices.Clone(content.Sections)
-	c := d.newCopy(d.CreateFile(ctx, 0), treeID, content, slices.Clone(indexBlock[:len(indexBlock)-blockTrailerBytes]))
+	c := d.newCopy(d.CreateFile(ctx, 0), treeID, content, fileIndex)
 	if treeID == 0 {
 		return c, nil
 	}
@@ -129,7 +145,7 @@ func (d *Directory) openCopy(ctx context.Context, number uint64) *Copy {
 	writer.number = number
 	c := d.newCopy(writer, uint64(treeID), Content{id, rest[:bitmapLength]}, rest[bitmapLength:])
 	// A file cannot be truncated, and its footer must be at its end.
-	if info.Size() > c.getSectionOffset(len(c.layout.sections))+int64(len(c.fileIndex))+blockTrailerBytes+footerBytes {
+	if info.Size() > c.layout.getSectionOffset(len(c.layout.sections))+int64(len(c.fileIndex))+blockTrailerBytes+footerBytes {
 		return nil
 	}
 	c.sectionCount = -1
@@ -138,11 +154,11 @@ func (d *Directory) openCopy(ctx context.Context, number uint64) *Copy {
 }
 
 // getSectionOffset returns the size of the first sectionCount sections.
-func (c *Copy) getSectionOffset(sectionCount int) int64 {
+func (f *File) getSectionOffset(sectionCount int) int64 {
 	if sectionCount == 0 {
 		return 0
 	}
-	last := &c.layout.sections[sectionCount-1]
+	last := &f.sections[sectionCount-1]
 	return last.offset + int64(last.getLength())
 }
 
@@ -188,7 +204,7 @@ func (c *Copy) ResumeWriting(policy WritePolicy) error {
 	if c.writer.policy = policy; c.writer.output != nil {
 		return nil
 	}
-	d, offset := c.layout.directory, c.getSectionOffset(c.CountSections())
+	d, offset := c.layout.directory, c.layout.getSectionOffset(c.CountSections())
 	output, err := d.Options.FS.OpenReadWrite(d.GetPath(c.layout.Number), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -210,8 +226,8 @@ func (c *Copy) AppendSection(data []byte) error {
 	if c.HasAllSections() {
 		return fmt.Errorf("%w: file %s is longer than its index", ErrIncompleteTransfer, c.Content.ID)
 	}
-	if s := &c.layout.sections[c.sectionCount]; len(data) != s.getLength() || c.layout.verifySection(s, data) != nil {
-		return fmt.Errorf("%w: section %d of file %s arrived damaged", ErrIncompleteTransfer, c.sectionCount, c.Content.ID)
+	if err := c.layout.checkReceivedSection(c.sectionCount, data); err != nil {
+		return err
 	}
 	if c.writer.writeBytes(data); c.writer.err == nil {
 		c.sectionCount++

@@ -145,7 +145,7 @@ func (d *Directory) GetPath(number uint64) string {
 // files that it has opened stay open until Close, and so are not deleted.
 func (d *Directory) OpenRuns(descriptors []RunDescriptor) (runs Runs, err error) {
 	for _, descriptor := range descriptors {
-		f, err := d.openFile(descriptor.FileNumber)
+		f, err := d.OpenFile(descriptor.FileNumber)
 		if err != nil {
 			return nil, err
 		}
@@ -154,13 +154,14 @@ func (d *Directory) OpenRuns(descriptors []RunDescriptor) (runs Runs, err error)
 	return runs, nil
 }
 
-func (d *Directory) openFile(number uint64) (f *File, err error) {
+// OpenFile is OpenRuns for one file.
+func (d *Directory) OpenFile(number uint64) (f *File, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if f = d.files[number]; f == nil {
 		f = &File{directory: d, Number: number}
 		if f.handle, err = d.Options.FS.Open(d.GetPath(number), vfs.RandomReadsOption); errors.Is(err, fs.ErrNotExist) {
-			return nil, fmt.Errorf("%w: %w", ErrCorrupted, err)
+			return nil, &CorruptionError{fmt.Errorf("%w: %w", ErrCorrupted, err), number}
 		} else if err != nil {
 			return nil, err
 		}

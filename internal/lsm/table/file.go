@@ -121,7 +121,7 @@ func (f *File) readAt(buffer []byte, offset int64) error {
 }
 
 func (f *File) newCorruptionError(offset int64, cause error) error {
-	return fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupted, f.directory.GetPath(f.Number), offset, cause)
+	return &CorruptionError{fmt.Errorf("%w: %s at offset %d: %w", ErrCorrupted, f.directory.GetPath(f.Number), offset, cause), f.Number}
 }
 
 // findSection returns the last section that starts at or below key, or the first.

@@ -35,6 +35,7 @@ const (
 	CatchUpByte
 	ShippedByte
 	RejectedFile
+	RepairedFile
 	kindCount
 )
 
@@ -60,6 +61,7 @@ var descriptions = [kindCount]struct{ name, help string }{
 	CatchUpByte:        {"catch_up_bytes", "Size of the files and entries received for snapshots."},
 	ShippedByte:        {"shipped_bytes", "Size of the flushes and compactions received from leaders."},
 	RejectedFile:       {"rejected_files", "Files of leaders whose entries differed from those of the store's replica."},
+	RepairedFile:       {"repaired_files", "Damaged run files that were repaired from another store."},
 }
 
 var observerEventHelp = map[string]string{

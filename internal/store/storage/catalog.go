@@ -54,28 +54,45 @@ func getRecordID(shardID uint64, kind RecordKind) raftlog.ID {
 	return raftlog.ID{Group: shardID, Replica: uint64(kind)}
 }
 
-func openCatalog(log *raftlog.Log, directory *lsm.Directory) (c *Catalog, err error) {
+// repairFunction is Engine.repairFile.
+type repairFunction func(file table.FileDescriptor, damage error) error
+
+func openCatalog(log *raftlog.Log, directory *lsm.Directory, repairFile repairFunction) (c *Catalog, err error) {
 	c = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
 	for _, shardID := range c.ListShards(RecordRuns) {
-		if err := c.openRuns(shardID, directory); err != nil {
+		if err := c.openRuns(shardID, directory, repairFile); err != nil {
 			return nil, errors.Join(fmt.Errorf("open the runs of shard %d: %w", shardID, err), c.log.Close())
 		}
 	}
 	return c, nil
 }
 
-func (c *Catalog) openRuns(shardID uint64, directory *lsm.Directory) (err error) {
+func (c *Catalog) openRuns(shardID uint64, directory *lsm.Directory, repairFile repairFunction) (err error) {
 	var list pb.RunList
 	if err := c.ReadRecord(shardID, RecordRuns, &list); err != nil {
 		return err
 	}
 	manifest := DecodeRuns(&list)
+	contents := map[uint64]table.Content{}
+	// After a failure these stay referenced, and so on disk.
+	var opened []*table.File
+	for _, file := range manifest.Files {
+		f, err := directory.OpenFile(file.Number)
+		if errors.Is(err, table.ErrCorrupted) {
+			if err = repairFile(file, err); err == nil {
+				f, err = directory.OpenFile(file.Number)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		contents[file.Number], opened = file.Content, append(opened, f)
+	}
 	if c.runs[shardID], err = directory.OpenPartitions(manifest.Partitions); err != nil {
 		return err
 	}
-	contents := map[uint64]table.Content{}
-	for _, file := range manifest.Files {
-		contents[file.Number] = file.Content
+	for _, f := range opened {
+		f.Release()
 	}
 	for _, run := range c.runs[shardID].ListRuns() {
 		if run.File.GetContent().ID != (table.FileID{}) {

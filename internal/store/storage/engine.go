@@ -58,6 +58,9 @@ type Config struct {
 	Events     *events.Counters
 	// Tasks counts the background users of the engine.
 	Tasks *sync.WaitGroup
+	// RepairFromPeer restores a damaged or missing file.
+	RepairFromPeer func(table.FileDescriptor) error
+
 	// These are the methods of node.Node.
 	OpenLog       func(kind restart.LogKind, path string) (*raftlog.Log, error)
 	SyncDirectory func(path string) error
@@ -80,6 +83,8 @@ type Engine struct {
 	isCompactionLagging atomic.Bool
 	// adoptingBytes is the size of the files of all running adoptions.
 	adoptingBytes atomic.Int64
+	// repairs has a key for each *table.File that is being repaired.
+	repairs sync.Map
 }
 
 // NewEngine returns an engine that is not open yet. Its background jobs end with ctx.
@@ -105,7 +110,7 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	}
 	log, err := e.OpenLog(restart.Catalog, e.FS.PathJoin(path, catalogDirectoryName))
 	if err == nil {
-		e.Catalog, err = openCatalog(log, e.Directory)
+		e.Catalog, err = openCatalog(log, e.Directory, e.repairFile)
 	}
 	if err != nil {
 		return nil, errors.Join(err, e.Directory.Close())
@@ -122,9 +127,13 @@ func (e *Engine) Close() error { return errors.Join(e.Catalog.close(), e.Directo
 
 // CheckError stops the node after a failed read or write of its disk. A
 // write that the disk budget rejected has not failed, and can be repeated, as can a transfer.
+// So can the read of a damaged file, whose repair it starts.
 func (e *Engine) CheckError(err error) error {
 	if err == nil || errors.Is(err, diskspace.ErrNoSpace) || errors.Is(err, table.ErrIncompleteTransfer) {
 		return err
+	}
+	if damage, isDamage := errors.AsType[*table.CorruptionError](err); isDamage && e.startRepair(damage) {
+		return pb.ErrWrongStore
 	}
 	if !errors.Is(err, multiraft.ErrStopped) && !errors.Is(err, context.Canceled) {
 		e.Fail(fmt.Errorf("data engine: %w", err))

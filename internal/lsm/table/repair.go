@@ -1,0 +1,93 @@
+package table
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// CorruptionError reports a damaged or missing file. It wraps ErrCorrupted.
+type CorruptionError struct {
+	error
+	FileNumber uint64
+}
+
+func (e *CorruptionError) Unwrap() error { return e.error }
+
+// RetainFile returns the open file with number, or nil. The caller must release it.
+func (d *Directory) RetainFile(number uint64) *File {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if f := d.files[number]; f != nil && f.retainIfReferenced() {
+		return f
+	}
+	return nil
+}
+
+// ListFileNumbers returns the numbers of the open files.
+func (d *Directory) ListFileNumbers() []uint64 {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return slices.Sorted(maps.Keys(d.files))
+}
+
+// CheckSections verifies the checksums of about maxBytes, from the section at index on. It returns
+// the index of the next section, or zero once it has verified the last one and the file index.
+func (f *File) CheckSections(index, maxBytes int) (nextIndex int, err error) {
+	for buffer := []byte(nil); index < len(f.sections); index++ {
+		if maxBytes <= 0 {
+			return index, nil
+		}
+		if buffer, err = f.ReadSection(&f.sections[index], buffer); err != nil {
+			return 0, err
+		}
+		maxBytes -= len(buffer)
+	}
+	return 0, (&File{Number: f.Number, directory: f.directory, handle: f.handle}).readFileIndex()
+}
+
+// RepairFile restores the file with number, which may be open or missing, from a copy that has indexBlock.
+// It overwrites only damaged sections and the index, so an interrupted repair adds no damage.
+func (d *Directory) RepairFile(number uint64, indexBlock []byte, fetchSection func(index int) ([]byte, error)) (err error) {
+	fileIndex, err := openIndexBlock(indexBlock)
+	if err != nil {
+		return err
+	}
+	layout, fs, path := &File{directory: d, Number: number}, d.Options.FS, d.GetPath(number)
+	layout.decodeFileIndex(fileIndex)
+	indexOffset, tail := layout.getSectionOffset(len(layout.sections)), binary.LittleEndian.AppendUint32(indexBlock, uint32(len(indexBlock)))
+	// A file cannot be truncated, and its footer must be at its end.
+	if info, err := fs.Stat(path); err == nil && info.Size() > indexOffset+int64(len(tail)) {
+		if f := d.RetainFile(number); f != nil {
+			defer f.Release()
+			return f.newCorruptionError(f.DiskBytes, errors.New("the open file has grown"))
+		}
+		if err := fs.Remove(path); err != nil {
+			return err
+		}
+	}
+	if layout.handle, err = fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, layout.handle.Close()) }()
+	var buffer []byte
+	for index := range layout.sections {
+		s := &layout.sections[index]
+		if buffer, err = layout.ReadSection(s, buffer); errors.Is(err, ErrCorrupted) {
+			if buffer, err = fetchSection(index); err == nil {
+				err = layout.checkReceivedSection(index, buffer)
+			}
+			if err == nil {
+				_, err = layout.handle.WriteAt(buffer, s.offset)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err = layout.handle.WriteAt(tail, indexOffset)
+	return errors.Join(err, layout.handle.Sync(), d.handle.Sync())
+}

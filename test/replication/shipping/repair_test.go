@@ -1,0 +1,66 @@
+package shipping
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// damageFiles overwrites bytes in each run file. A negative offset counts from the end.
+func (f *shippingFixture) damageFiles(node *clustertest.Node, offset int) {
+	for _, path := range fixture.ListFiles(f.T, node.Disk, fixture.RunDirectory, ".run") {
+		size := len(fixture.ReadFile(f.T, node.Disk, path))
+		fixture.OverwriteFile(f.T, node.Disk, path, (size+offset)%size, []byte("damage"))
+	}
+}
+
+func TestReadOfDamagedFileWaitsForItsRepair(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		f.overwriteRows(fixture.LeftRow, 8)
+		f.damageFiles(f.leader, 10)
+		// The first peer may be as damaged.
+		f.damageFiles(f.followers[0], 10)
+		row := fixture.LeftRow + "000"
+		require.Equal(t, f.values[row], f.GetCell(row))
+		f.WaitUntil("the repair is reported", func() bool { return f.countStoreEvents(f.leader, "repaired_files") > 0 })
+		require.Equal(t, f.readFileSizes(f.followers[1]), f.readFileSizes(f.leader))
+		require.False(t, f.leader.HasExited() || f.followers[0].HasExited())
+	})
+}
+
+func TestStoreStartsWithDamagedOrMissingFiles(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		node := f.followers[0]
+		f.overwriteRows(fixture.LeftRow, 8)
+		for _, damage := range []func(){
+			func() { f.damageFiles(node, -10) },
+			func() { f.damageFiles(node, -1) },
+			func() {
+				require.NoError(t, node.Disk.Remove(fixture.ListFiles(t, node.Disk, fixture.RunDirectory, ".run")[0]))
+			},
+		} {
+			node.Stop()
+			damage()
+			node.Start()
+			time.Sleep(5 * time.Second)
+			f.requireIdenticalFiles()
+		}
+		f.requireRowsOn(node)
+	})
+}
+
+func TestStoreStopsIfNoPeerProvidesItsDamagedFile(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		f.overwriteRows(fixture.LeftRow, 8)
+		f.AddFilter(isFileRequest)
+		f.damageFiles(f.leader, 10)
+		row := fixture.LeftRow + "000"
+		require.Equal(t, f.values[row], f.GetCell(row))
+		require.ErrorIs(t, f.WaitForExit(f.leader), table.ErrCorrupted)
+	})
+}
