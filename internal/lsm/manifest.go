@@ -25,7 +25,11 @@ func (p Partitions) DescribeRuns() []PartitionDescriptor {
 
 // BuildManifest returns what another directory needs to have the same partitions.
 func (p Partitions) BuildManifest() Manifest {
-	return Manifest{p.DescribeRuns(), p.ListRuns().DescribeUsedSections()}
+	descriptors := p.DescribeRuns()
+	for index, partition := range p {
+		descriptors[index].Estimate = partition.Estimate
+	}
+	return Manifest{descriptors, p.ListRuns().DescribeUsedSections()}
 }
 
 // GetPartitionSpan returns the keys of the partition at index, in a tree with those of treeSpan.

@@ -27,6 +27,8 @@ type Partition struct {
 type PartitionDescriptor struct {
 	Lower []byte
 	Runs  []table.RunDescriptor
+	// Estimate is sent to other replicas, but not stored.
+	Estimate *GarbageEstimate
 }
 
 // Partitions is the part of a tree that is on disk, in key order. It is immutable.
@@ -40,7 +42,7 @@ func (d *Directory) OpenPartitions(descriptors []PartitionDescriptor) (partition
 		if err != nil {
 			return nil, err
 		}
-		partitions = append(partitions, Partition{Lower: descriptor.Lower, Runs: runs})
+		partitions = append(partitions, Partition{Lower: descriptor.Lower, Runs: runs, Estimate: descriptor.Estimate})
 	}
 	return partitions, nil
 }

@@ -78,7 +78,7 @@ func (x MergeCommand_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use MergeCommand_Step.Descriptor instead.
 func (MergeCommand_Step) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29, 0}
 }
 
 type RestoreState_Phase int32
@@ -132,7 +132,7 @@ func (x RestoreState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RestoreState_Phase.Descriptor instead.
 func (RestoreState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{30, 0}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // ShardDescriptor says which rows a shard holds and where its replicas are.
@@ -1087,7 +1087,9 @@ type Run struct {
 	// If not empty, the run is the first of a partition, which starts at this key.
 	PartitionLower []byte `protobuf:"bytes,8,opt,name=partition_lower,json=partitionLower,proto3" json:"partition_lower,omitempty"`
 	// The kv.Digest of the entries, or zero if that is unknown.
-	Digest        uint64 `protobuf:"fixed64,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	Digest uint64 `protobuf:"fixed64,20,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Only in the first run of a partition, and not in the catalog.
+	Estimate      *GarbageEstimate `protobuf:"bytes,21,opt,name=estimate,proto3" json:"estimate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1187,98 @@ func (x *Run) GetDigest() uint64 {
 	return 0
 }
 
+func (x *Run) GetEstimate() *GarbageEstimate {
+	if x != nil {
+		return x.Estimate
+	}
+	return nil
+}
+
+// GarbageEstimate is an lsm.GarbageEstimate.
+type GarbageEstimate struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp         uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	ProgressKeyCount  int64                  `protobuf:"varint,2,opt,name=progress_key_count,json=progressKeyCount,proto3" json:"progress_key_count,omitempty"`
+	ProgressByteCount int64                  `protobuf:"varint,3,opt,name=progress_byte_count,json=progressByteCount,proto3" json:"progress_byte_count,omitempty"`
+	KeyShare          float64                `protobuf:"fixed64,4,opt,name=key_share,json=keyShare,proto3" json:"key_share,omitempty"`
+	ByteShare         float64                `protobuf:"fixed64,5,opt,name=byte_share,json=byteShare,proto3" json:"byte_share,omitempty"`
+	DiskShare         float64                `protobuf:"fixed64,6,opt,name=disk_share,json=diskShare,proto3" json:"disk_share,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *GarbageEstimate) Reset() {
+	*x = GarbageEstimate{}
+	mi := &file_cutwater_shard_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageEstimate) ProtoMessage() {}
+
+func (x *GarbageEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageEstimate.ProtoReflect.Descriptor instead.
+func (*GarbageEstimate) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GarbageEstimate) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *GarbageEstimate) GetProgressKeyCount() int64 {
+	if x != nil {
+		return x.ProgressKeyCount
+	}
+	return 0
+}
+
+func (x *GarbageEstimate) GetProgressByteCount() int64 {
+	if x != nil {
+		return x.ProgressByteCount
+	}
+	return 0
+}
+
+func (x *GarbageEstimate) GetKeyShare() float64 {
+	if x != nil {
+		return x.KeyShare
+	}
+	return 0
+}
+
+func (x *GarbageEstimate) GetByteShare() float64 {
+	if x != nil {
+		return x.ByteShare
+	}
+	return 0
+}
+
+func (x *GarbageEstimate) GetDiskShare() float64 {
+	if x != nil {
+		return x.DiskShare
+	}
+	return 0
+}
+
 // Tombstone bars destroyed replicas of a shard from returning to a store.
 type Tombstone struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1201,7 +1295,7 @@ type Tombstone struct {
 
 func (x *Tombstone) Reset() {
 	*x = Tombstone{}
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1307,7 @@ func (x *Tombstone) String() string {
 func (*Tombstone) ProtoMessage() {}
 
 func (x *Tombstone) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[12]
+	mi := &file_cutwater_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1320,7 @@ func (x *Tombstone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstone.ProtoReflect.Descriptor instead.
 func (*Tombstone) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Tombstone) GetReplicaId() uint64 {
@@ -1263,7 +1357,7 @@ type MergeIntent struct {
 
 func (x *MergeIntent) Reset() {
 	*x = MergeIntent{}
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1369,7 @@ func (x *MergeIntent) String() string {
 func (*MergeIntent) ProtoMessage() {}
 
 func (x *MergeIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[13]
+	mi := &file_cutwater_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1382,7 @@ func (x *MergeIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeIntent.ProtoReflect.Descriptor instead.
 func (*MergeIntent) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeIntent) GetLeft() *ShardDescriptor {
@@ -1331,7 +1425,7 @@ type LockRecord struct {
 
 func (x *LockRecord) Reset() {
 	*x = LockRecord{}
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1437,7 @@ func (x *LockRecord) String() string {
 func (*LockRecord) ProtoMessage() {}
 
 func (x *LockRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[14]
+	mi := &file_cutwater_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1450,7 @@ func (x *LockRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockRecord.ProtoReflect.Descriptor instead.
 func (*LockRecord) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LockRecord) GetStartTimestamp() uint64 {
@@ -1425,7 +1519,7 @@ type VersionSummary struct {
 
 func (x *VersionSummary) Reset() {
 	*x = VersionSummary{}
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1531,7 @@ func (x *VersionSummary) String() string {
 func (*VersionSummary) ProtoMessage() {}
 
 func (x *VersionSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[15]
+	mi := &file_cutwater_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1544,7 @@ func (x *VersionSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionSummary.ProtoReflect.Descriptor instead.
 func (*VersionSummary) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VersionSummary) GetFirstRow() []byte {
@@ -1543,7 +1637,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1649,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[16]
+	mi := &file_cutwater_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1662,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetEpoch() uint64 {
@@ -1783,7 +1877,7 @@ type LockCommand struct {
 
 func (x *LockCommand) Reset() {
 	*x = LockCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1889,7 @@ func (x *LockCommand) String() string {
 func (*LockCommand) ProtoMessage() {}
 
 func (x *LockCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[17]
+	mi := &file_cutwater_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1902,7 @@ func (x *LockCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockCommand.ProtoReflect.Descriptor instead.
 func (*LockCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LockCommand) GetLocks() []*LockRecord {
@@ -1856,7 +1950,7 @@ type WriteCommand struct {
 
 func (x *WriteCommand) Reset() {
 	*x = WriteCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1962,7 @@ func (x *WriteCommand) String() string {
 func (*WriteCommand) ProtoMessage() {}
 
 func (x *WriteCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[18]
+	mi := &file_cutwater_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1975,7 @@ func (x *WriteCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteCommand.ProtoReflect.Descriptor instead.
 func (*WriteCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriteCommand) GetCommitTimestamp() uint64 {
@@ -1928,7 +2022,7 @@ type ReleaseCommand struct {
 
 func (x *ReleaseCommand) Reset() {
 	*x = ReleaseCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2034,7 @@ func (x *ReleaseCommand) String() string {
 func (*ReleaseCommand) ProtoMessage() {}
 
 func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[19]
+	mi := &file_cutwater_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2047,7 @@ func (x *ReleaseCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseCommand.ProtoReflect.Descriptor instead.
 func (*ReleaseCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReleaseCommand) GetStartTimestamp() uint64 {
@@ -2012,7 +2106,7 @@ type MaintenanceCommand struct {
 
 func (x *MaintenanceCommand) Reset() {
 	*x = MaintenanceCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2024,7 +2118,7 @@ func (x *MaintenanceCommand) String() string {
 func (*MaintenanceCommand) ProtoMessage() {}
 
 func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[20]
+	mi := &file_cutwater_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2037,7 +2131,7 @@ func (x *MaintenanceCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceCommand.ProtoReflect.Descriptor instead.
 func (*MaintenanceCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MaintenanceCommand) GetRollups() []*KeyValue {
@@ -2101,7 +2195,7 @@ type RemoveObserverCommand struct {
 
 func (x *RemoveObserverCommand) Reset() {
 	*x = RemoveObserverCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2207,7 @@ func (x *RemoveObserverCommand) String() string {
 func (*RemoveObserverCommand) ProtoMessage() {}
 
 func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[21]
+	mi := &file_cutwater_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2220,7 @@ func (x *RemoveObserverCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveObserverCommand.ProtoReflect.Descriptor instead.
 func (*RemoveObserverCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveObserverCommand) GetObserver() string {
@@ -2159,7 +2253,7 @@ type BackfillCommand struct {
 
 func (x *BackfillCommand) Reset() {
 	*x = BackfillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2265,7 @@ func (x *BackfillCommand) String() string {
 func (*BackfillCommand) ProtoMessage() {}
 
 func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[22]
+	mi := &file_cutwater_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2278,7 @@ func (x *BackfillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillCommand.ProtoReflect.Descriptor instead.
 func (*BackfillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackfillCommand) GetColumn() *ObservedColumn {
@@ -2231,7 +2325,7 @@ type SpillCommand struct {
 
 func (x *SpillCommand) Reset() {
 	*x = SpillCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2337,7 @@ func (x *SpillCommand) String() string {
 func (*SpillCommand) ProtoMessage() {}
 
 func (x *SpillCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[23]
+	mi := &file_cutwater_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2350,7 @@ func (x *SpillCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpillCommand.ProtoReflect.Descriptor instead.
 func (*SpillCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SpillCommand) GetObserver() string {
@@ -2311,7 +2405,7 @@ type SpilledRow struct {
 
 func (x *SpilledRow) Reset() {
 	*x = SpilledRow{}
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2417,7 @@ func (x *SpilledRow) String() string {
 func (*SpilledRow) ProtoMessage() {}
 
 func (x *SpilledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[24]
+	mi := &file_cutwater_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2430,7 @@ func (x *SpilledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpilledRow.ProtoReflect.Descriptor instead.
 func (*SpilledRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SpilledRow) GetRow() []byte {
@@ -2384,7 +2478,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2490,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[25]
+	mi := &file_cutwater_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2503,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -2436,7 +2530,7 @@ type SafePointCommand struct {
 
 func (x *SafePointCommand) Reset() {
 	*x = SafePointCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2542,7 @@ func (x *SafePointCommand) String() string {
 func (*SafePointCommand) ProtoMessage() {}
 
 func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[26]
+	mi := &file_cutwater_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2555,7 @@ func (x *SafePointCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafePointCommand.ProtoReflect.Descriptor instead.
 func (*SafePointCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SafePointCommand) GetFence() uint64 {
@@ -2493,7 +2587,7 @@ type SplitCommand struct {
 
 func (x *SplitCommand) Reset() {
 	*x = SplitCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2599,7 @@ func (x *SplitCommand) String() string {
 func (*SplitCommand) ProtoMessage() {}
 
 func (x *SplitCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[27]
+	mi := &file_cutwater_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2612,7 @@ func (x *SplitCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCommand.ProtoReflect.Descriptor instead.
 func (*SplitCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SplitCommand) GetRow() []byte {
@@ -2562,7 +2656,7 @@ type MergeCommand struct {
 
 func (x *MergeCommand) Reset() {
 	*x = MergeCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2574,7 +2668,7 @@ func (x *MergeCommand) String() string {
 func (*MergeCommand) ProtoMessage() {}
 
 func (x *MergeCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[28]
+	mi := &file_cutwater_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2587,7 +2681,7 @@ func (x *MergeCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCommand.ProtoReflect.Descriptor instead.
 func (*MergeCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *MergeCommand) GetStep() MergeCommand_Step {
@@ -2621,7 +2715,7 @@ type ChecksumCommand struct {
 
 func (x *ChecksumCommand) Reset() {
 	*x = ChecksumCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2633,7 +2727,7 @@ func (x *ChecksumCommand) String() string {
 func (*ChecksumCommand) ProtoMessage() {}
 
 func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[29]
+	mi := &file_cutwater_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2646,7 +2740,7 @@ func (x *ChecksumCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumCommand.ProtoReflect.Descriptor instead.
 func (*ChecksumCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChecksumCommand) GetChecksumId() uint64 {
@@ -2676,7 +2770,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2782,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[30]
+	mi := &file_cutwater_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2795,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RestoreState) GetPhase() RestoreState_Phase {
@@ -2755,7 +2849,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_cutwater_shard_proto_msgTypes[31]
+	mi := &file_cutwater_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2767,7 +2861,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[31]
+	mi := &file_cutwater_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2780,7 +2874,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BackupChunk) GetCells() []byte {
@@ -2816,7 +2910,7 @@ type BackupNotification struct {
 
 func (x *BackupNotification) Reset() {
 	*x = BackupNotification{}
-	mi := &file_cutwater_shard_proto_msgTypes[32]
+	mi := &file_cutwater_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2828,7 +2922,7 @@ func (x *BackupNotification) String() string {
 func (*BackupNotification) ProtoMessage() {}
 
 func (x *BackupNotification) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[32]
+	mi := &file_cutwater_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2841,7 +2935,7 @@ func (x *BackupNotification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupNotification.ProtoReflect.Descriptor instead.
 func (*BackupNotification) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackupNotification) GetObserver() string {
@@ -2875,7 +2969,7 @@ type ImportCommand struct {
 
 func (x *ImportCommand) Reset() {
 	*x = ImportCommand{}
-	mi := &file_cutwater_shard_proto_msgTypes[33]
+	mi := &file_cutwater_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2887,7 +2981,7 @@ func (x *ImportCommand) String() string {
 func (*ImportCommand) ProtoMessage() {}
 
 func (x *ImportCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_shard_proto_msgTypes[33]
+	mi := &file_cutwater_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2900,7 +2994,7 @@ func (x *ImportCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportCommand.ProtoReflect.Descriptor instead.
 func (*ImportCommand) Descriptor() ([]byte, []int) {
-	return file_cutwater_shard_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ImportCommand) GetBackupId() string {
@@ -3005,7 +3099,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1a\n" +
 	"\bsections\x18\x03 \x01(\fR\bsections\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytes\"\xb9\x02\n" +
+	"disk_bytes\x18\x04 \x01(\x03R\tdiskBytes\"\xf0\x02\n" +
 	"\x03Run\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
 	"fileNumber\x12\x14\n" +
@@ -3017,7 +3111,17 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x15uncollected_key_count\x18\x06 \x01(\x03R\x13uncollectedKeyCount\x124\n" +
 	"\x16uncollected_byte_count\x18\a \x01(\x03R\x14uncollectedByteCount\x12'\n" +
 	"\x0fpartition_lower\x18\b \x01(\fR\x0epartitionLower\x12\x16\n" +
-	"\x06digest\x18\x14 \x01(\x06R\x06digest\"\x88\x01\n" +
+	"\x06digest\x18\x14 \x01(\x06R\x06digest\x125\n" +
+	"\bestimate\x18\x15 \x01(\v2\x19.cutwater.GarbageEstimateR\bestimate\"\xe8\x01\n" +
+	"\x0fGarbageEstimate\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12,\n" +
+	"\x12progress_key_count\x18\x02 \x01(\x03R\x10progressKeyCount\x12.\n" +
+	"\x13progress_byte_count\x18\x03 \x01(\x03R\x11progressByteCount\x12\x1b\n" +
+	"\tkey_share\x18\x04 \x01(\x01R\bkeyShare\x12\x1d\n" +
+	"\n" +
+	"byte_share\x18\x05 \x01(\x01R\tbyteShare\x12\x1d\n" +
+	"\n" +
+	"disk_share\x18\x06 \x01(\x01R\tdiskShare\"\x88\x01\n" +
 	"\tTombstone\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12.\n" +
@@ -3180,7 +3284,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -3196,85 +3300,87 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*RunList)(nil),               // 11: cutwater.RunList
 	(*RunFile)(nil),               // 12: cutwater.RunFile
 	(*Run)(nil),                   // 13: cutwater.Run
-	(*Tombstone)(nil),             // 14: cutwater.Tombstone
-	(*MergeIntent)(nil),           // 15: cutwater.MergeIntent
-	(*LockRecord)(nil),            // 16: cutwater.LockRecord
-	(*VersionSummary)(nil),        // 17: cutwater.VersionSummary
-	(*Command)(nil),               // 18: cutwater.Command
-	(*LockCommand)(nil),           // 19: cutwater.LockCommand
-	(*WriteCommand)(nil),          // 20: cutwater.WriteCommand
-	(*ReleaseCommand)(nil),        // 21: cutwater.ReleaseCommand
-	(*MaintenanceCommand)(nil),    // 22: cutwater.MaintenanceCommand
-	(*RemoveObserverCommand)(nil), // 23: cutwater.RemoveObserverCommand
-	(*BackfillCommand)(nil),       // 24: cutwater.BackfillCommand
-	(*SpillCommand)(nil),          // 25: cutwater.SpillCommand
-	(*SpilledRow)(nil),            // 26: cutwater.SpilledRow
-	(*KeyValue)(nil),              // 27: cutwater.KeyValue
-	(*SafePointCommand)(nil),      // 28: cutwater.SafePointCommand
-	(*SplitCommand)(nil),          // 29: cutwater.SplitCommand
-	(*MergeCommand)(nil),          // 30: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),       // 31: cutwater.ChecksumCommand
-	(*RestoreState)(nil),          // 32: cutwater.RestoreState
-	(*BackupChunk)(nil),           // 33: cutwater.BackupChunk
-	(*BackupNotification)(nil),    // 34: cutwater.BackupNotification
-	(*ImportCommand)(nil),         // 35: cutwater.ImportCommand
-	nil,                           // 36: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 37: cutwater.Membership
+	(*GarbageEstimate)(nil),       // 14: cutwater.GarbageEstimate
+	(*Tombstone)(nil),             // 15: cutwater.Tombstone
+	(*MergeIntent)(nil),           // 16: cutwater.MergeIntent
+	(*LockRecord)(nil),            // 17: cutwater.LockRecord
+	(*VersionSummary)(nil),        // 18: cutwater.VersionSummary
+	(*Command)(nil),               // 19: cutwater.Command
+	(*LockCommand)(nil),           // 20: cutwater.LockCommand
+	(*WriteCommand)(nil),          // 21: cutwater.WriteCommand
+	(*ReleaseCommand)(nil),        // 22: cutwater.ReleaseCommand
+	(*MaintenanceCommand)(nil),    // 23: cutwater.MaintenanceCommand
+	(*RemoveObserverCommand)(nil), // 24: cutwater.RemoveObserverCommand
+	(*BackfillCommand)(nil),       // 25: cutwater.BackfillCommand
+	(*SpillCommand)(nil),          // 26: cutwater.SpillCommand
+	(*SpilledRow)(nil),            // 27: cutwater.SpilledRow
+	(*KeyValue)(nil),              // 28: cutwater.KeyValue
+	(*SafePointCommand)(nil),      // 29: cutwater.SafePointCommand
+	(*SplitCommand)(nil),          // 30: cutwater.SplitCommand
+	(*MergeCommand)(nil),          // 31: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),       // 32: cutwater.ChecksumCommand
+	(*RestoreState)(nil),          // 33: cutwater.RestoreState
+	(*BackupChunk)(nil),           // 34: cutwater.BackupChunk
+	(*BackupNotification)(nil),    // 35: cutwater.BackupNotification
+	(*ImportCommand)(nil),         // 36: cutwater.ImportCommand
+	nil,                           // 37: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 38: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	37, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	36, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	38, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	37, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
 	3,  // 5: cutwater.ShardState.observed_columns:type_name -> cutwater.ObservedColumn
-	15, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
-	15, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
+	16, // 6: cutwater.ShardState.merge:type_name -> cutwater.MergeIntent
+	16, // 7: cutwater.ShardState.freeze:type_name -> cutwater.MergeIntent
 	4,  // 8: cutwater.ShardState.spills:type_name -> cutwater.SpillState
-	32, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
+	33, // 9: cutwater.ShardState.restore:type_name -> cutwater.RestoreState
 	9,  // 10: cutwater.ShardState.gaps:type_name -> cutwater.Gap
 	8,  // 11: cutwater.ShardState.pending_split:type_name -> cutwater.PendingSplit
-	23, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	24, // 12: cutwater.ShardState.observer_removals:type_name -> cutwater.RemoveObserverCommand
 	7,  // 13: cutwater.Checkpoint.state:type_name -> cutwater.ShardState
-	16, // 14: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
+	17, // 14: cutwater.Checkpoint.locks:type_name -> cutwater.LockRecord
 	13, // 15: cutwater.RunList.runs:type_name -> cutwater.Run
 	12, // 16: cutwater.RunList.files:type_name -> cutwater.RunFile
-	37, // 17: cutwater.Tombstone.removal:type_name -> cutwater.Membership
-	2,  // 18: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
-	2,  // 19: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
-	17, // 20: cutwater.LockRecord.summary:type_name -> cutwater.VersionSummary
-	19, // 21: cutwater.Command.locking:type_name -> cutwater.LockCommand
-	22, // 22: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
-	3,  // 23: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
-	28, // 24: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
-	29, // 25: cutwater.Command.split:type_name -> cutwater.SplitCommand
-	30, // 26: cutwater.Command.merge:type_name -> cutwater.MergeCommand
-	31, // 27: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
-	23, // 28: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	24, // 29: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
-	32, // 30: cutwater.Command.restore:type_name -> cutwater.RestoreState
-	35, // 31: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	25, // 32: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	16, // 33: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	21, // 34: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	20, // 35: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	22, // 36: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
-	27, // 37: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	9,  // 38: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 39: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	26, // 40: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 41: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	15, // 42: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 43: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 44: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	34, // 45: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	33, // 46: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 47: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	14, // 17: cutwater.Run.estimate:type_name -> cutwater.GarbageEstimate
+	38, // 18: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	2,  // 19: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
+	2,  // 20: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
+	18, // 21: cutwater.LockRecord.summary:type_name -> cutwater.VersionSummary
+	20, // 22: cutwater.Command.locking:type_name -> cutwater.LockCommand
+	23, // 23: cutwater.Command.maintenance:type_name -> cutwater.MaintenanceCommand
+	3,  // 24: cutwater.Command.observe:type_name -> cutwater.ObservedColumn
+	29, // 25: cutwater.Command.safe_point:type_name -> cutwater.SafePointCommand
+	30, // 26: cutwater.Command.split:type_name -> cutwater.SplitCommand
+	31, // 27: cutwater.Command.merge:type_name -> cutwater.MergeCommand
+	32, // 28: cutwater.Command.checksum:type_name -> cutwater.ChecksumCommand
+	24, // 29: cutwater.Command.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	25, // 30: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
+	33, // 31: cutwater.Command.restore:type_name -> cutwater.RestoreState
+	36, // 32: cutwater.Command.import:type_name -> cutwater.ImportCommand
+	26, // 33: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	17, // 34: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	22, // 35: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	21, // 36: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	23, // 37: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	28, // 38: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	9,  // 39: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 40: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	27, // 41: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 42: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	16, // 43: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 44: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 45: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	35, // 46: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	34, // 47: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	5,  // 48: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -3283,7 +3389,7 @@ func file_cutwater_shard_proto_init() {
 		return
 	}
 	file_cutwater_raft_proto_init()
-	file_cutwater_shard_proto_msgTypes[16].OneofWrappers = []any{
+	file_cutwater_shard_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_Locking)(nil),
 		(*Command_Maintenance)(nil),
 		(*Command_Observe)(nil),
@@ -3303,7 +3409,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,14 +39,37 @@ type adoptionPlanner struct {
 	files     map[uint64]table.FileDescriptor
 }
 
+func newAdoptionPlanner(directory *lsm.Directory, own lsm.Partitions, manifest lsm.Manifest) adoptionPlanner {
+	p := adoptionPlanner{directory, own, map[uint64]table.FileDescriptor{}}
+	for _, file := range manifest.Files {
+		p.files[file.Number] = file
+	}
+	return p
+}
+
+// CopyEstimates gives the partitions of tree the newer estimates of identical ones in manifest, so
+// that a new leader need not sample them again. Like lsm.Tree.Flush, it needs one caller at a time.
+func CopyEstimates(tree *lsm.Tree, treeSpan kv.Span, manifest lsm.Manifest) {
+	p, hasChanged := newAdoptionPlanner(tree.Directory, slices.Clone(tree.GetPartitions()), manifest), false
+	for index, descriptor := range manifest.Partitions {
+		span := manifest.GetPartitionSpan(index, treeSpan)
+		if descriptor.Estimate == nil || !p.hasPartition(descriptor, span) {
+			continue
+		}
+		if own := &p.own[p.own.FindPartition(span.Lower)]; own.Estimate == nil || own.Estimate.Timestamp < descriptor.Estimate.Timestamp {
+			own.Estimate, hasChanged = descriptor.Estimate, true
+		}
+	}
+	if hasChanged {
+		tree.Replace(p.own)
+	}
+}
+
 // PlanAdoption returns the adoption of the first consecutive partitions of manifest that differ from
 // those of tree and are no worse, or nil. The keys of both are within treeSpan.
 func PlanAdoption(tree *lsm.Tree, treeSpan kv.Span, manifest lsm.Manifest) *Adoption {
 	a := &Adoption{tree: tree, view: tree.OpenFlushedView()}
-	p := adoptionPlanner{tree.Directory, a.view.Partitions, map[uint64]table.FileDescriptor{}}
-	for _, file := range manifest.Files {
-		p.files[file.Number] = file
-	}
+	p := newAdoptionPlanner(tree.Directory, a.view.Partitions, manifest)
 	if len(manifest.Partitions) == 0 && len(p.own) > 0 {
 		a.span = treeSpan
 		return a
@@ -133,8 +156,7 @@ func (p *adoptionPlanner) boundUsage(span kv.Span) (total kv.Usage) {
 }
 
 // Install applies the partitions of Check. Like lsm.Tree.Flush, it needs one caller at a time.
-// timestamp is that of the current collector.
-func (a *Adoption) Install(timestamp uint64, commit lsm.Commit) error {
+func (a *Adoption) Install(commit lsm.Commit) error {
 	isPlanned := map[*table.Run]bool{}
 	for _, run := range a.view.Partitions.ListRuns() {
 		isPlanned[run] = true
@@ -143,7 +165,7 @@ func (a *Adoption) Install(timestamp uint64, commit lsm.Commit) error {
 	if err != nil {
 		return err
 	}
-	return a.tree.Install(DeferEstimates(a.next, timestamp).AddRuns(flushed), nil, commit)
+	return a.tree.Install(a.next.AddRuns(flushed), nil, commit)
 }
 
 // Close releases the runs.

@@ -56,7 +56,9 @@ func (s *Shard) AdoptPartitions(manifest *pb.ShardManifest, isExhaustive bool, f
 			err = ErrOtherPosition
 			return nil
 		}
-		return compaction.PlanAdoption(s.Tree, s.getStoredSpan(), DecodeRuns(manifest.Runs))
+		offered := DecodeRuns(manifest.Runs)
+		compaction.CopyEstimates(s.Tree, s.getStoredSpan(), offered)
+		return compaction.PlanAdoption(s.Tree, s.getStoredSpan(), offered)
 	})
 	if planned == nil {
 		return err
@@ -84,5 +86,5 @@ func (s *Shard) AdoptPartitions(manifest *pb.ShardManifest, isExhaustive bool, f
 	if err := planned.Check(ctx, adopted, options); err != nil {
 		return err
 	}
-	return s.installRuns(ctx, nil, func(commit lsm.Commit) error { return planned.Install(stored.SafePoint, commit) })
+	return s.installRuns(ctx, nil, planned.Install)
 }

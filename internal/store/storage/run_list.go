@@ -24,7 +24,7 @@ func EncodeRuns(manifest lsm.Manifest) *pb.RunList {
 				UncollectedKeyCount: uncollected.KeyCount, UncollectedByteCount: uncollected.ByteCount, Digest: uint64(run.Digest),
 			}
 			if index == 0 {
-				stored.PartitionLower = partition.Lower
+				stored.PartitionLower, stored.Estimate = partition.Lower, encodeEstimate(partition.Estimate)
 			}
 			if !bytes.Equal(run.Lower, lower) || !bytes.Equal(run.Upper, upper) {
 				lower, upper = run.Lower, run.Upper
@@ -46,7 +46,7 @@ func DecodeRuns(list *pb.RunList) lsm.Manifest {
 	var lower, upper []byte
 	for _, run := range list.GetRuns() {
 		if len(run.PartitionLower) > 0 || len(partitions) == 0 {
-			partitions = append(partitions, lsm.PartitionDescriptor{Lower: run.PartitionLower})
+			partitions = append(partitions, lsm.PartitionDescriptor{Lower: run.PartitionLower, Estimate: decodeEstimate(run.Estimate)})
 		}
 		if len(run.Upper) > 0 {
 			lower, upper = run.Lower, run.Upper
@@ -70,4 +70,24 @@ func DecodeFile(encoded *pb.RunFile) table.FileDescriptor {
 	file := table.FileDescriptor{Number: encoded.GetNumber(), Content: table.Content{Sections: encoded.GetSections()}, DiskBytes: encoded.GetDiskBytes()}
 	copy(file.ID[:], encoded.GetId())
 	return file
+}
+
+func encodeEstimate(e *lsm.GarbageEstimate) *pb.GarbageEstimate {
+	if e == nil {
+		return nil
+	}
+	return &pb.GarbageEstimate{
+		Timestamp: e.Timestamp, ProgressKeyCount: e.Progress.KeyCount, ProgressByteCount: e.Progress.ByteCount,
+		KeyShare: e.KeyShare, ByteShare: e.ByteShare, DiskShare: e.DiskShare,
+	}
+}
+
+func decodeEstimate(e *pb.GarbageEstimate) *lsm.GarbageEstimate {
+	if e == nil {
+		return nil
+	}
+	return &lsm.GarbageEstimate{
+		Timestamp: e.Timestamp, Progress: kv.Usage{KeyCount: e.ProgressKeyCount, ByteCount: e.ProgressByteCount},
+		KeyShare: e.KeyShare, ByteShare: e.ByteShare, DiskShare: e.DiskShare,
+	}
 }
