@@ -109,7 +109,9 @@ func (r *Replica) closeTree() {
 	r.follower.Stop()
 }
 
+// openView returns the view of a snapshot. A flush is a fraction of the size of its entries.
 func (r *Replica) openView() (view *snapshot.View, err error) {
+	r.Storage.ShrinkMemtable(r.Group.Stopping())
 	err = r.RunBetweenApplies(func() { view = r.openViewLocked() })
 	return view, err
 }

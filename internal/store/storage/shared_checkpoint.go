@@ -17,8 +17,8 @@ const (
 	// sharedCheckpointTimeout is how long a replica waits for that entry, before it takes a
 	// checkpoint by itself.
 	sharedCheckpointTimeout = 2 * time.Second
-	// ShippedFlushTimeout is how long a follower waits for the leader's file, before it builds its own.
-	ShippedFlushTimeout = 15 * time.Second
+	// shippedFlushTimeout is how long a follower waits for the leader's file, before it builds its own.
+	shippedFlushTimeout = 15 * time.Second
 )
 
 // SharedCheckpoint is a shared checkpoint that is not stored yet.
@@ -42,7 +42,7 @@ func (s *Shard) QueueCheckpoint(c Checkpoint, isShipped bool) {
 	defer s.engine.WakeScheduler()
 	shared, q := SharedCheckpoint{Checkpoint: c}, &s.queue
 	if isShipped {
-		shared.Deadline = s.engine.wakeSchedulerAfter(ShippedFlushTimeout)
+		shared.Deadline = s.engine.wakeSchedulerAfter(shippedFlushTimeout)
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -125,6 +125,25 @@ func (s *Shard) ServeCheckpointRequest(lastIndex uint64) {
 	}
 }
 
+// ShrinkMemtable returns once a large memtable has been flushed, or once a follower would have
+// stopped waiting for that.
+func (s *Shard) ShrinkMemtable(stopping <-chan struct{}) {
+	index := s.source.GetState().AppliedIndex
+	if s.Tree.GetStatus().Unflushed.ByteCount <= SmallMemtableBytes || !s.canShareCheckpoint() || !s.source.RequestSharedCheckpoint() {
+		return
+	}
+	timeout := time.After(shippedFlushTimeout)
+	for changed := s.WatchManifest(); s.storedState.Load().AppliedIndex < index; changed = s.WatchManifest() {
+		select {
+		case <-changed:
+		case <-timeout:
+			return
+		case <-stopping:
+			return
+		}
+	}
+}
+
 // awaitSharedCheckpoint requests one if isDue is set, and reports whether that may still arrive.
 func (s *Shard) awaitSharedCheckpoint(isDue bool) bool {
 	q := &s.queue
@@ -141,6 +160,12 @@ func (s *Shard) awaitSharedCheckpoint(isDue bool) bool {
 	return !q.requestDeadline.IsZero()
 }
 
+// canShareCheckpoint reports whether the store has the memory and the disk space for a log entry.
+func (s *Shard) canShareCheckpoint() bool {
+	_, stallBytes := s.engine.getMemtableLimits()
+	return s.engine.GetMemtableBytes() < stallBytes && s.engine.getGarbageShare() != criticalDiskGarbageShare
+}
+
 // selectFlush returns the job that is to build a flush now, or nil. isDue tells whether the active
 // memtable needs a checkpoint.
 func (s *Shard) selectFlush(isDue bool) func() error {
@@ -152,9 +177,7 @@ func (s *Shard) selectFlush(isDue bool) func() error {
 		}
 		return nil
 	}
-	// The entry of a shared checkpoint needs memory and disk space.
-	canShare := memtableBytes < stallBytes && s.engine.getGarbageShare() != criticalDiskGarbageShare
-	if s.awaitSharedCheckpoint(isDue && canShare) || !isDue {
+	if s.awaitSharedCheckpoint(isDue && s.canShareCheckpoint()) || !isDue {
 		return nil
 	}
 	s.needsCheckpoint.Store(false)

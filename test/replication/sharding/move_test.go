@@ -90,7 +90,9 @@ func TestInterruptedSnapshotDoesNotStopItsSender(t *testing.T) {
 		for index := range 24 {
 			f.SetCell(fixture.LeftRow+strings.Repeat("x", index), fixture.NewIncompressibleValue(multiraft.SnapshotChunkBytes))
 		}
-		isFullChunk := func(m fixture.Message) bool { return len(m.Chunk.GetData()) >= multiraft.SnapshotChunkBytes }
+		isFullChunk := func(m fixture.Message) bool {
+			return m.To == target.Name && max(len(m.Chunk.GetData()), len(m.FileChunk.GetData())) >= multiraft.SnapshotChunkBytes
+		}
 		finishSnapshot, attemptCount := f.AddFilter(isFullChunk), f.CountMessages(isFullChunk)
 		move := fixture.StartCall(func() error {
 			return f.CallRow(fixture.LeftRow, fixture.NewMove(fixture.FirstShardID, f.GetStoreID(f.StoreNodes[1]), f.GetStoreID(target)))

@@ -1,12 +1,14 @@
 package shipping
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -45,5 +47,18 @@ func TestNewReplicaReadsFromAllPeers(t *testing.T) {
 		f.MoveReplica(fixture.LeftRow, f.followers[0], target)
 		require.Positive(t, sectionCount.Load())
 		f.requireRowsOn(target)
+	})
+}
+
+func TestLargeMemtableIsSentAsCompressedFile(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const rowCount, rowBytes = 8, 256 << 10
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 1})
+		for index := range rowCount {
+			f.SetCell(fmt.Sprint(index), string(make([]byte, rowBytes)))
+		}
+		f.MoveReplica(fixture.LeftRow, f.StoreNodes[1], f.AddStore())
+		f.WaitUntil("the snapshot is reported", func() bool { return f.CountEvents("snapshots_installed") > 0 })
+		require.Less(t, f.CountEvents("catch_up_bytes"), uint64(rowBytes))
 	})
 }
