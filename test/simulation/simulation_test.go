@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/observer"
@@ -113,6 +115,10 @@ func executeSeed(t *testing.T, scenarioName string, seed uint64, directory strin
 		}
 		s.counts["virtual seconds"], lastRandomValue = int(time.Since(startTime).Seconds()), rand.Uint64()
 	})
+	// A follower that rejects a file keeps its own data, so the history need not show the cause.
+	log, err := os.ReadFile(logFile.Name())
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(log, []byte(table.ErrWrongContent.Error())), "cluster.log has the error %q", table.ErrWrongContent)
 	s.checkHistory(t, checks, lastRandomValue)
 }
 

@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -85,26 +86,23 @@ func (f *Follower) runAdoptions(ctx context.Context) {
 	receiver := transfer.NewReceiver(ctx, f.Engine.Directory, 0)
 	defer receiver.Close()
 	var checkpointTimer <-chan time.Time
-	// attemptTime is the start of the first of the consecutive attempts that have failed.
-	var attemptTime time.Time
+	// failureTime is the start of the first of the consecutive attempts that have failed, or zero.
+	var failureTime time.Time
 	for ctx.Err() == nil {
-		if attemptTime.IsZero() {
-			attemptTime = time.Now()
-		}
 		var retryTimer <-chan time.Time
-		changed := f.Shard.WatchManifest()
+		changed, attemptTime := f.Shard.WatchManifest(), cmp.Or(failureTime, time.Now())
 		switch err := f.adoptPartitions(ctx, receiver); {
 		case errors.Is(err, storage.ErrOtherPosition):
-			if attemptTime = (time.Time{}); checkpointTimer == nil {
+			if checkpointTimer == nil {
 				checkpointTimer = time.After(commonCheckpointTimeout)
 			}
 		case errors.Is(err, table.ErrIncompleteTransfer) && time.Since(attemptTime) < unavailableTimeout:
-			retryTimer = time.After(adoptionRetryDelay)
+			failureTime, checkpointTimer, retryTimer = attemptTime, nil, time.After(adoptionRetryDelay)
 		default:
 			if errors.Is(err, table.ErrIncompleteTransfer) || errors.Is(err, diskspace.ErrNoSpace) {
 				f.startFallback(fallbackDuration)
 			}
-			attemptTime, checkpointTimer = time.Time{}, nil
+			failureTime, checkpointTimer = time.Time{}, nil
 			receiver.Close()
 		}
 		select {
