@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
@@ -19,6 +20,8 @@ const (
 	sharedCheckpointTimeout = 2 * time.Second
 	// shippedFlushTimeout is how long a follower waits for the leader's file, before it builds its own.
 	shippedFlushTimeout = 15 * time.Second
+	// minFlushLifetime lets followers request a flush that a collection replaces at once.
+	minFlushLifetime = 2 * time.Second
 )
 
 // SharedCheckpoint is a shared checkpoint that is not stored yet.
@@ -86,10 +89,18 @@ func (s *Shard) StoreQueuedCheckpoints(maxIndex uint64) error {
 		if !exists || first.State.AppliedIndex > maxIndex {
 			return nil
 		}
-		if err := s.storeFlush(first.Checkpoint, s.buildFlush); err != nil {
+		if err := s.storeFlush(first.Checkpoint, s.buildSharedFlush); err != nil {
 			return err
 		}
 	}
+}
+
+func (s *Shard) buildSharedFlush(c Checkpoint) (table.Runs, error) {
+	flushed, err := s.buildFlush(c)
+	if err == nil && s.source.IsLeader() && s.engine.Disk.GetSpareBytes(diskspace.Rebalance) >= 0 {
+		time.AfterFunc(minFlushLifetime, flushed.Retain().Release)
+	}
+	return flushed, err
 }
 
 // StoreShippedCheckpoint is StoreCheckpoint with the runs that another replica has built from the
