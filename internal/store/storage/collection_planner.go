@@ -15,10 +15,11 @@ import (
 // The policy of collections, as pure functions. journal/partitions.md has the measurements.
 
 const (
-	// maxGarbageShare is the share of a store's run files that may be garbage. Collecting a
-	// partition with the share g writes (1-g)/g bytes for each byte that it frees.
-	maxGarbageShare = 0.25
-	// lowDiskGarbageShare trades five times the rewriting for a fifth of the garbage.
+	// maxGarbageShare is the share of a store's run files that may be garbage. The estimates lag, so
+	// the peak is near a quarter. Collecting a partition with the share g writes (1-g)/g bytes for each
+	// byte that it frees.
+	maxGarbageShare = 0.2
+	// lowDiskGarbageShare trades four times the rewriting for a quarter of the garbage.
 	lowDiskGarbageShare = 1.0 / 16
 	// criticalDiskGarbageShare makes all garbage due.
 	criticalDiskGarbageShare = 0
@@ -114,6 +115,17 @@ func selectCollectionBatch(due []shardPartition) []shardPartition {
 
 func getGarbageShare(p *compaction.PartitionStatus) float64 {
 	return float64(p.GarbageBytes) / float64(max(p.DiskBytes, 1))
+}
+
+// getTotalGarbageShare returns the share of the garbage in all shards.
+func getTotalGarbageShare(shards []shardStats) float64 {
+	var total compaction.PartitionStatus
+	for _, shard := range shards {
+		for _, p := range shard.partitions {
+			total.DiskBytes, total.GarbageBytes = total.DiskBytes+p.DiskBytes, total.GarbageBytes+p.GarbageBytes
+		}
+	}
+	return getGarbageShare(&total)
 }
 
 // selectCollections returns the partitions that are due, those with the greatest share of

@@ -233,6 +233,8 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 			totals.addPartition(p)
 		}
 	}
+	// Only builders estimate, so the other replicas count with the same share.
+	totals.garbageBytes = max(totals.garbageBytes, int64(getTotalGarbageShare(stats)*float64(totals.diskBytes)))
 	s.dueCollections, s.dueEstimates = selectCollections(stats, garbageShare), selectEstimates(stats)
 	for _, collection := range s.dueCollections {
 		if !hasPendingJob(collection.PartitionStatus) {
