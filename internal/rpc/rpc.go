@@ -3,6 +3,7 @@ package rpc
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -50,7 +51,8 @@ func Dial(address string, options []grpc.DialOption) (*grpc.ClientConn, error) {
 		grpc.WithWriteBufferSize(bufferBytes),
 		WithConnectTimeout(ConnectTimeout),
 	}
-	connection, err := grpc.NewClient(targetPrefix+address, append(append(defaults, options...), grpc.WithChainStreamInterceptor(openFramedStream))...)
+	innermost := []grpc.DialOption{grpc.WithChainStreamInterceptor(openFramedStream), grpc.WithChainUnaryInterceptor(new(callPool).invokeMethod)}
+	connection, err := grpc.NewClient(targetPrefix+address, slices.Concat(defaults, options, innermost)...)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
@@ -65,8 +67,8 @@ func WithConnectTimeout(timeout time.Duration) grpc.DialOption {
 	})
 }
 
-// NewServer returns a server whose Stop waits for its handlers. To see the messages of a stream,
-// an interceptor must be given as a grpc.ChainStreamInterceptor.
+// NewServer returns a server whose Stop waits for its handlers. To see each message, an interceptor
+// must be given with grpc.ChainStreamInterceptor or grpc.ChainUnaryInterceptor.
 func NewServer(options []grpc.ServerOption) *grpc.Server {
 	defaults := []grpc.ServerOption{
 		grpc.Creds(NewCredentials(nil, nil)),
@@ -82,6 +84,7 @@ func NewServer(options []grpc.ServerOption) *grpc.Server {
 		// This sets TCP_USER_TIMEOUT.
 		grpc.KeepaliveParams(keepalive.ServerParameters{Timeout: framing.KeepAliveTimeout}),
 		grpc.ChainStreamInterceptor(acceptFramedStream),
+		grpc.ChainUnaryInterceptor(serveReusedCall),
 	}
 	return grpc.NewServer(append(defaults, options...)...)
 }

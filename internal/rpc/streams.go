@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/rpc/framing"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // gRPC opens and cancels each stream, and carries its headers and status. The interceptors of this file,
@@ -100,6 +101,10 @@ func openFramedStream(ctx context.Context, description *grpc.StreamDesc, client 
 	if connection == nil {
 		return call, nil
 	}
+	if description == reusedCallDescription {
+		// RecvMsg reports why either has failed.
+		_, _ = call.SendMsg(&pb.Empty{}), call.CloseSend()
+	}
 	s := &clientStream{ClientStream: call, description: description, done: make(chan struct{})}
 	go func() {
 		// Reading the status ends the call's context.
@@ -171,8 +176,12 @@ func (s *serverStream) RecvMsg(value any) error {
 	if !s.info.IsClientStream {
 		return s.ServerStream.RecvMsg(value)
 	}
-	content, err := s.frames.Receive()
-	if cause := s.Context().Err(); cause != nil {
+	return receiveRequest(s.Context(), s.frames, value)
+}
+
+func receiveRequest(ctx context.Context, frames *framing.Stream, value any) error {
+	content, err := frames.Receive()
+	if cause := ctx.Err(); cause != nil {
 		// The client no longer awaits the responses to its buffered messages.
 		return status.FromContextError(cause).Err()
 	} else if err != nil {

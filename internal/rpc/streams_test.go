@@ -26,11 +26,12 @@ func (echoServer) Forward(stream grpc.BidiStreamingServer[pb.TunnelChunk, pb.Tun
 	return nil
 }
 
-func dialEchoServer(t testing.TB) *grpc.ClientConn {
+func dialEchoServer(t testing.TB, onBlocked func()) *grpc.ClientConn {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := NewServer(nil)
 	pb.RegisterLinkServer(server, echoServer{})
+	pb.RegisterCoordinatorServer(server, echoRegistry{onBlocked: onBlocked})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	connection, err := Dial(listener.Addr().String(), []grpc.DialOption{grpc.WithContextDialer(DialTCP)})
@@ -40,7 +41,7 @@ func dialEchoServer(t testing.TB) *grpc.ClientConn {
 }
 
 func TestStatusFollowsAllMessagesOfStream(t *testing.T) {
-	client := pb.NewLinkClient(dialEchoServer(t))
+	client := pb.NewLinkClient(dialEchoServer(t, nil))
 	for address, expectedError := range map[string]error{"": io.EOF, "absent": status.Error(codes.NotFound, "absent")} {
 		stream, err := client.Forward(t.Context())
 		require.NoError(t, err)
@@ -61,7 +62,7 @@ func TestStatusFollowsAllMessagesOfStream(t *testing.T) {
 }
 
 func TestStreamWithoutHandlerFails(t *testing.T) {
-	stream, err := pb.NewRaftClient(dialEchoServer(t)).Deliver(t.Context())
+	stream, err := pb.NewRaftClient(dialEchoServer(t, nil)).Deliver(t.Context())
 	require.NoError(t, err)
 	<-stream.Context().Done()
 	require.ErrorIs(t, stream.Send(&pb.RaftBatch{}), io.EOF)
@@ -71,7 +72,7 @@ func TestStreamWithoutHandlerFails(t *testing.T) {
 
 // BenchmarkStreamEcho reports the CPU time of both ends for a message in each direction.
 func BenchmarkStreamEcho(b *testing.B) {
-	stream, err := pb.NewLinkClient(dialEchoServer(b)).Forward(b.Context())
+	stream, err := pb.NewLinkClient(dialEchoServer(b, nil)).Forward(b.Context())
 	require.NoError(b, err)
 	for _, byteCount := range []int{100, 32 << 10, 1 << 20} {
 		b.Run(fmt.Sprint("bytes=", byteCount), func(b *testing.B) {
@@ -81,7 +82,7 @@ func BenchmarkStreamEcho(b *testing.B) {
 				_, err := stream.Recv()
 				require.NoError(b, err)
 			}
-			b.ReportMetric(float64(ReadUsage().CpuMicroseconds-initialUsage.CpuMicroseconds)/float64(b.N), "cpu-µs/op")
+			reportCPUTime(b, initialUsage)
 		})
 	}
 }
