@@ -157,15 +157,18 @@ func (w *ExpansionWindow) finishPage(finished *expandedPage, commitTimestamp cli
 
 // pollWatermark returns once no page is unindexed.
 func (w *ExpansionWindow) pollWatermark() {
-	var rowPollTime time.Time
+	var lastPollTime, rowPollTime time.Time
 	for pause := minPollPause; rpc.Sleep(w.ctx, pause) == nil; {
-		startTime := time.Now()
+		if w.isMostlyFree() && time.Since(lastPollTime) < maxPollPause {
+			continue
+		}
+		lastPollTime = time.Now()
 		ctx, cancel := context.WithTimeout(w.ctx, targetIndexingDelay)
 		processed, err := w.getProcessed(ctx)
 		if cancel(); err != nil {
 			processed = 0
 		}
-		pause = min(max(minPollPause, pollPauseFactor*time.Since(startTime)), maxPollPause)
+		pause = min(max(minPollPause, pollPauseFactor*time.Since(lastPollTime)), maxPollPause)
 		if time.Since(rowPollTime) >= targetIndexingDelay {
 			rowPollTime = time.Now()
 			w.pollRows(w.selectOverduePages(processed))
@@ -174,6 +177,13 @@ func (w *ExpansionWindow) pollWatermark() {
 			return
 		}
 	}
+}
+
+// isMostlyFree reports whether no page is likely to wait for the next poll.
+func (w *ExpansionWindow) isMostlyFree() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return len(w.waiting) == 0 && w.usedBytes < w.windowBytes/4
 }
 
 // selectOverduePages returns pages above processed that were neither committed nor polled
