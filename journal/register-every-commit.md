@@ -41,4 +41,15 @@ c51e04d against its parent: medians and ranges of three alternating runs on an o
 | Transactions per CPU-second | 7,196 (7,001 to 7,404) | 5,176 (5,094 to 5,278) |
 | Latency p99, ms | 61 (60 to 62) | 72 (71 to 73) |
 
-The coordinators' further 36 µs are 7% of a change. How that divides between registrations and the reads that confirm leaders has not been profiled.
+The coordinators' further 36 µs are 7% of a change.
+
+## Fewer messages
+
+24 stores at 10,000 changes a second made 428 registrations and 271 reads a second. For those and 167 timestamp requests, the coordinators sent each other 494 appends, 334 empty appends, and 441 heartbeats, besides the responses, and synced 361 times. The rule is unchanged by these:
+
+- A registration waits for the batch in flight, or for the next Raft tick.
+- Its commit index travels with the next append or probe. Raft also announced it in response to each late acknowledgement, which the stores did 272 times a second.
+- A commit index is written with the next entry or tick.
+- The calls [stay open](framing.md#unary-calls).
+
+A leader could also remember the timestamp of a confirmed read, and confirm no earlier one again. That was not built: one request with a timestamp of a lost timeline would then allow stale reads.

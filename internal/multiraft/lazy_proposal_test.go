@@ -1,0 +1,71 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// holdAcknowledgements returns the function that delivers those of the nodes from minNodeID on.
+func (c *testCluster) holdAcknowledgements(minNodeID uint64) (deliverHeld func()) {
+	var held []envelope
+	c.setFilter(func(e envelope) bool {
+		isHeld := e.fromNodeID >= minNodeID && e.Type == int32(raftpb.MsgAppResp)
+		if isHeld {
+			held = append(held, e)
+		}
+		return isHeld
+	})
+	return func() {
+		c.setFilter(nil)
+		for _, e := range held {
+			c.deliverMessage(e)
+		}
+	}
+}
+
+// takeAppendSizes returns the number of entries in each append that node 2 has received.
+func (c *testCluster) takeAppendSizes() (entryCounts []int) {
+	for _, e := range c.takeDelivered() {
+		if e.toNodeID == 2 && len(e.Entries) > 0 {
+			entryCounts = append(entryCounts, len(e.Entries))
+		}
+	}
+	return entryCounts
+}
+
+func TestLateAcknowledgementGetsCommitIndexOnlyOfUrgentProposal(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		deliverHeld := c.holdAcknowledgements(3)
+		require.NoError(t, c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil))
+		c.takeDelivered()
+		deliverHeld()
+		require.Empty(t, c.takeDelivered())
+
+		deliverHeld = c.holdAcknowledgements(3)
+		require.NoError(t, c.groups[1].Propose(c.term, []byte("urgent"), nil))
+		c.takeDelivered()
+		deliverHeld()
+		require.Equal(t, []string{"lazy", "urgent"}, c.recorders[3].commands)
+	})
+}
+
+func TestLazyProposalsWaitForBatchInFlightOrNextTick(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		startProposals := func(count int) {
+			for range count {
+				go func() { _ = c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil) }()
+				advanceClock(0)
+			}
+		}
+		deliverHeld := c.holdAcknowledgements(2)
+		startProposals(3)
+		require.Equal(t, []int{1}, c.takeAppendSizes())
+		advanceClock(tickInterval)
+		require.Equal(t, []int{2}, c.takeAppendSizes())
+		startProposals(3)
+		deliverHeld()
+		require.Equal(t, []int{3}, c.takeAppendSizes())
+	})
+}
