@@ -34,20 +34,22 @@ func (w *Writer) commitRows(release *Release, timestamp uint64, observed []*pb.O
 }
 
 func (w *Writer) addVersions(release *Release, timestamp uint64, observed []*pb.ObservedColumn) {
-	w.keys.visitVersions(release.Released.Rows, timestamp, func(key dataKey, sharedLength int, mutation rowcodec.Mutation) {
-		w.Tree.AddNext(key, sharedLength, mutation.Value)
-		release.HasReadLocks = release.HasReadLocks || mutation.Operation == rowcodec.OperationReadLock
-		if mutation.Operation == rowcodec.OperationDelete {
-			w.sampleDeletion(release, key)
+	// The cursor keeps its buffers, but not the batch.
+	defer w.versions.startBatch(nil, 0)
+	for c := w.versions.startBatch(release.Released.Rows, timestamp); c.advance(); {
+		w.Tree.AddNext(c.getKey(), c.sharedLength, c.getValue())
+		release.HasReadLocks = release.HasReadLocks || c.operation == rowcodec.OperationReadLock
+		if c.operation == rowcodec.OperationDelete {
+			w.sampleDeletion(release, c.getKey())
 		}
 		for _, column := range observed {
-			if bytes.Equal(mutation.Column, column.Column) && IsObserved(column, w.decodeRow(key), mutation) {
+			if bytes.Equal(c.getColumn(), column.Column) && IsObserved(column, w.decodeRow(c.getKey()), rowcodec.Mutation{Operation: c.operation, Column: column.Column}) {
 				notification := Notification{Observer: column.Observer, Row: bytes.Clone(w.row), Timestamp: timestamp}
 				w.AddNotification(notification)
 				release.Notifications = append(release.Notifications, notification)
 			}
 		}
-	})
+	}
 }
 
 // decodeRow sets w.row to the row of key, and returns it.

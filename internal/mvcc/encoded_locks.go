@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/lsm/memtable"
-	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -65,9 +64,9 @@ func newDeferredBatch(record *pb.LockRecord, timestamp uint64) memtable.Deferred
 		Totals:    getTotals(record.Summary, timestamp),
 		HeapBytes: int64(len(record.CompressedRows)) + record.Summary.BatchBytes + entryOverheadBytes*record.Summary.KeyCount,
 		AddEntries: func(builder *memtable.Builder) {
-			new(keyBuilder).visitVersions(mustDecodeRows(retained), timestamp, func(key dataKey, sharedLength int, mutation rowcodec.Mutation) {
-				builder.AddNext(key, sharedLength, mutation.Value)
-			})
+			for c := new(versionCursor).startBatch(mustDecodeRows(retained), timestamp); c.advance(); {
+				builder.AddNext(c.getKey(), c.sharedLength, c.getValue())
+			}
 		},
 	}
 }

@@ -24,7 +24,7 @@ type DeletionSample struct {
 // sampleDeletion is called for the key of each deletion. Only rows with a separator are
 // sampled: their group bounds a probe, which could otherwise run through a table of counters.
 func (w *Writer) sampleDeletion(release *Release, key dataKey) {
-	if w.unsampledDeletionCount++; w.unsampledDeletionCount >= deletionsPerSample && len(w.keys.escapeOffsets) > 0 {
+	if w.unsampledDeletionCount++; w.unsampledDeletionCount >= deletionsPerSample && len(w.versions.escapeOffsets) > 0 {
 		release.Deletions, w.unsampledDeletionCount = append(release.Deletions, DeletionSample{DecodeRow(key), key.getTimestamp()}), 0
 	}
 }

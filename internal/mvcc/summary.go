@@ -21,20 +21,25 @@ func (l *Lock) SummarizeVersions() {
 	}
 	summary := &pb.VersionSummary{FirstRow: l.FirstRow, LastRow: l.LastRow, BatchBytes: int64(len(l.Rows))}
 	var digest kv.PartialDigest
-	new(keyBuilder).visitVersions(l.Rows, 0, func(key dataKey, _ int, mutation rowcodec.Mutation) {
-		digest.AddEntry(key, mutation.Value)
+	var lastColumn []byte
+	for c := new(versionCursor).startBatch(l.Rows, 0); c.advance(); {
+		key, column, value := c.getKey(), c.getColumn(), c.getValue()
+		digest.AddEntry(key, value)
 		summary.KeyCount++
-		summary.ByteCount += int64(len(key) + len(mutation.Value))
+		summary.ByteCount += int64(len(key) + len(value))
 		if key.getKind() == kindTombstone {
 			summary.DeletionCount++
 		}
-		if mutation.Operation == rowcodec.OperationReadLock {
+		if c.operation == rowcodec.OperationReadLock {
 			summary.HasReadLocks = true
 		}
-		if len(summary.Columns) <= maxSummaryColumnCount && !hasColumn(summary, mutation.Column) {
-			summary.Columns = append(summary.Columns, mutation.Column)
+		if lastColumn != nil && bytes.Equal(column, lastColumn) {
+			continue
 		}
-	})
+		if lastColumn = column; len(summary.Columns) <= maxSummaryColumnCount && !hasColumn(summary, column) {
+			summary.Columns = append(summary.Columns, column)
+		}
+	}
 	if summary.PartialDigest = uint64(digest); len(summary.Columns) <= maxSummaryColumnCount {
 		l.summary = summary
 	}

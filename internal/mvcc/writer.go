@@ -44,7 +44,7 @@ type Writer struct {
 	encodedLocks           map[uint64][]*pb.LockRecord
 	notificationKeys       map[string]struct{}
 	key                    []byte
-	keys                   keyBuilder
+	versions               versionCursor
 	row                    []byte
 	unsampledDeletionCount int
 }

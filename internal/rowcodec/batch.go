@@ -60,13 +60,6 @@ func (m Mutation) ChangesFamily(family Family) bool {
 	return m.WritesCell()
 }
 
-func (m Mutation) isValid() bool {
-	if m.Operation == OperationCopy {
-		return len(m.Value) > timestampLength && bytes.Compare(m.Column, Reference(m.Value).GetColumn()) < 0
-	}
-	return m.Value != nil && OperationSet <= m.Operation && m.Operation <= OperationReadLock
-}
-
 // Reference stands for the value of another version in the same row, which is so
 // stored once. It is that version's commit timestamp, and then its column, which
 // must sort after the referring one: garbage collection reads a row only once.
@@ -86,6 +79,10 @@ func (r Reference) GetTimestamp() uint64 { return binary.BigEndian.Uint64(r) }
 // GetColumn returns the column of the version.
 func (r Reference) GetColumn() []byte { return r[timestampLength:] }
 
+func (r Reference) isValidIn(column []byte) bool {
+	return len(r) > timestampLength && bytes.Compare(column, r.GetColumn()) < 0
+}
+
 // Mutations is the encoded list of one row's mutations. Each is an operation
 // byte, a length-prefixed column and a length-prefixed value. They ascend strictly
 // by column and then by target kind.
@@ -98,10 +95,22 @@ func (m Mutations) Append(mutation Mutation) Mutations {
 
 // CutFirst splits off the first mutation of a list that is not empty. Both results alias the list.
 func (m Mutations) CutFirst() (first Mutation, rest Mutations) {
-	first.Operation = Operation(m[0])
-	first.Column, rest = CutField(m[1:])
-	first.Value, rest = CutField(rest)
-	return first, rest
+	columnStart, columnEnd, valueStart, end := m.LocateMutation(0)
+	if end == 0 {
+		return Mutation{}, nil
+	}
+	return Mutation{Operation(m[0]), m[columnStart:columnEnd:columnEnd], m[valueStart:end:end]}, m[end:]
+}
+
+// LocateMutation parses the mutation whose operation is at offset. Its column is m[columnStart:columnEnd],
+// and its value is m[valueStart:end]. end is zero if the mutation is malformed.
+func (m Mutations) LocateMutation(offset int) (columnStart, columnEnd, valueStart, end int) {
+	columnLength, columnStart := decodeLength(m, offset+1)
+	valueLength, valueStart := decodeLength(m, columnStart+columnLength)
+	if end = valueStart + valueLength; end > len(m) {
+		return 0, 0, 0, 0
+	}
+	return columnStart, columnStart + columnLength, valueStart, end
 }
 
 // All yields the mutations, which alias the list.
@@ -164,20 +173,50 @@ type batchCursor struct {
 	rest      Batch
 	// isCopied is set once row has stopped aliasing the batch.
 	isCopied bool
+	// isAscending reports that row is above the previous one.
+	isAscending bool
+}
+
+// LocateRow parses the row that starts at offset. The rest of its key is b[suffixStart:suffixEnd], and
+// its mutations are b[mutationsStart:end]. end is zero if the row is malformed.
+func (b Batch) LocateRow(offset int) (sharedLength, suffixStart, suffixEnd, mutationsStart, end int) {
+	sharedLength, offset = decodeLength(b, offset)
+	suffixLength, suffixStart := decodeLength(b, offset)
+	mutationsLength, mutationsStart := decodeLength(b, suffixStart+suffixLength)
+	if end = mutationsStart + mutationsLength; end > len(b) {
+		return 0, 0, 0, 0, 0
+	}
+	return sharedLength, suffixStart, suffixStart + suffixLength, mutationsStart, end
+}
+
+// decodeLength decodes the uvarint at offset, if it has at most four bytes. Otherwise end is beyond data.
+// Unlike binary.Uvarint with its checks, it is inlined.
+func decodeLength(data []byte, offset int) (length, end int) {
+	for shift := 0; shift < 28 && offset < len(data); shift += 7 {
+		character := data[offset]
+		length, offset = length|int(character&0x7f)<<(shift&31), offset+1
+		if character < 0x80 {
+			return length, offset
+		}
+	}
+	return 0, len(data) + 1
 }
 
 // advance moves to the next row. A malformed one is the last, and has no mutations.
 func (c *batchCursor) advance() bool {
-	if len(c.rest) == 0 {
+	rest := c.rest
+	if len(rest) == 0 {
 		return false
 	}
-	sharedLength, width := binary.Uvarint(c.rest)
-	if width <= 0 || sharedLength > uint64(len(c.row)) {
+	sharedLength, suffixStart, suffixEnd, mutationsStart, end := rest.LocateRow(0)
+	if end == 0 || sharedLength > len(c.row) {
 		c.mutations, c.rest = nil, nil
 		return true
 	}
-	unshared, rest := CutField(c.rest[width:])
-	c.mutations, c.rest = CutField(rest)
+	unshared := rest[suffixStart:suffixEnd:suffixEnd]
+	c.mutations, c.rest = Mutations(rest[mutationsStart:end:end]), rest[end:]
+	replaced := c.row[sharedLength:]
+	c.isAscending = len(unshared) > 0 && (len(replaced) == 0 || unshared[0] > replaced[0] || bytes.Compare(unshared, replaced) > 0)
 	switch {
 	case c.isCopied:
 		c.row = append(c.row[:sharedLength], unshared...)
@@ -233,63 +272,52 @@ func (b Batch) Validate(start, end []byte) (RowSpan, error) {
 		return RowSpan{}, errors.New("batch has no rows")
 	}
 	var span RowSpan
-	var previous []byte
-	byteCount := 0
-	for row, mutations := range b.All() {
-		if len(row) == 0 || len(mutations) == 0 {
-			return RowSpan{}, fmt.Errorf("row %q is malformed or has no mutations", row)
+	c, byteCount := batchCursor{rest: b}, 0
+	for ; c.advance(); span.RowCount++ {
+		if len(c.row) == 0 || len(c.mutations) == 0 {
+			return RowSpan{}, fmt.Errorf("row %q is malformed or has no mutations", c.row)
 		}
-		if bytes.Compare(previous, row) >= 0 || (previous == nil && bytes.Compare(row, start) < 0) {
-			return RowSpan{}, fmt.Errorf("row %q is out of order or below the request's range", row)
+		if !c.isAscending || (span.RowCount == 0 && bytes.Compare(c.row, start) < 0) {
+			return RowSpan{}, fmt.Errorf("row %q is out of order or below the request's range", c.row)
 		}
-		if byteCount += len(row); byteCount > MaxBatchRowBytes {
+		if byteCount += len(c.row); byteCount > MaxBatchRowBytes {
 			return RowSpan{}, fmt.Errorf("row keys exceed the limit of %d bytes", MaxBatchRowBytes)
 		}
 		if span.RowCount == 0 {
 			// The first row aliases the batch.
-			span.FirstRow = row
+			span.FirstRow = c.row
 		}
-		span.RowCount++
-		previous = append(previous[:0], row...)
-		var last Mutation
-		for mutation := range mutations.All() {
-			if !mutation.isValid() {
-				return RowSpan{}, fmt.Errorf("row %q has a malformed mutation", row)
-			}
-			// A repeated target would give one key two values, of which replicas may keep different ones.
-			if cmp.Or(bytes.Compare(last.Column, mutation.Column), cmp.Compare(last.Operation.GetTargetKind(), mutation.Operation.GetTargetKind())) >= 0 {
-				return RowSpan{}, fmt.Errorf("row %q has a repeated or out-of-order mutation of column %q", row, mutation.Column)
-			}
-			last = mutation
+		if err := c.mutations.validateMutations(); err != nil {
+			return RowSpan{}, fmt.Errorf("row %q has %w", c.row, err)
 		}
 	}
-	if bytes.Compare(previous, end) >= 0 {
-		return RowSpan{}, fmt.Errorf("row %q is above the request's range", previous)
+	if bytes.Compare(c.row, end) >= 0 {
+		return RowSpan{}, fmt.Errorf("row %q is above the request's range", c.row)
 	}
-	span.LastRow = slices.Clip(previous)
+	span.LastRow = slices.Clip(c.row)
 	return span, nil
+}
+
+func (m Mutations) validateMutations() error {
+	var lastColumn []byte
+	var lastOperation Operation
+	for offset := 0; offset < len(m); {
+		columnStart, columnEnd, valueStart, end := m.LocateMutation(offset)
+		operation, column := Operation(m[offset]), m[columnStart:columnEnd]
+		if end == 0 || operation < OperationSet || operation > OperationReadLock || (operation == OperationCopy && !Reference(m[valueStart:end]).isValidIn(column)) {
+			return errors.New("a malformed mutation")
+		}
+		// A repeated target would give one key two values, of which replicas may keep different ones.
+		if offset > 0 && cmp.Or(bytes.Compare(lastColumn, column), cmp.Compare(lastOperation.GetTargetKind(), operation.GetTargetKind())) >= 0 {
+			return fmt.Errorf("a repeated or out-of-order mutation of column %q", []byte(column))
+		}
+		lastColumn, lastOperation, offset = column, operation, end
+	}
+	return nil
 }
 
 func appendField(buffer, field []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
-}
-
-// CutField splits off a length-prefixed field. It returns nil for both results if the field is malformed.
-func CutField(data []byte) (field, rest []byte) {
-	if len(data) > 0 && data[0] < 0x80 && int(data[0]) < len(data) {
-		end := 1 + int(data[0])
-		return data[1:end:end], data[end:]
-	}
-	return cutLongField(data)
-}
-
-func cutLongField(data []byte) (field, rest []byte) {
-	length, width := binary.Uvarint(data)
-	if width <= 0 || length > uint64(len(data)-width) {
-		return nil, nil
-	}
-	end := width + int(length)
-	return data[width:end:end], data[end:]
 }
 
 // FindCopiedValue returns the value of a copy in a row of AppendRows.

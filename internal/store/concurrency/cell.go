@@ -41,15 +41,19 @@ func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, rowcodec.Mutation] {
 }
 
 func hashLockedCells(lock *mvcc.Lock) (cells lockedCells) {
-	for row, mutation := range listLockedCells(lock) {
-		list := &cells.writtenCells
-		if mutation.Operation == rowcodec.OperationReadLock {
-			list = &cells.readCells
+	for row, mutations := range lock.Rows.All() {
+		for offset := 0; offset < len(mutations); {
+			mutation := rowcodec.Mutation{Operation: rowcodec.Operation(mutations[offset])}
+			columnStart, columnEnd, _, end := mutations.LocateMutation(offset)
+			if offset = end; mutation.Operation == rowcodec.OperationReadLock {
+				cells.readCells = append(cells.readCells, hashCell(row, mutations[columnStart:columnEnd]))
+			} else if mutation.WritesCell() {
+				if cells.writtenCells == nil {
+					cells.writtenCells = make([]cellHash, 0, lock.RowCount)
+				}
+				cells.writtenCells = append(cells.writtenCells, hashCell(row, mutations[columnStart:columnEnd]))
+			}
 		}
-		if *list == nil {
-			*list = make([]cellHash, 0, lock.RowCount)
-		}
-		*list = append(*list, hashCell(row, mutation.Column))
 	}
 	return cells
 }

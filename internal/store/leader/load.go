@@ -111,14 +111,15 @@ func (l *Leader) sampleWrites(lock *mvcc.Lock) {
 	var samples [][]byte
 	// The load is counted in bytes here, so that the bytes of small rows add up.
 	rowCost := bytesPerLoad + requestLoad*bytesPerLoad/max(1, lock.RowCount)
-	bytesUntilSample := rand.N(loadSampleInterval * bytesPerLoad)
+	bytesUntilSample, rowsUntilRollup := rand.N(loadSampleInterval*bytesPerLoad), rand.N(rollupSampleInterval)
 	for row, mutations := range lock.Rows.All() {
 		for bytesUntilSample -= rowCost + len(mutations); bytesUntilSample < 0; bytesUntilSample += loadSampleInterval * bytesPerLoad {
 			samples = append(samples, bytes.Clone(row))
 		}
-		if rand.N(rollupSampleInterval) != 0 {
+		if rowsUntilRollup--; rowsUntilRollup >= 0 {
 			continue
 		}
+		rowsUntilRollup = rollupSampleInterval - 1
 		for mutation := range mutations.All() {
 			if mutation.Operation == rowcodec.OperationAdd {
 				l.reads.requestRollup(row, mutation.Column)
