@@ -53,7 +53,7 @@ func (v *View) NewIterator(options IteratorOptions) *Iterator {
 	it.localIndexes = v.LocalIndexes
 	interval := options.getInterval()
 	for _, unflushed := range v.memtables {
-		it.memoryCursors = unflushed.AppendCursors(it.memoryCursors, v.Schema, interval, options.hasInterval())
+		it.memoryCursors = unflushed.AppendCursors(it.memoryCursors, interval, options.hasInterval())
 	}
 	return it
 }

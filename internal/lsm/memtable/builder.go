@@ -1,6 +1,7 @@
 package memtable
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -26,6 +27,9 @@ type Builder struct {
 	shortSequences []*sortedRun
 	// lastKey is that of sequence, or empty after AddNext.
 	lastKey []byte
+	// groupLength and groupHash are those of the last key.
+	groupLength int
+	groupHash   uint32
 	// checkedKey is the last key, if invariants are enabled.
 	checkedKey []byte
 	// timestamps covers sequence.
@@ -91,11 +95,20 @@ func (b *Builder) extendSequence(key []byte, sharedLength int, value []byte) {
 	if maxLength := kv.MaxEntryHeaderBytes + len(key) + len(value); len(b.chunks) == 0 || b.usedBytes+maxLength > len(b.chunks[len(b.chunks)-1]) {
 		b.addChunk(maxLength)
 	}
-	if len(b.sequence) == 0 || b.usedBytes == 0 || b.usedBytes-b.restartOffset >= restartSpacing*len(key) {
-		sharedLength, b.restartOffset = 0, b.usedBytes
+	if len(b.sequence) == 0 {
+		sharedLength = 0
+	}
+	if sharedLength < max(b.groupLength, 1) {
+		b.groupLength = b.Schema.GetGroupLength(key)
+		b.groupHash = uint32(kv.HashGroup(key[:b.groupLength]))
 	}
 	chunk := len(b.chunks) - 1
-	b.sequence = append(b.sequence, newLocation(chunk, b.usedBytes, sharedLength == 0))
+	added := location{uint32(chunk<<8 | min(sharedLength, math.MaxUint8)), uint32(b.usedBytes << 1), b.groupHash}
+	if sharedLength == 0 || b.usedBytes == 0 || b.usedBytes-b.restartOffset >= restartSpacing*len(key) {
+		sharedLength, b.restartOffset = 0, b.usedBytes
+		added.offsetAndRestart |= 1
+	}
+	b.sequence = append(b.sequence, added)
 	b.usedBytes = len(kv.AppendEntry(b.chunks[chunk][:b.usedBytes], sharedLength, key[sharedLength:], value))
 	b.HeapBytes += locationBytes
 
@@ -180,7 +193,11 @@ func (m *Table) mergeRuns(runs []*sortedRun) *sortedRun {
 	merged.locations = make([]location, 0, length)
 	for b.Start(inputs, &kv.SeekTarget{}); b.HasEntry; b.Advance() {
 		winner := &b.cursors[b.GetWinnerIndex()]
-		merged.locations = append(merged.locations, winner.locations[winner.index])
+		// The keys that share more with this one than any other input does precede those inputs too.
+		// The merger's key stays a base for the next entry, which shares less.
+		start := winner.index
+		winner.skipSharedEntries(b.GetRunnerUpSharedLength())
+		merged.locations = append(merged.locations, winner.locations[start:winner.index+1]...)
 	}
 	return merged
 }

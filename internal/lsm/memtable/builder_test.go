@@ -18,7 +18,7 @@ func TestSmallBatchesMakeFewMemoryRuns(t *testing.T) {
 	for index := range 20_000 {
 		key := lsmtest.EncodeKey(fmt.Sprint(index*7919%100_000), "", 1)
 		builder.Add([]byte(key), []byte(lsmtest.ComputeValue(key)))
-		cursors = builder.Build().AppendCursors(cursors[:0], &lsmtest.Schema, kv.NewTimestampRange(1, 1), false)
+		cursors = builder.Build().AppendCursors(cursors[:0], kv.NewTimestampRange(1, 1), false)
 		require.NotEmpty(t, cursors)
 		require.Less(t, len(cursors), 40)
 	}

@@ -11,9 +11,8 @@ import (
 // Cursor is a position in a memory run.
 type Cursor struct {
 	kv.Entry
-	schema *kv.Schema
-	table  *Table
-	run    *sortedRun
+	table *Table
+	run   *sortedRun
 	// The cursor omits the entries of other chunks, without the cache miss of reading them.
 	// No entry has its base in another chunk.
 	chunks chunkSpan
@@ -24,19 +23,19 @@ type Cursor struct {
 
 // AppendCursors appends a cursor for each run that may have keys with a timestamp in interval. If
 // skipsChunks is set, the cursors omit most other keys.
-func (m *Table) AppendCursors(cursors []Cursor, schema *kv.Schema, interval kv.TimestampRange, skipsChunks bool) []Cursor {
+func (m *Table) AppendCursors(cursors []Cursor, interval kv.TimestampRange, skipsChunks bool) []Cursor {
 	var chunks chunkSpan
 	if skipsChunks {
 		chunks = m.findChunks(interval)
 	}
 	for _, run := range m.runs {
 		if interval.Overlaps(run.timestamps) {
-			cursors = append(cursors, Cursor{schema: schema, table: m, run: run, chunks: chunks})
+			cursors = append(cursors, Cursor{table: m, run: run, chunks: chunks})
 		}
 	}
 	if m.decodeDeferred != nil {
 		for _, decoded := range m.decodeDeferred() {
-			cursors = decoded.AppendCursors(cursors, schema, interval, skipsChunks)
+			cursors = decoded.AppendCursors(cursors, interval, skipsChunks)
 		}
 	}
 	return cursors
@@ -57,7 +56,7 @@ func (c *Cursor) SampleKeys(stride int) iter.Seq[[]byte] {
 func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	low, high := 0, len(c.run.locations)
 	if target.Group != nil {
-		if low, high = c.run.groups.restrictRange(c, target); low == high {
+		if low, high = c.run.groups.restrictRange(c.run.locations, uint32(target.GroupHash)); low == high {
 			return false
 		}
 	}
@@ -79,10 +78,23 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	c.decodeEntry()
 	for matchedLength := 0; ; {
 		var isBelow bool
-		if matchedLength, isBelow = c.CompareWithTarget(target.Key, matchedLength); !isBelow || !c.Advance() {
-			return !isBelow
+		if matchedLength, isBelow = c.CompareWithTarget(target.Key, matchedLength); !isBelow {
+			return true
+		}
+		if c.skipSharedEntries(matchedLength); !c.Advance() {
+			return false
 		}
 	}
+}
+
+// skipSharedEntries passes the next entries that are known to share more than length bytes with the
+// current one. It decodes none, so Advance must follow.
+func (c *Cursor) skipSharedEntries(length int) {
+	index := c.index
+	for index+1 < len(c.locations) && c.locations[index+1].getSharedLength() > length {
+		index++
+	}
+	c.index = index
 }
 
 func (c *Cursor) hasChunk(l location) bool {

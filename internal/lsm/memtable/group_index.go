@@ -3,54 +3,65 @@ package memtable
 import (
 	"math/bits"
 	"sync/atomic"
-
-	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 // entriesPerSearch is how many entries can be indexed in the time of one binary
 // search, which misses the processor's cache at most steps.
-const entriesPerSearch = 32
+const entriesPerSearch = 256
 
 // maxInlineIndexLength is the longest run that a read indexes itself, in a fraction of a
-// millisecond. The longest runs take tens of milliseconds, while reads continue to search.
-const maxInlineIndexLength = 4096
+// millisecond. The longest runs take several milliseconds, while reads continue to search.
+const maxInlineIndexLength = 16 << 10
 
-// groupIndex is a hash table from each group of a memory run to its entries. Only
-// a run that is read gets one, so followers never pay for it.
+// groupIndex finds the entries of each group in a memory run. Only a run that is read gets a table.
 type groupIndex struct {
 	searchCount atomic.Int64
-	slots       atomic.Pointer[[]groupSlot]
+	table       atomic.Pointer[groupTable]
+}
+
+type groupTable struct {
+	// filter is a Bloom filter with a byte for each slot. Most runs lack a group, and unlike their
+	// slots, their filters stay in the processor's cache.
+	filter []uint64
+	slots  []groupSlot
 }
 
 // groupSlot holds a range of locations that has all groups with one hash. It is free if
 // end is zero.
 type groupSlot struct{ hash, start, end uint32 }
 
-// findGroupSlot returns the slot of hash, or the free one that it would take.
-func findGroupSlot(slots []groupSlot, hash uint32) *groupSlot {
-	mask := uint32(len(slots) - 1)
+// findSlot returns the slot of hash, or the free one that it would take.
+func (t *groupTable) findSlot(hash uint32) *groupSlot {
+	mask := uint32(len(t.slots) - 1)
 	for index := hash & mask; ; index = (index + 1) & mask {
-		if slot := &slots[index]; slot.end == 0 || slot.hash == hash {
+		if slot := &t.slots[index]; slot.end == 0 || slot.hash == hash {
 			return slot
 		}
 	}
 }
 
+func (t *groupTable) locateFilterBits(hash uint32) (word *uint64, mask uint64) {
+	return &t.filter[int(hash)&(len(t.filter)-1)], 1<<(hash>>26) | 1<<(hash>>20&63)
+}
+
 // restrictRange returns a range of the run's locations that has all those of the group.
-func (x *groupIndex) restrictRange(c *Cursor, target *kv.SeekTarget) (start, end int) {
-	slots := x.slots.Load()
-	if slots == nil {
-		if x.searchCount.Add(1) == int64(len(c.run.locations)/entriesPerSearch+2) {
-			x.startBuild(c.schema, c.table, c.run.locations)
+func (x *groupIndex) restrictRange(locations []location, groupHash uint32) (start, end int) {
+	table := x.table.Load()
+	if table == nil {
+		if x.searchCount.Add(1) == int64(len(locations)/entriesPerSearch+2) {
+			x.startBuild(locations)
 		}
-		return 0, len(c.run.locations)
+		return 0, len(locations)
 	}
-	slot := findGroupSlot(*slots, uint32(target.GroupHash))
+	if word, mask := table.locateFilterBits(groupHash); *word&mask != mask {
+		return 0, 0
+	}
+	slot := table.findSlot(groupHash)
 	return int(slot.start), int(slot.end)
 }
 
-func (x *groupIndex) startBuild(schema *kv.Schema, table *Table, locations []location) {
-	buildIndex := func() { x.slots.Store(new(buildGroupSlots(schema, table, locations))) }
+func (x *groupIndex) startBuild(locations []location) {
+	buildIndex := func() { x.table.Store(newGroupTable(locations)) }
 	if len(locations) <= maxInlineIndexLength {
 		buildIndex()
 	} else {
@@ -58,26 +69,27 @@ func (x *groupIndex) startBuild(schema *kv.Schema, table *Table, locations []loc
 	}
 }
 
-func buildGroupSlots(schema *kv.Schema, table *Table, locations []location) []groupSlot {
-	var groups []groupSlot
-	var key []byte
-	groupLength := 1
-	for c := (Cursor{table: table, locations: locations, index: -1}); c.Advance(); {
-		if key = append(key[:c.SharedLength], c.Suffix...); c.SharedLength < groupLength {
-			groupLength = schema.GetGroupLength(key)
-			if hash := uint32(kv.HashGroup(key[:groupLength])); len(groups) == 0 || groups[len(groups)-1].hash != hash {
-				groups = append(groups, groupSlot{hash: hash, start: uint32(c.index)})
-			}
-		}
-		groups[len(groups)-1].end = uint32(c.index + 1)
-	}
-	slots := make([]groupSlot, 1<<bits.Len(uint(len(groups)+len(groups)/2)))
-	for _, group := range groups {
-		if slot := findGroupSlot(slots, group.hash); slot.end == 0 {
-			*slot = group
-		} else {
-			slot.end = group.end
+func newGroupTable(locations []location) *groupTable {
+	groupCount := 1
+	for index := 1; index < len(locations); index++ {
+		if locations[index].groupHash != locations[index-1].groupHash {
+			groupCount++
 		}
 	}
-	return slots
+	slotCount := 1 << bits.Len(uint(groupCount+groupCount/2))
+	table := &groupTable{filter: make([]uint64, max(slotCount/8, 1)), slots: make([]groupSlot, slotCount)}
+	for start, end := 0, 1; start < len(locations); start, end = end, end+1 {
+		hash := locations[start].groupHash
+		for end < len(locations) && locations[end].groupHash == hash {
+			end++
+		}
+		word, mask := table.locateFilterBits(hash)
+		*word |= mask
+		slot := table.findSlot(hash)
+		if slot.end == 0 {
+			slot.hash, slot.start = hash, uint32(start)
+		}
+		slot.end = uint32(end)
+	}
+	return table
 }

@@ -8,7 +8,7 @@ import (
 const (
 	minChunkBytes = 1 << 10
 	maxChunkBytes = 1 << 20
-	locationBytes = 8
+	locationBytes = 12
 	// A key is stored whole after restartSpacing times its length in entries. That bounds
 	// the repeated bytes at an eighth, and a seek at about a dozen steps.
 	restartSpacing = 8
@@ -21,23 +21,25 @@ const (
 	unreadFanIn = 128
 )
 
-// location has the index of an entry's chunk, its offset there, and in the lowest bit
-// whether it is a restart point: an entry that has its whole key.
-type location uint64
-
-func newLocation(chunk, offset int, isRestart bool) location {
-	l := location(chunk)<<32 | location(offset)<<1
-	if isRestart {
-		l |= 1
-	}
-	return l
+// location has the address of an entry, and enough of its key for merges, seeks and indexes to pass
+// most entries without the cache miss of reading them.
+type location struct {
+	// chunkAndShared has the chunk's index, and in the lowest byte a lower bound of the length that the
+	// key shares with the previous one of its run.
+	chunkAndShared uint32
+	// offsetAndRestart has the offset in the chunk, and in the lowest bit whether the entry is a
+	// restart point: one that has its whole key.
+	offsetAndRestart uint32
+	groupHash        uint32
 }
 
-func (l location) getChunk() int { return int(l >> 32) }
+func (l location) getChunk() int { return int(l.chunkAndShared >> 8) }
 
-func (l location) getOffset() int { return int(uint32(l) >> 1) }
+func (l location) getSharedLength() int { return int(byte(l.chunkAndShared)) }
 
-func (l location) isRestart() bool { return l&1 != 0 }
+func (l location) getOffset() int { return int(l.offsetAndRestart >> 1) }
+
+func (l location) isRestart() bool { return l.offsetAndRestart&1 != 0 }
 
 // findRestart returns the index of the last restart point at or before index. The first
 // entry of a run is one.
