@@ -65,6 +65,18 @@ func (t *cellTable[V]) set(cells []cellHash, value V) {
 	}
 }
 
+// raiseValues is set for the cells that are absent or have a lesser value.
+func raiseValues(t *cellTable[uint64], cells []cellHash, value uint64) {
+	t.reserve(t.count + len(cells))
+	for _, cell := range cells {
+		slot := &t.slots[t.find(cell)]
+		if slot.isFree() {
+			t.count++
+		}
+		*slot = cellSlot[uint64]{cell, max(slot.value, value)}
+	}
+}
+
 func (t *cellTable[V]) remove(cells []cellHash) {
 	mask := len(t.slots) - 1
 	for _, cell := range cells {

@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 )
 
@@ -22,10 +23,37 @@ type commitCache struct {
 }
 
 type cacheGeneration struct {
-	timestamps   cellTable[uint64]
-	maxTimestamp uint64
+	timestamps cellTable[uint64]
+	// unindexed has large commits that are not in timestamps yet. Only a transaction that began before
+	// a commit looks for its cells, and the transactions of one round usually follow the last round's commits.
+	unindexed             []cachedCommit
+	maxUnindexedTimestamp uint64
+	unindexedCellCount    int
+	maxTimestamp          uint64
 	// startTime is zero until the first call of rotateIfOld.
 	startTime time.Time
+}
+
+type cachedCommit struct {
+	timestamp uint64
+	cells     []cellHash
+}
+
+// minUnindexedCellCount bounds the unindexed commits of a generation, which indexCommits visits.
+const minUnindexedCellCount = 256
+
+// indexCommits moves the commits at or above minTimestamp to g.timestamps.
+func (g *cacheGeneration) indexCommits(minTimestamp uint64) {
+	g.maxUnindexedTimestamp = 0
+	g.unindexed = slices.DeleteFunc(g.unindexed, func(commit cachedCommit) bool {
+		if commit.timestamp < minTimestamp {
+			g.maxUnindexedTimestamp = max(g.maxUnindexedTimestamp, commit.timestamp)
+			return false
+		}
+		g.unindexedCellCount -= len(commit.cells)
+		raiseValues(&g.timestamps, commit.cells, commit.timestamp)
+		return true
+	})
 }
 
 // hashOutcome returns the entry that represents a transaction's outcome record.
@@ -44,6 +72,9 @@ func (h *commitCache) isComplete(startTimestamp uint64) bool {
 func (h *commitCache) findSince(cell cellHash, minTimestamp uint64) uint64 {
 	for _, generation := range [...]*cacheGeneration{&h.current, &h.previous} {
 		if generation.maxTimestamp >= minTimestamp {
+			if generation.maxUnindexedTimestamp >= minTimestamp {
+				generation.indexCommits(minTimestamp)
+			}
 			if timestamp := generation.timestamps.get(cell); timestamp >= minTimestamp {
 				return timestamp
 			}
@@ -53,12 +84,17 @@ func (h *commitCache) findSince(cell cellHash, minTimestamp uint64) uint64 {
 }
 
 func (h *commitCache) recordCells(timestamp uint64, cells ...cellHash) {
-	if h.current.timestamps.count >= cacheGenerationSize {
+	if h.current.timestamps.count+h.current.unindexedCellCount >= cacheGenerationSize {
 		h.rotateGenerations(time.Time{})
 	}
 	h.current.timestamps.reserve(h.previous.timestamps.count)
-	h.current.timestamps.set(cells, timestamp)
-	h.current.maxTimestamp = max(h.current.maxTimestamp, timestamp)
+	g := &h.current
+	if g.maxTimestamp = max(g.maxTimestamp, timestamp); len(cells) < minUnindexedCellCount {
+		raiseValues(&g.timestamps, cells, timestamp)
+		return
+	}
+	g.unindexed = append(g.unindexed, cachedCommit{timestamp, slices.Clone(cells)})
+	g.maxUnindexedTimestamp, g.unindexedCellCount = max(g.maxUnindexedTimestamp, timestamp), g.unindexedCellCount+len(cells)
 }
 
 // recordReadLocks keeps the greatest timestamp of each cell. Unlike its writers, the
