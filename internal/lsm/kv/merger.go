@@ -151,16 +151,6 @@ func (m *Merger) GetWinnerIndex() int { return m.nodes[0].getInputIndex() }
 // GetWinningCursor returns the cursor of that input.
 func (m *Merger) GetWinningCursor() Cursor { return m.inputs[m.GetWinnerIndex()].Cursor }
 
-// GetRunnerUpSharedLength returns the length of the longest prefix that the current key shares with
-// that of another input. It exceeds any length for an equal key, and is negative without another input.
-func (m *Merger) GetRunnerUpSharedLength() int {
-	least := endCode
-	for node := uint(len(m.nodes)+m.GetWinnerIndex()) / 2; node > 0; node /= 2 {
-		least = min(least, m.nodes[node])
-	}
-	return least.getOffset()
-}
-
 // Advance moves from an entry to the next, which has a greater key unless KeepsDuplicates is set.
 func (m *Merger) Advance() {
 	if invariants.Enabled {

@@ -3,8 +3,6 @@ package memtable
 import (
 	"math"
 	"slices"
-	"sort"
-	"sync"
 
 	"github.com/cockroachdb/crlib/crbytes"
 
@@ -81,13 +79,6 @@ func (b *Builder) AddWithTotals(totals Totals, addEntries func()) {
 // HasNewEntries reports whether entries were added since the last Build.
 func (b *Builder) HasNewEntries() bool { return len(b.sequence) > 0 || b.hasNewBatches }
 
-func (b *Builder) getFanIn() int64 {
-	if b.ExpectsReads {
-		return ReadFanIn
-	}
-	return unreadFanIn
-}
-
 func (b *Builder) extendSequence(key []byte, sharedLength int, value []byte) {
 	if invariants.Enabled {
 		b.checkedKey = append(b.checkedKey[:0], key...)
@@ -150,54 +141,4 @@ func (b *Builder) Build() *Table {
 	b.hasNewBatches = false
 	result := b.Table
 	return &result
-}
-
-// addRun keeps the number of runs logarithmic in the number of entries.
-func (b *Builder) addRun(run *sortedRun) {
-	index := sort.Search(len(b.runs), func(index int) bool { return len(b.runs[index].locations) < len(run.locations) })
-	b.runs = slices.Concat(b.runs[:index], []*sortedRun{run}, b.runs[index:])
-	if count := kv.CountMergeable(len(b.runs), b.getFanIn(), func(index int) int64 { return int64(len(b.runs[index].locations)) }); count > 0 {
-		inputs := b.runs[len(b.runs)-count:]
-		b.runs = b.runs[:len(b.runs)-count]
-		b.addRun(b.mergeRuns(inputs))
-	}
-}
-
-// mergeBuffers is the memory of a merge, which small transactions make frequent.
-type mergeBuffers struct {
-	kv.Merger
-	cursors []Cursor
-}
-
-// A merged run keeps each copy of a key, since a scan may omit the chunks of the others and
-// still need it as a base.
-var mergeBuffersPool = sync.Pool{New: func() any { return &mergeBuffers{Merger: kv.Merger{KeepsDuplicates: true}} }}
-
-func (m *Table) mergeRuns(runs []*sortedRun) *sortedRun {
-	if len(runs) == 1 {
-		return runs[0]
-	}
-	b, merged, length := mergeBuffersPool.Get().(*mergeBuffers), &sortedRun{}, 0
-	defer mergeBuffersPool.Put(b)
-	b.cursors = slices.Grow(b.cursors[:0], len(runs))[:len(runs)]
-	inputs := b.GetInputBuffer()
-	defer clear(b.cursors)
-	for index, run := range runs {
-		c := &b.cursors[index]
-		c.table, c.run = m, run
-		c.Seek(&kv.SeekTarget{})
-		inputs = append(inputs, kv.MergeInput{Entry: &c.Entry, Cursor: c})
-		length += len(run.locations)
-		merged.timestamps.Extend(run.timestamps)
-	}
-	merged.locations = make([]location, 0, length)
-	for b.Start(inputs, &kv.SeekTarget{}); b.HasEntry; b.Advance() {
-		winner := &b.cursors[b.GetWinnerIndex()]
-		// The keys that share more with this one than any other input does precede those inputs too.
-		// The merger's key stays a base for the next entry, which shares less.
-		start := winner.index
-		winner.skipSharedEntries(b.GetRunnerUpSharedLength())
-		merged.locations = append(merged.locations, winner.locations[start:winner.index+1]...)
-	}
-	return merged
 }

@@ -23,3 +23,27 @@ func TestSmallBatchesMakeFewMemoryRuns(t *testing.T) {
 		require.Less(t, len(cursors), 40)
 	}
 }
+
+func TestLongRunsAreMergedOnlyAfterSeeks(t *testing.T) {
+	t.Parallel()
+	const runLength = 3000
+	builder := memtable.Builder{Schema: &lsmtest.Schema, ExpectsReads: true}
+	var cursors []memtable.Cursor
+	addRun := func(timestamp int) {
+		for index := range runLength {
+			builder.Add([]byte(lsmtest.EncodeKey(fmt.Sprintf("%04d", index), "", timestamp)), nil)
+		}
+		cursors = builder.Build().AppendCursors(nil, kv.NewTimestampRange(0, 100), false)
+	}
+	for timestamp := range 10 {
+		addRun(timestamp)
+	}
+	require.Len(t, cursors, 10)
+	for range 2 * runLength {
+		for index := range cursors {
+			cursors[index].Seek(&kv.SeekTarget{})
+		}
+	}
+	addRun(10)
+	require.Len(t, cursors, 1)
+}

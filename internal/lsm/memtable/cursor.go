@@ -19,6 +19,8 @@ type Cursor struct {
 	// locations is the prefix of the run's that the last seek can reach.
 	locations []location
 	index     int
+	// countsSeeks is set in one cursor of a table.
+	countsSeeks bool
 }
 
 // AppendCursors appends a cursor for each run that may have keys with a timestamp in interval. If
@@ -30,7 +32,7 @@ func (m *Table) AppendCursors(cursors []Cursor, interval kv.TimestampRange, skip
 	}
 	for _, run := range m.runs {
 		if interval.Overlaps(run.timestamps) {
-			cursors = append(cursors, Cursor{table: m, run: run, chunks: chunks})
+			cursors = append(cursors, Cursor{table: m, run: run, chunks: chunks, countsSeeks: run == m.runs[0]})
 		}
 	}
 	if m.decodeDeferred != nil {
@@ -54,6 +56,9 @@ func (c *Cursor) SampleKeys(stride int) iter.Seq[[]byte] {
 
 // Seek implements kv.Cursor.
 func (c *Cursor) Seek(target *kv.SeekTarget) bool {
+	if c.countsSeeks {
+		c.table.seekCount.Add(1)
+	}
 	low, high := 0, len(c.run.locations)
 	if target.Group != nil {
 		if low, high = c.run.groups.restrictRange(c.run.locations, uint32(target.GroupHash)); low == high {

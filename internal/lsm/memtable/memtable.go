@@ -2,6 +2,8 @@
 package memtable
 
 import (
+	"sync/atomic"
+
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -15,10 +17,6 @@ const (
 	// MinSequenceLength is the shortest ascending sequence that is a run by itself. Shorter
 	// ones are merged into one.
 	MinSequenceLength = 32
-	// ReadFanIn and unreadFanIn are how many runs of similar length are merged together. A read
-	// visits each run, so merging early pays only in a tree that is read.
-	ReadFanIn   = 8
-	unreadFanIn = 128
 )
 
 // location has the address of an entry, and enough of its key for merges, seeks and indexes to pass
@@ -54,6 +52,8 @@ type sortedRun struct {
 	locations  []location
 	timestamps kv.TimestampRange
 	groups     groupIndex
+	// initialSeekCount is the seekCount of the table when it got the run.
+	initialSeekCount int64
 }
 
 // Table holds entries in arrival order, and sorted runs of their locations.
@@ -71,6 +71,8 @@ type Table struct {
 	lastChunkTimestamps kv.TimestampRange
 	// runs are in descending order of length.
 	runs []*sortedRun
+	// seekCount is shared by all copies of the table. It is nil without a run.
+	seekCount *atomic.Int64
 	// decodeDeferred, unless it is nil, returns tables with the entries of the deferred batches.
 	decodeDeferred func() []*Table
 	Totals
