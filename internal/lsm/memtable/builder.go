@@ -115,7 +115,7 @@ func (b *Builder) addChunk(minLength int) {
 	if len(b.chunks) > 0 {
 		b.fullChunkTimestamps, b.lastChunkTimestamps = append(b.fullChunkTimestamps, b.lastChunkTimestamps), kv.TimestampRange{}
 	}
-	chunk := make([]byte, max(minLength, min(minChunkBytes+int(b.HeapBytes)/4, maxChunkBytes)))
+	chunk := make([]byte, max(minLength, min(minChunkBytes+int(b.HeapBytes)/8, maxChunkBytes)))
 	b.chunks, b.usedBytes, b.HeapBytes = append(b.chunks, chunk), 0, b.HeapBytes+int64(len(chunk))
 }
 
