@@ -9,13 +9,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
 // Failure: the new leader lacks the versions or the locks that it kept encoded as a follower.
-func TestNewLeaderHasTheBatchesThatItNeverDecoded(t *testing.T) {
+func TestNewLeaderHasTheBatchesThatItNeverDecoded(t *testing.T) { runSummarizedCommits(t, false) }
+
+// Failure: the checksums differ, because only the leader keeps a lock compressed.
+func TestReplicasAreEqualWhileACompressedLockIsHeld(t *testing.T) { runSummarizedCommits(t, true) }
+
+// runSummarizedCommits changes the leader while one transaction is released and another is locked.
+// A comparison of the replicas before that decodes both.
+func runSummarizedCommits(t *testing.T, comparesReplicas bool) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const rowCount = 200
 		f := fixture.Start(t, clustertest.Options{})
@@ -48,6 +56,11 @@ func TestNewLeaderHasTheBatchesThatItNeverDecoded(t *testing.T) {
 		defer resumeResolves()
 		commitRows("locked")
 		require.Positive(t, summaryCount.Load())
+		if comparesReplicas {
+			mismatches, err := admin.New(f.Client).CompareReplicas(f.Ctx)
+			require.NoError(t, err)
+			require.Empty(t, mismatches)
+		}
 
 		f.TransferLeader(fixture.LeftRow, f.StoreNodes[1])
 		requireRows("locked")
