@@ -174,7 +174,8 @@ func (m *treeModel) checkTree(t *rapid.T) {
 func TestTreeMatchesSet(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
-		f := lsmtest.OpenFixture(t, vfs.NewMem())
+		// These caches have space for indexes, for groups, and for whole blocks.
+		f := lsmtest.OpenFixtureWithCache(t, vfs.NewMem(), rapid.SampledFrom([]int64{1000, 200 << 10, 1 << 20}).Draw(t, "cacheBytes"))
 		f.Directory.Options.PartitionBytes = rapid.SampledFrom([]int64{500, 3000, 1 << 30}).Draw(t, "partition bytes")
 		m := &treeModel{Fixture: f, tree: f.Directory.NewTree(nil), keys: map[string]bool{}}
 		target := lsmtest.OpenFixture(t, vfs.NewMem())

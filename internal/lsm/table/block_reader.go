@@ -12,7 +12,7 @@ import (
 const maxPooledBytes = 1 << 20
 
 // blockReader reads the data blocks of one file for a cursor. A cursor takes one at its first
-// read, which a Bloom filter or the groupCache avoids for most cursors.
+// read, which a Bloom filter or the entryCache avoids for most cursors.
 type blockReader struct {
 	// window is a copy of the file from windowOffset on.
 	window       []byte

@@ -158,11 +158,18 @@ func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 		return nil
 	}
 	// A seek finds its key in one of the first two blocks.
-	usesCache := c.group != nil && c.sequentialCount < 2
-	if c.address = address; usesCache {
+	var cache *entryCache
+	group, d := c.group, f.directory
+	if c.address = address; group != nil && c.sequentialCount < 2 {
 		var isCached bool
-		if c.decoded, isCached = f.directory.groups.findEntries(address, c.group); isCached {
+		if c.decoded, isCached = d.blocks.findEntries(address, nil); isCached {
 			return nil
+		}
+		if c.decoded, isCached = d.groups.findEntries(address, group); isCached {
+			return nil
+		}
+		if cache = d.groups; d.blocks.admitBlock(address) {
+			cache, group = d.blocks, nil
 		}
 	}
 	if c.reader == nil {
@@ -170,10 +177,10 @@ func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 	}
 	// The longer a scan has run, the further it reads ahead.
 	_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
-	if c.decoded, err = c.reader.readEntries(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd), c.group); err != nil {
+	if c.decoded, err = c.reader.readEntries(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd), group); err != nil {
 		c.address = blockAddress{}
-	} else if usesCache && c.decoded.group != nil {
-		f.directory.groups.addEntries(address, c.decoded)
+	} else if cache != nil && bytes.Equal(c.decoded.group, group) {
+		cache.addEntries(address, c.decoded)
 	}
 	return err
 }

@@ -21,7 +21,7 @@ import (
 
 const fileSuffix = ".run"
 
-// groupCacheDivisor gives the groupCache its share of Options.CacheBytes. With the default
+// groupCacheDivisor gives the entryCache its share of Options.CacheBytes. With the default
 // memory that is 32 MiB, or some seconds of a busy store's reads.
 const groupCacheDivisor = 16
 
@@ -48,11 +48,12 @@ type Options struct {
 
 // Directory holds the run files of any number of trees.
 type Directory struct {
-	Options    Options
-	handle     vfs.File
-	cache      indexCache
-	groups     *groupCache
-	lastNumber atomic.Uint64
+	Options Options
+	handle  vfs.File
+	cache   indexCache
+	// blocks uses the space that cache does not need.
+	groups, blocks *entryCache
+	lastNumber     atomic.Uint64
 	// recordHandle is that of GetRecordDirectory.
 	recordHandle vfs.File
 	fileBytes    atomic.Int64
@@ -74,7 +75,8 @@ func OpenDirectory(options Options) (d *Directory, err error) {
 	options.BlockBytes = cmp.Or(options.BlockBytes, int(min(max(options.PartitionBytes/256, 4<<10), 32<<10)))
 	d = &Directory{Options: options, files: map[uint64]*File{}, filesByID: map[FileID][]*File{}}
 	groupCacheBytes := options.CacheBytes / groupCacheDivisor
-	d.groups, d.cache.capacityBytes = newGroupCache(groupCacheBytes), options.CacheBytes-groupCacheBytes
+	d.groups, d.cache.capacityBytes = newEntryCache(bytesPerGroupSlot, func() int64 { return groupCacheBytes }), options.CacheBytes-groupCacheBytes
+	d.blocks = newEntryCache(bytesPerBlockSlot, d.cache.getSpareBytes)
 	if err := errors.Join(options.FS.MkdirAll(options.Path, 0o700), options.FS.MkdirAll(d.GetRecordDirectory(), 0o700)); err != nil {
 		return nil, err
 	}
@@ -130,11 +132,7 @@ func (d *Directory) WaitForRemovals() { d.removals.Wait() }
 func (d *Directory) GetFileBytes() int64 { return d.fileBytes.Load() }
 
 // GetCachedIndexBytes returns the memory of the cached section indexes.
-func (d *Directory) GetCachedIndexBytes() int64 {
-	d.cache.mutex.Lock()
-	defer d.cache.mutex.Unlock()
-	return d.cache.byteCount
-}
+func (d *Directory) GetCachedIndexBytes() int64 { return d.cache.byteCount.Load() }
 
 // GetPath returns the path of a run file.
 func (d *Directory) GetPath(number uint64) string {
@@ -191,6 +189,7 @@ func (d *Directory) releaseFile(f *File) {
 		d.unindexFile(f)
 		d.removals.Go(func() {
 			d.cache.removeFile(f)
+			d.blocks.removeFile(f)
 			_ = f.handle.Close()
 			d.removeFile(f.Number)
 			d.fileBytes.Add(-f.DiskBytes)

@@ -139,6 +139,7 @@ func (f *File) getSectionIndex(s *Section, local *LocalIndexes) (*sectionIndex, 
 	index, err := f.readSectionIndex(s)
 	if err == nil {
 		f.directory.cache.addIndex(s, index)
+		f.directory.blocks.evictExcess()
 	}
 	return index, err
 }

@@ -105,3 +105,23 @@ func TestRunReleasedAfterCloseStaysOnDisk(t *testing.T) {
 	tree.Close()
 	require.Len(t, f.ListFiles(), 1)
 }
+
+func TestPointReadsShareCachedBlock(t *testing.T) {
+	t.Parallel()
+	fs, readCount := lsmtest.NewReadCountingFS()
+	f, keys := lsmtest.OpenFixtureWithCache(t, fs, 1<<20), lsmtest.ListNumberedKeys(100, 1)
+	f.Directory.Options.BlockBytes = 32 << 10
+	tree := f.Directory.NewTree(nil)
+	lsmtest.AddKeys(tree, keys...)
+	f.FlushTree(tree)
+	view := tree.OpenView()
+	defer view.Close()
+	readCount.Store(0)
+	for _, key := range keys {
+		it := view.NewIterator(lsm.IteratorOptions{})
+		it.SeekInGroup([]byte(key))
+		require.Equal(t, []string{key}, lsmtest.ReadKeys(t, it, len(keys)))
+		require.NoError(t, it.Close())
+	}
+	require.EqualValues(t, 2, readCount.Load(), "reads of the section index and the data block")
+}

@@ -3,6 +3,7 @@ package table
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
 )
 
 // indexCache bounds the section indexes in memory, with second-chance eviction.
@@ -11,9 +12,11 @@ type indexCache struct {
 	capacityBytes int64
 
 	mutex     sync.Mutex
-	byteCount int64
+	byteCount atomic.Int64
 	sections  list.List
 }
+
+func (c *indexCache) getSpareBytes() int64 { return max(c.capacityBytes-c.byteCount.Load(), 0) }
 
 func (*indexCache) findIndex(s *Section) *sectionIndex {
 	index := s.index.Load()
@@ -33,7 +36,7 @@ func (c *indexCache) addIndex(s *Section, index *sectionIndex) {
 	s.cacheElement = c.sections.PushBack(s)
 	// Readers mark sections again concurrently, so the second chances are limited.
 	chanceCount := c.sections.Len()
-	for c.byteCount += index.byteCount; c.byteCount > c.capacityBytes; chanceCount-- {
+	for c.byteCount.Add(index.byteCount); c.byteCount.Load() > c.capacityBytes; chanceCount-- {
 		if oldest := c.sections.Front().Value.(*Section); oldest.isRecent.Swap(false) && chanceCount > 0 {
 			c.sections.MoveToBack(oldest.cacheElement)
 		} else {
@@ -46,7 +49,8 @@ func (c *indexCache) addIndex(s *Section, index *sectionIndex) {
 func (c *indexCache) removeIndex(s *Section) {
 	if s.cacheElement != nil {
 		c.sections.Remove(s.cacheElement)
-		s.cacheElement, c.byteCount = nil, c.byteCount-s.index.Swap(nil).byteCount
+		s.cacheElement = nil
+		c.byteCount.Add(-s.index.Swap(nil).byteCount)
 	}
 }
 

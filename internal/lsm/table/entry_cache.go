@@ -1,0 +1,125 @@
+package table
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+)
+
+const (
+	// These are below the mean size of a group and of a block, so that few compete for a slot.
+	bytesPerGroupSlot, bytesPerBlockSlot = 2 << 10, 16 << 10
+	// Entries of more than a maxSlotBytesDivisor-th of the capacity are not cached.
+	maxSlotBytesDivisor = 16
+	popularHitCount     = 4
+	// A cache of blocks evicts for one in missesPerEviction misses. Decoding a whole block costs up to
+	// twice as much as one group, which does not pay if the data is much larger than the cache.
+	missesPerEviction = 64
+)
+
+// entryCache keeps decoded entries for point reads: whole blocks, or the part of one group in each. Each
+// has one possible slot.
+//
+// Two kinds of group are read again: popular ones, and that of a row that is read by a write and
+// moments later by its observer.
+type entryCache struct {
+	slots            []entrySlot
+	getCapacityBytes func() int64
+	byteCount        atomic.Int64
+	// evictionCount selects the next slot to evict.
+	evictionCount, missCount atomic.Uint64
+}
+
+// blockAddress is never reused, since file numbers only grow. The first of them is 1.
+type blockAddress struct {
+	fileNumber uint64
+	offset     int64
+}
+
+// groupEntries is the entries that a block has of group, or all its entries if group is nil.
+type groupEntries struct{ group, entries []byte }
+
+// includesGroup reports whether g has the block's entries of group, which is nil for all groups.
+func (g *groupEntries) includesGroup(group []byte) bool {
+	return g.group == nil || (group != nil && bytes.Equal(g.group, group))
+}
+
+type entrySlot struct {
+	mutex    sync.Mutex
+	address  blockAddress
+	hitCount int
+	// Cursors share groupEntries, so it is immutable.
+	groupEntries
+}
+
+func newEntryCache(bytesPerSlot int64, getCapacityBytes func() int64) *entryCache {
+	return &entryCache{slots: make([]entrySlot, max(getCapacityBytes()/bytesPerSlot, 1)), getCapacityBytes: getCapacityBytes}
+}
+
+// selectSlot uses Fibonacci hashing.
+func (c *entryCache) selectSlot(address blockAddress, group []byte) *entrySlot {
+	const multiplier = 0x9e3779b97f4a7c15
+	hash := (address.fileNumber*multiplier + uint64(address.offset) + kv.HashGroup(group)) * multiplier >> 32
+	return &c.slots[hash*uint64(len(c.slots))>>32]
+}
+
+func (c *entryCache) findEntries(address blockAddress, group []byte) (_ groupEntries, isCached bool) {
+	slot := c.selectSlot(address, group)
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.address != address || !bytes.Equal(slot.group, group) {
+		return groupEntries{}, false
+	}
+	slot.hitCount++
+	return slot.groupEntries, true
+}
+
+// admitBlock reports whether a point read that has missed a block is to decode and add all of it.
+func (c *entryCache) admitBlock(address blockAddress) bool {
+	slot, capacityBytes := c.selectSlot(address, nil), c.getCapacityBytes()
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	hasSpace := slot.address == blockAddress{} && c.byteCount.Load()+maxBlockEntryBytes <= capacityBytes
+	return hasSpace || (capacityBytes >= maxBlockEntryBytes && c.missCount.Add(1)%missesPerEviction == 0)
+}
+
+// addEntries copies added.
+func (c *entryCache) addEntries(address blockAddress, added groupEntries) {
+	if int64(len(added.group)+len(added.entries)) <= c.getCapacityBytes()/maxSlotBytesDivisor {
+		c.replaceSlot(c.selectSlot(address, added.group), address, added)
+		c.evictExcess()
+	}
+}
+
+func (c *entryCache) evictExcess() {
+	for c.byteCount.Load() > c.getCapacityBytes() {
+		c.replaceSlot(&c.slots[c.evictionCount.Add(1)%uint64(len(c.slots))], blockAddress{}, groupEntries{})
+	}
+}
+
+// replaceSlot keeps entries that have had popularHitCount hits. Each rejection divides them by that.
+func (c *entryCache) replaceSlot(slot *entrySlot, address blockAddress, added groupEntries) {
+	slot.mutex.Lock()
+	defer slot.mutex.Unlock()
+	if slot.hitCount /= popularHitCount; slot.hitCount == 0 {
+		c.setSlot(slot, address, groupEntries{bytes.Clone(added.group), bytes.Clone(added.entries)})
+	}
+}
+
+// setSlot must be called with the slot's mutex held.
+func (c *entryCache) setSlot(slot *entrySlot, address blockAddress, content groupEntries) {
+	c.byteCount.Add(int64(cap(content.group) + cap(content.entries) - cap(slot.group) - cap(slot.entries)))
+	slot.address, slot.groupEntries, slot.hitCount = address, content, 0
+}
+
+func (c *entryCache) removeFile(f *File) {
+	for index := 0; index < len(c.slots) && c.byteCount.Load() > 0; index++ {
+		slot := &c.slots[index]
+		if slot.mutex.Lock(); slot.address.fileNumber == f.Number {
+			c.setSlot(slot, blockAddress{}, groupEntries{})
+		}
+		slot.mutex.Unlock()
+	}
+}
