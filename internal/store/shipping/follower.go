@@ -139,7 +139,7 @@ func (f *Follower) updateFollowing(change func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	change()
-	f.Shard.SetFollowing(f.isLeaderAvailable && !time.Now().Before(f.fallbackEndTime))
+	f.Shard.SetFollowing(false)
 	queue.Signal(f.flushSignal)
 	queue.Signal(f.adoptionSignal)
 }
