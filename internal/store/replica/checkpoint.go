@@ -50,7 +50,7 @@ func (r *Replica) RequestSharedCheckpoint() bool {
 		go func() {
 			defer l.isProposingCheckpoint.Store(false)
 			// The caller has a timeout for the checkpoint.
-			_ = l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true})
+			_ = l.ProposeMaintenance(&pb.MaintenanceCommand{StartsCheckpoint: true, ShipsFlush: true})
 		}()
 	}
 	return true

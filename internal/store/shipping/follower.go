@@ -139,7 +139,7 @@ func (f *Follower) updateFollowing(change func()) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	change()
-	f.Shard.SetFollowing(false)
+	f.Shard.SetFollowing(f.isLeaderAvailable && !time.Now().Before(f.fallbackEndTime))
 	queue.Signal(f.flushSignal)
 	queue.Signal(f.adoptionSignal)
 }
