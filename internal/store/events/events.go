@@ -25,6 +25,7 @@ const (
 	ProcessedRow
 	Rollup
 	FlushedByte
+	BuiltFlushByte
 	Collection
 	CollectedKey
 	DeferredCompaction
@@ -50,7 +51,8 @@ var descriptions = [kindCount]struct{ name, help string }{
 	ClaimedRow:         {"claimed_rows", "Notified rows leased to workers."},
 	ProcessedRow:       {"processed_rows", "Notified rows that workers have processed."},
 	Rollup:             {"rollups", "Rollups written for counters."},
-	FlushedByte:        {pb.EventFlushedBytes, "Size of the run files written from memtables."},
+	FlushedByte:        {pb.EventFlushedBytes, "Size of the run files that have replaced memtables."},
+	BuiltFlushByte:     {"built_flush_bytes", "Part of the flushed bytes that the store has built itself."},
 	Collection:         {"collections", "Garbage collections of the shards that the store leads."},
 	CollectedKey:       {"collected_keys", "Keys that those collections dropped."},
 	DeferredCompaction: {"deferred_compactions", "Merges of runs and collections that were put off for lack of disk space."},

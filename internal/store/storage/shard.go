@@ -123,7 +123,7 @@ func (s *Shard) getStoredSpan() kv.Span {
 func (s *Shard) buildFlush(c Checkpoint) (table.Runs, error) {
 	span := s.getStoredSpan()
 	flushed, err := s.Tree.WriteFlush(s.rangeContext, c.Mark, span.Lower, span.Upper)
-	s.engine.Events.Record(events.FlushedByte, int(flushed.CountDiskBytes()))
+	s.engine.Events.Record(events.BuiltFlushByte, int(flushed.CountDiskBytes()))
 	return flushed, err
 }
 
@@ -134,6 +134,7 @@ func (s *Shard) flushTree(c Checkpoint, getRuns flushSource, commit lsm.Commit) 
 	if err != nil {
 		return err
 	}
+	s.engine.Events.Record(events.FlushedByte, int(flushed.CountDiskBytes()))
 	description := s.describeFlush(c, flushed)
 	return s.Tree.InstallFlush(c.Mark, flushed, func(partitions lsm.Partitions) error {
 		if err := commit(partitions); err != nil {

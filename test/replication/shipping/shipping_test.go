@@ -15,11 +15,11 @@ import (
 func TestFollowersInstallFlushesAndCollectionsOfEachLeader(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
 		f.overwriteRows(fixture.LeftRow, 8)
-		require.Greater(t, f.countStoreEvents(f.leader, "flushed_bytes"), 20*valueBytes)
-		require.Zero(t, f.countStoreEvents(f.followers[0], "flushed_bytes"))
+		require.Greater(t, f.countStoreEvents(f.leader, "built_flush_bytes"), 20*valueBytes)
+		require.Zero(t, f.countStoreEvents(f.followers[0], "built_flush_bytes"))
 		f.TransferLeader(fixture.LeftRow, f.followers[0])
 		f.overwriteRows(fixture.LeftRow, 8)
-		require.Zero(t, f.countStoreEvents(f.followers[1], "flushed_bytes"))
+		require.Zero(t, f.countStoreEvents(f.followers[1], "built_flush_bytes"))
 		require.Greater(t, f.countStoreEvents(f.followers[1], "shipped_bytes"), (48+16)*valueBytes)
 		require.Equal(t, 8, f.countStoredValues(f.followers[1]))
 		f.requireIdenticalFiles()
