@@ -11,3 +11,5 @@
 **Test:** `TestSlowSourceYieldsToAnotherSender`.
 
 **Cost:** a transfer at under about 128 KiB/s starts again if its leader changes. A faster source needed [a further fix](bug-observers2-transfer-stays-on-2mbit-source.md).
+
+That fix and its tests were removed when [transfers got several sources](build-once.md). `TestSecondSourceShortensTransferAndSlowSourceDoesNotKeepIt` now covers this.

@@ -18,3 +18,5 @@ A store that counts as slow replaces no source this way, and each source is repl
 **Tests:** `TestSourceThatHasBecomeSteadilySlowYields`, and the others in `internal/store/snapshot_rate_test.go`.
 
 **Cost:** if the receiver's own link slows down and the leader changes, the transfer can start again without gain, once for each source.
+
+That fix and its tests were removed when [transfers got several sources](build-once.md). `TestSecondSourceShortensTransferAndSlowSourceDoesNotKeepIt` now covers this.

@@ -19,3 +19,5 @@ The price is that a transfer has one source. [It resumes](bug-transfer-starts-ag
 After a long transfer, Raft probes at the index at which it asked for the snapshot. The log no longer has that, so it asks for another snapshot, and would for ever. A new leader does the same after its predecessor's transfer. The offer now has the base of the sender's log, and a receiver that has that entry declines. For the same reason the log is released only once an offer is accepted.
 
 The first test of this passed without the guard, because nothing was written after the snapshot's index.
+
+Since [files are built once](build-once.md), the receiver pulls them from all replicas, and the rules for one source are gone.

@@ -127,6 +127,13 @@ groups:
           summary: "{{ $labels.instance }} is much slower than the other stores."
           runbook: docs/runbook.md#cutwaterstoreslow
 
+      - alert: CutwaterFileRejected
+        expr: cutwater_store_rejected_files_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has rejected a leader's file that differs from its own data."
+          runbook: docs/runbook.md#cutwaterfilerejected
+
       - alert: CutwaterSlowFsync
         expr: |
           cutwater_log_pending_write_age_seconds > 5

@@ -26,6 +26,7 @@ tests:
       - {series: 'cutwater_link_fault{job="cutwater", instance="a", address="b:7404", state="rerouted"}', values: 1x5}
       - {series: 'cutwater_link_fault{job="cutwater", instance="a", address="c:7404", state="unreachable"}', values: 1x5}
       - {series: 'cutwater_store_slow{job="cutwater", instance="d"}', values: 1x5}
+      - {series: 'cutwater_store_rejected_files_total{job="cutwater", instance="d"}', values: 0x4 1}
     alert_rule_test:
       - eval_time: 1m
         alertname: CutwaterLinkCut
@@ -42,6 +43,14 @@ tests:
             exp_annotations:
               summary: d is much slower than the other stores.
               runbook: docs/runbook.md#cutwaterstoreslow
+      - {eval_time: 4m, alertname: CutwaterFileRejected}
+      - eval_time: 5m
+        alertname: CutwaterFileRejected
+        exp_alerts:
+          - exp_labels: {severity: critical, job: cutwater, instance: d}
+            exp_annotations:
+              summary: d has rejected a leader's file that differs from its own data.
+              runbook: docs/runbook.md#cutwaterfilerejected
 
   # One restart is an upgrade.
   - interval: 1m
