@@ -274,3 +274,20 @@ func TestSecondSourceShortensTransferAndSlowSourceDoesNotKeepIt(t *testing.T) {
 		require.Less(t, measureTransfer(oneFile, slow, fast), measureTransfer(oneFile, fast)*2)
 	})
 }
+
+func FuzzDamagedCopyRecord(f *testing.F) {
+	f.Add(uint8(0), []byte{1})
+	f.Add(uint8(20), []byte("junk"))
+	f.Fuzz(func(t *testing.T, offset uint8, damage []byte) {
+		keys, fs := lsmtest.ListNumberedKeys(100, 1), vfs.NewCrashableMem()
+		tree := newTree(t, keys)
+		target, receiver := restartTarget(t, fs)
+		require.NoError(t, fetchFiles(receiver, newSource(tree)))
+		record, err := fs.OpenReadWrite(fs.PathJoin(target.Directory.GetRecordDirectory(), "1"), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = record.WriteAt(slices.Clone(damage), int64(offset))
+		require.NoError(t, err)
+		_, receiver = restartTarget(t, fs)
+		requireTransferredKeys(t, fs, tree, receiver, keys)
+	})
+}

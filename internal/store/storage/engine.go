@@ -83,13 +83,12 @@ type Engine struct {
 	isCompactionLagging atomic.Bool
 	// adoptingBytes is the size of the files of all running adoptions.
 	adoptingBytes atomic.Int64
-	// repairs has a key for each *table.File that is being repaired.
-	repairs sync.Map
+	repairs       repairTable
 }
 
 // NewEngine returns an engine that is not open yet. Its background jobs end with ctx.
 func NewEngine(ctx context.Context, config Config) *Engine {
-	return &Engine{Config: config, ctx: ctx, signal: make(chan struct{}, 1)}
+	return &Engine{Config: config, ctx: ctx, signal: make(chan struct{}, 1), repairs: repairTable{counts: map[uint64]int{}, isRunning: map[uint64]bool{}}}
 }
 
 // Open reads the catalog, and deletes the files that nothing uses. It returns the snapshot

@@ -3,6 +3,7 @@ package storage
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm/table"
@@ -26,25 +27,41 @@ func (e *Engine) repairFile(file table.FileDescriptor, damage error) error {
 	return nil
 }
 
-// startRepair reports whether the damaged file is open. If so, it repairs that in the
-// background, or else stops the node.
+// maxRepairCount ends the repairs of a file whose disk loses them, or whose damage has valid checksums.
+const maxRepairCount, repairInterval = 8, time.Second
+
+// repairTable has the files that this process has found damaged, by number.
+type repairTable struct {
+	mutex     sync.Mutex
+	counts    map[uint64]int
+	isRunning map[uint64]bool
+}
+
+// startRepair reports whether the damaged file is being repaired. A failure of that stops the node.
 func (e *Engine) startRepair(damage *table.CorruptionError) bool {
-	f := e.Directory.RetainFile(damage.FileNumber)
+	t, number := &e.repairs, damage.FileNumber
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isRunning[number] || t.counts[number] == maxRepairCount {
+		return t.isRunning[number]
+	}
+	f := e.Directory.RetainFile(number)
 	if f == nil {
 		return false
 	}
-	if _, isRunning := e.repairs.LoadOrStore(f, nil); isRunning {
-		f.Release()
-		return true
-	}
+	t.isRunning[number], t.counts[number] = true, t.counts[number]+1
 	e.Tasks.Go(func() {
 		defer f.Release()
-		defer e.repairs.Delete(f)
 		err := e.repairFile(table.FileDescriptor{Number: f.Number, Content: f.GetContent()}, damage)
 		// A compaction may have replaced the file on all stores meanwhile.
 		if err != nil && e.ctx.Err() == nil && f.LiveBytes.Load() > 0 {
 			e.Fail(fmt.Errorf("data engine: %w", err))
 		}
+		// Reads that began before the repair may still report the damage.
+		_ = rpc.Sleep(e.ctx, repairInterval)
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		delete(t.isRunning, number)
 	})
 	return true
 }

@@ -19,15 +19,34 @@ func TestScrubberFindsDamageThatNoReadReaches(t *testing.T) {
 			return nil
 		}
 		// One offset is in a section, and one in a file index.
-		for index, offset := range []int64{files[0].DiskBytes / 2, files[1].DiskBytes - 12} {
-			damaged, err := f.fs.OpenReadWrite(engine.Directory.GetPath(files[index].Number), vfs.WriteCategoryUnspecified)
-			require.NoError(t, err)
-			_, err = damaged.WriteAt([]byte("damage"), offset)
-			require.NoError(t, err)
-		}
+		f.damageFile(files[0].Number, files[0].DiskBytes/2)
+		f.damageFile(files[1].Number, files[1].DiskBytes-12)
 		engine.Tasks.Go(engine.RunScrubber)
 		advanceTime(firstScrubDelay + time.Hour)
 		require.Len(t, repaired, 2)
 		require.ElementsMatch(t, []uint64{files[0].Number, files[1].Number}, []uint64{<-repaired, <-repaired})
 	})
+}
+
+func TestDamageThatOutlastsItsRepairsStopsTheNode(t *testing.T) {
+	runSchedulerTest(t, func(t *testing.T, f *schedulerFixture) {
+		engine, file := f.shard.engine, f.shard.Tree.GetPartitions()[0].Runs[0].File
+		var failure error
+		engine.RepairFromPeer, engine.Fail = func(table.FileDescriptor) error { return nil }, func(err error) { failure = err }
+		f.damageFile(file.Number, 0)
+		for range maxRepairCount + 1 {
+			require.NoError(t, failure)
+			_, err := file.CheckSections(0, 1)
+			require.Error(t, engine.CheckError(err))
+			advanceTime(2 * repairInterval)
+		}
+		require.ErrorIs(t, failure, table.ErrCorrupted)
+	})
+}
+
+func (f *schedulerFixture) damageFile(number uint64, offset int64) {
+	damaged, err := f.fs.OpenReadWrite(f.shard.engine.Directory.GetPath(number), vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	_, err = damaged.WriteAt([]byte("damage"), offset)
+	require.NoError(f.t, err)
 }
