@@ -51,7 +51,7 @@ type StoreStatus struct {
 // ClusterMonitor compares the stores of a cluster. It is not safe for concurrent use.
 type ClusterMonitor struct {
 	ownDelays, linkDelays outlierTracker
-	// These are keyed by node ID. slowCauses has the stores that are active in slowStores.
+	// These are keyed by node ID. slowCauses has the slow stores, which are all active in slowStores.
 	slowStores, slowTransfers backoffTable
 	slowCauses                map[uint64]string
 }
@@ -95,13 +95,26 @@ func (m *ClusterMonitor) RecordTransfer(now time.Time, nodeID uint64, duration t
 func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, delays map[uint64]time.Duration, duration time.Duration, subject string) {
 	for _, nodeID := range tracker.listOutliers(now, delays, duration) {
 		if m.slowCauses[nodeID] == "" {
-			if len(m.slowCauses) >= len(delays)/slowStoreDivisor {
+			// A displaced store displaces none during its backoff, so that a delay which follows the
+			// leaders does not keep them moving.
+			if len(m.slowCauses) >= len(delays)/slowStoreDivisor && (m.slowStores.isActive(now, nodeID) || !m.unmarkRecoveredStore()) {
 				continue
 			}
 			m.slowCauses[nodeID] = fmt.Sprintf("%s delayed it by %s", subject, delays[nodeID].Round(time.Millisecond))
 		}
 		m.slowStores.startBackoff(now, nodeID)
 	}
+}
+
+// unmarkRecoveredStore ends the slow status of one store that is no longer an outlier, if there is one.
+func (m *ClusterMonitor) unmarkRecoveredStore() bool {
+	for _, nodeID := range slices.Sorted(maps.Keys(m.slowCauses)) {
+		if m.ownDelays[nodeID].IsZero() && m.linkDelays[nodeID].IsZero() {
+			delete(m.slowCauses, nodeID)
+			return true
+		}
+	}
+	return false
 }
 
 // outlierTracker has the time since which each store's delay has been far above the median.

@@ -38,12 +38,17 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 		require.Empty(t, listSlowAfter(time.Second, 1, 1, 1))
 	}
 	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900))
-	require.Equal(t, []uint64{3}, listSlowAfter(minSlowBackoff-time.Second, 1, 900, 1), "two of three stores cannot both be slow")
+	require.Equal(t, []uint64{3}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 1))
 	require.Empty(t, listSlowAfter(2*time.Second, 1, 1, 1))
 
 	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900))
 	require.Equal(t, []uint64{3}, listSlowAfter(2*minSlowBackoff-time.Second, 1, 1, 1), "a recurrence doubles the backoff")
 	require.Empty(t, listSlowAfter(2*time.Second, 1, 1, 1))
+
+	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900, 1, 1))
+	require.Equal(t, []uint64{3}, listSlowAfter(time.Minute, 1, 900, 900, 1, 1), "two of five stores cannot both be slow")
+	require.Equal(t, []uint64{2}, listSlowAfter(slowDuration+time.Second, 1, 900, 1), "a delayed store displaces one that has recovered")
+	require.Equal(t, []uint64{2}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 900), "a displaced store displaces none")
 }
 
 func TestSlowLinksAreAttributedToTheirCommonStore(t *testing.T) {
