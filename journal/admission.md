@@ -68,7 +68,6 @@ This gap in the tests is open:
 
 ## Open without a test
 
-- `admission/disk_reservations.go` keeps one backlog sum for all observers. So a `ThrottlesWrites` observer without a worker gets writes to other such observers' columns rejected, in 3 of 3 runs in virtual time. It should keep one sum for each observer.
 - Indexing can stall if observers write more than eight times their backlog.
 - With full disks and a second store down, a restart of a snapshot's sender can stall its shard.
 

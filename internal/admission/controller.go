@@ -54,8 +54,8 @@ type Request struct {
 
 // Notifications measures the notifications that a commit of some rows creates.
 type Notifications struct {
-	// ThrottledCount counts those of observers that throttle writes.
-	ThrottledCount         int64
+	// ThrottledCounts counts those of each observer that throttles writes.
+	ThrottledCounts        map[string]int64
 	MemoryBytes, DiskBytes int64
 }
 
@@ -89,7 +89,7 @@ type Controller struct {
 	// diskQuota is the last argument of SetDiskQuota.
 	diskQuota               atomic.Pointer[pb.DiskQuota]
 	diskReservations        diskReservations
-	backlog                 backlog
+	backlogs                backlogs
 	lockBudget              lockBudget
 	writeBytes, unsentBytes atomic.Int64
 }
@@ -97,7 +97,10 @@ type Controller struct {
 // NewController returns a controller without reservations.
 func NewController(config Config) *Controller {
 	readCount := config.MemoryBudget.Scale(maxEngineReads)
-	return &Controller{Config: config, QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads))}
+	return &Controller{
+		Config: config, backlogs: backlogs{byObserver: map[string]backlog{}},
+		QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads)),
+	}
 }
 
 // Reservation is the memory and the disk space of an admitted write. The zero value holds none.
@@ -139,7 +142,7 @@ func (c *Controller) checkLimits(request *Request) error {
 	if err := c.admitTransaction(request, quotaBytes); err != nil {
 		return err
 	}
-	c.backlog.addRows(request.Notifications.ThrottledCount, request.ByteCount)
+	c.backlogs.addRows(request.Notifications.ThrottledCounts, request.ByteCount)
 	return nil
 }
 

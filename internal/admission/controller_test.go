@@ -196,13 +196,26 @@ func TestNotificationsOfTransactionsStayWithinTheirMemory(t *testing.T) {
 func TestBacklogIsLimitedToWhatTheDisksCanIndex(t *testing.T) {
 	t.Parallel()
 	c := newTestController(164)
-	request := Request{Class: Normal, ByteCount: 13 << 20, Notifications: Notifications{ThrottledCount: 1000}}
+	request := Request{Class: Normal, ByteCount: 13 << 20, Notifications: Notifications{ThrottledCounts: map[string]int64{"links": 1000}}}
 	require.Equal(t, "admitted", c.describeAdmission(request))
 	request.ByteCount = 1
 	require.Equal(t, "OVERLOADED", c.describeAdmission(request))
-	require.Equal(t, "admitted", c.describeAdmission(Request{Class: Reclaim, Notifications: Notifications{ThrottledCount: 1}}))
-	c.SetBacklog(990)
+	require.Equal(t, "admitted", c.describeAdmission(Request{Class: Reclaim, Notifications: Notifications{ThrottledCounts: map[string]int64{"links": 1}}}))
+	c.SetBacklogs(map[string]int64{"links": 990})
 	require.Equal(t, "OVERLOADED", c.describeAdmission(request))
-	c.SetBacklog(900)
+	c.SetBacklogs(map[string]int64{"links": 900})
 	require.Equal(t, "admitted", c.describeAdmission(request))
+}
+
+func TestBacklogOfStoppedObserverRejectsOnlyItsOwnWrites(t *testing.T) {
+	t.Parallel()
+	c := newTestController(164)
+	admitRows := func(observer string, byteCount int64) string {
+		return c.describeAdmission(Request{Class: Normal, ByteCount: byteCount, Notifications: Notifications{ThrottledCounts: map[string]int64{observer: 1}}})
+	}
+	require.Equal(t, "admitted", admitRows("stopped", 13<<20))
+	require.Equal(t, "OVERLOADED", admitRows("stopped", 1))
+	require.Equal(t, "admitted", admitRows("running", 5<<20))
+	require.Equal(t, "admitted", admitRows("running", 2<<20))
+	require.Equal(t, "OVERLOADED", admitRows("running", 1), "the backlog exceeds half of the share")
 }

@@ -109,10 +109,10 @@ func (c *Controller) checkDiskSpace(request *Request) (quotaBytes int64, err err
 	if diskBytes := countDiskBytes(request.ByteCount, Notifications{}); diskBytes > shareBytes {
 		return 0, newDiskSizeFailure(diskBytes, shareBytes)
 	}
-	if request.Class == Normal && request.Notifications.ThrottledCount > 0 {
-		if indexingBytes := c.backlog.estimateIndexingBytes(); indexingBytes > shareBytes {
-			return 0, pb.NewFailure(pb.Failure_OVERLOADED, "the backlog on store %q may need %s of disk space, and the store's share of the free space is %s",
-				c.StoreName, formatBytes(indexingBytes), formatBytes(shareBytes))
+	for observer := range request.Notifications.ThrottledCounts {
+		if indexingBytes, limitBytes := c.backlogs.estimateIndexingBytes(observer, shareBytes); request.Class == Normal && indexingBytes > limitBytes {
+			return 0, pb.NewFailure(pb.Failure_OVERLOADED, "the backlog on store %q may need %s of disk space, and the share of observer %q of the free space is %s",
+				c.StoreName, formatBytes(indexingBytes), observer, formatBytes(limitBytes))
 		}
 	}
 	// The last reservation may exceed the share, so that small writes do not starve a large one.

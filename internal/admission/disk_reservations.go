@@ -44,31 +44,49 @@ func (r *diskReservations) expireReleased() {
 	}
 }
 
-// backlog measures the rows of the led shards that wait for observers that throttle writes.
-type backlog struct {
-	mutex               sync.Mutex
-	rowCount, byteCount int64
+// backlogs measures the rows of the led shards that wait for each observer that throttles writes.
+type backlogs struct {
+	mutex      sync.Mutex
+	byObserver map[string]backlog
 }
 
-func (b *backlog) addRows(rowCount, byteCount int64) {
-	if rowCount > 0 {
+type backlog struct{ rowCount, byteCount int64 }
+
+func (b *backlogs) addRows(rowCounts map[string]int64, byteCount int64) {
+	for observer, rowCount := range rowCounts {
 		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		b.rowCount, b.byteCount = b.rowCount+rowCount, b.byteCount+byteCount
+		last := b.byObserver[observer]
+		b.byObserver[observer] = backlog{last.rowCount + rowCount, last.byteCount + byteCount}
+		b.mutex.Unlock()
 	}
 }
 
-func (b *backlog) estimateIndexingBytes() int64 {
+// estimateIndexingBytes returns the space that the backlog of observer needs, and its limit:
+// what the other backlogs leave of shareBytes, but at least an equal part.
+func (b *backlogs) estimateIndexingBytes(observer string, shareBytes int64) (indexingBytes, limitBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return indexingFactor * max(b.byteCount, b.rowCount*minBacklogRowBytes)
+	limitBytes = shareBytes
+	for name, rows := range b.byObserver {
+		if byteCount := indexingFactor * max(rows.byteCount, rows.rowCount*minBacklogRowBytes); name == observer {
+			indexingBytes = byteCount
+		} else {
+			limitBytes -= byteCount
+		}
+	}
+	return indexingBytes, max(limitBytes, shareBytes/int64(max(len(b.byObserver), 1)))
 }
 
-// SetBacklog takes the number of rows in the led shards that wait for observers that throttle
+// SetBacklogs takes the number of rows in the led shards that wait for each observer that throttles
 // writes. They are assumed to have the average size of the admitted ones.
-func (c *Controller) SetBacklog(rowCount int64) {
-	b := &c.backlog
+func (c *Controller) SetBacklogs(rowCounts map[string]int64) {
+	b := &c.backlogs
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.rowCount, b.byteCount = rowCount, b.byteCount/max(b.rowCount, 1)*rowCount
+	updated := make(map[string]backlog, len(rowCounts))
+	for observer, rowCount := range rowCounts {
+		last := b.byObserver[observer]
+		updated[observer] = backlog{rowCount, last.byteCount / max(last.rowCount, 1) * rowCount}
+	}
+	b.byObserver = updated
 }

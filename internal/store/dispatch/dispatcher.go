@@ -59,7 +59,7 @@ func (d *Dispatcher) MaintainQueues(pass leader.MaintenancePass) {
 		d.queueMemoryLimit = d.getQueueMemoryLimit()
 	}
 	d.claims.Expire(pass.Time)
-	backlogRowCount := 0
+	backlogRowCounts := map[string]int64{}
 	for _, l := range pass.Leaders {
 		state := l.Replica.GetState()
 		queues := l.LockIndexes().Notifications
@@ -70,11 +70,11 @@ func (d *Dispatcher) MaintainQueues(pass leader.MaintenancePass) {
 		if !replica.IsRestoring(state) {
 			d.startBackfill(l, queues)
 		}
-		backlogRowCount += queues.CountThrottlingRows()
+		queues.AddThrottlingRows(backlogRowCounts)
 		l.UnlockIndexes()
 	}
 	if pass.IsFull {
-		d.Admission.SetBacklog(int64(backlogRowCount))
+		d.Admission.SetBacklogs(backlogRowCounts)
 	}
 }
 

@@ -24,7 +24,7 @@ func (l *Leader) admitWrite(c *Call, rows rowcodec.Batch, rowCount int) (err err
 		}
 	}
 	// The backlog of a frozen shard must not hide the failure of AdmitCall.
-	if request.Notifications.ThrottledCount > 0 && !l.isFrozen {
+	if len(request.Notifications.ThrottledCounts) > 0 && !l.isFrozen {
 		drainedObservers, isBulk, deadline := request.Transaction.DrainedObservers, c.GetConditionalWrite().GetIsBulk(), c.Deadline
 		request.AdmitToShard = func() error {
 			if err := l.checkBacklogs(rows, drainedObservers); err != nil || !isBulk {
@@ -59,16 +59,21 @@ func (l *Leader) measureNotifications(rows rowcodec.Batch) (total admission.Noti
 		if !registration.HasTableRows(l.Shard, column) {
 			continue
 		}
+		var rowCount int64
 		hasMutation(rows, func(row []byte, mutation rowcodec.Mutation) bool {
 			if mvcc.IsObserved(column, row, mutation) {
 				memoryBytes, diskBytes := notification.EstimateSize(column.Observer, row)
 				total.MemoryBytes, total.DiskBytes = total.MemoryBytes+memoryBytes, total.DiskBytes+diskBytes
-				if column.ThrottlesWrites {
-					total.ThrottledCount++
-				}
+				rowCount++
 			}
 			return false
 		})
+		if column.ThrottlesWrites && rowCount > 0 {
+			if total.ThrottledCounts == nil {
+				total.ThrottledCounts = map[string]int64{}
+			}
+			total.ThrottledCounts[column.Observer] += rowCount
+		}
 	}
 	return total
 }

@@ -20,14 +20,13 @@ func EstimateSize(observer string, row []byte) (memoryBytes, diskBytes int64) {
 	return int64(memoryPerWeight * (len(row) + notificationOverhead)), int64(len(row) + len(observer) + framingBytes)
 }
 
-// CountThrottlingRows counts the rows that wait for observers that throttle writes, and are not blocked.
-func (s *Queues) CountThrottlingRows() (rowCount int) {
+// AddThrottlingRows adds to rowCounts the rows that wait for each observer that throttles writes, and are not blocked.
+func (s *Queues) AddThrottlingRows(rowCounts map[string]int64) {
 	for _, column := range s.Columns {
 		if q := s.byObserver[column.Observer]; q != nil && column.ThrottlesWrites {
-			rowCount += len(q.rows) - len(q.blocked) - q.backfilledCount
+			rowCounts[column.Observer] += int64(len(q.rows) - len(q.blocked) - q.backfilledCount)
 		}
 	}
-	return rowCount
 }
 
 // SetMemoryLimit bounds the memory of each observer's queue, in addition to the backlog limit.
