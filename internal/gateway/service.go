@@ -62,10 +62,12 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	getRowProgress := func(ctx context.Context, row string) (client.Progress, error) {
 		return observer.GetRowProgress(ctx, cluster, index.Observer(), row)
 	}
+	routes, pageTable := workerclient.New(cluster), index.Observer().Table
 	newConfig := func() ingest.Config {
 		return ingest.Config{
 			Limits: limits.Limits, SubmitPages: index.SubmitPagesWithOptions, Expansion: ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress),
-			GetSchedule: workerclient.New(cluster).GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
+			GetSchedule: routes.GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
+			FindShardID: func(row string) uint64 { return routes.FindCachedShardID(pageTable, row) },
 		}
 	}
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())

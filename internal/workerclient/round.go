@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -38,6 +39,11 @@ func (c *Client) BeginRound(ctx context.Context) (*Round, error) {
 
 // GetSchedule returns the instants at which the cluster's gateways and workers begin their rounds.
 func (c *Client) GetSchedule() pacing.Schedule { return c.router.GetSchedule() }
+
+// FindCachedShardID returns zero if the shard of the row is not cached.
+func (c *Client) FindCachedShardID(table, row string) uint64 {
+	return c.router.FindCachedShardID(rowcodec.EncodeRowKey(table, row))
+}
 
 // GetTimestamp returns the timestamp of the round's snapshot.
 func (r *Round) GetTimestamp() client.Timestamp { return client.Timestamp(r.timestamp) }

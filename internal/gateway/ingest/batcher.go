@@ -50,6 +50,8 @@ type Config struct {
 	IsBulk bool
 	// SubmitPages is linkindex.Index.SubmitPagesWithOptions.
 	SubmitPages func(context.Context, client.WriteOptions, []linkindex.Version, func([]linkindex.PageResult))
+	// FindShardID takes the result of linkindex.Version.GetRow. It must not block.
+	FindShardID func(row string) uint64
 	// GetSchedule returns the cluster's present schedule.
 	GetSchedule func() pacing.Schedule
 	// GetTimeoutExtension, if not nil, returns what a delayed coordinator adds to WriteTimeout,
@@ -81,17 +83,15 @@ type Batcher struct {
 	lastPromptAnswer time.Time
 	// lastLateCommit is when a page last committed after blockedPageAge.
 	lastLateCommit time.Time
-	// overloadedCount counts the pages without an outcome that a store has refused as
-	// overloaded, the last of them with lastOverload.
-	overloadedCount int
-	lastOverload    error
+	// overloads is keyed by shard ID.
+	overloads map[uint64]*shardOverload
 	// counters has Committed, Unchanged and Transactions.
 	counters api.IngestStatus
 }
 
 // NewBatcher returns a batcher that fails all its pages once ctx ends.
 func NewBatcher(ctx context.Context, config Config) *Batcher {
-	b := &Batcher{ctx: ctx, config: config, capacity: semaphore.NewWeighted(config.MaxQueuedBytes)}
+	b := &Batcher{ctx: ctx, config: config, capacity: semaphore.NewWeighted(config.MaxQueuedBytes), overloads: map[uint64]*shardOverload{}}
 	b.expansionSlots = semaphore.NewWeighted(max(1, config.MaxQueuedBytes/crawl.MaxLinkBytesPerPage))
 	b.pacer = pacer{schedule: config.GetSchedule(), lastSend: time.Now()}
 	b.mutex.Lock()
@@ -132,14 +132,10 @@ func (b *Batcher) AddToStatus(status *api.IngestStatus) {
 func (b *Batcher) CheckAdmission() error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	switch {
-	case b.queuedBytes > b.config.AdmissionBytes:
+	if b.queuedBytes > b.config.AdmissionBytes {
 		return newOverloadError("ingest queue holds %d bytes, limit for new requests is %d", b.queuedBytes, b.config.AdmissionBytes)
-	case b.overloadedCount > 0:
-		return newOverloadError("accepted pages are waiting for the cluster: %v", b.lastOverload)
-	default:
-		return nil
 	}
+	return nil
 }
 
 func newOverloadError(format string, arguments ...any) error {
@@ -196,10 +192,7 @@ func (b *Batcher) holdForRetry(page *pendingPage, err error) bool {
 		return false
 	}
 	if errors.Is(err, client.ErrOverloaded) {
-		if !page.isOverloaded {
-			b.overloadedCount++
-		}
-		page.isOverloaded, b.lastOverload = true, err
+		b.recordOverload(page, err)
 	}
 	return true
 }
@@ -210,9 +203,7 @@ func (b *Batcher) finishPage(page *pendingPage, result linkindex.PageResult) {
 			b.counters.Unchanged++
 		}
 	}
-	if page.isOverloaded {
-		b.overloadedCount--
-	}
+	b.releaseOverload(page)
 	b.releasePage(page)
 	b.config.Expansion.finishPage(page.expansion, result.Timestamp)
 	page.submission.recordResult(page, result)

@@ -200,13 +200,27 @@ func TestPagesOutlastShortRefusals(t *testing.T) {
 	}
 }
 
-func TestOverloadedShardRefusesNewRequestsWhilePagesWait(t *testing.T) {
+func TestOverloadedShardRefusesOnlyItsNewRequestsWhilePagesWait(t *testing.T) {
 	runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
 		f.setFault(failWith(client.ErrOverloaded))
 		request := f.startRequest(1, "a.org")
 		time.Sleep(largeLimits.RetryTimeout / 2)
-		requireOverloaded(t, f.CheckAdmission())
+		startTime := time.Now()
+		requireOverloaded(t, f.sendRequest(1, "b.org"))
+		require.Zero(t, time.Since(startTime))
+		require.NoError(t, f.CheckAdmission())
+		require.NoError(t, f.sendRequest(10, "a.com"))
 		require.ErrorIs(t, <-request, client.ErrOverloaded)
+		f.setFault(nil)
+		require.NoError(t, f.sendRequest(1, "b.org"))
+	})
+}
+
+func TestOverloadSlowsRequestThatBeganEarlier(t *testing.T) {
+	runBatcherTest(t, smallLimits, func(t *testing.T, f *fixture) {
+		f.setFault(failWith(client.ErrOverloaded))
+		time.AfterFunc(smallLimits.RetryTimeout/2, func() { f.setFault(nil) })
+		require.NoError(t, f.sendRequest(100, "a.org", "a.com"))
 	})
 }
 

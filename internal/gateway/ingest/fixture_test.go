@@ -52,6 +52,7 @@ func runBatcherTest(t *testing.T, limits Limits, test func(*testing.T, *fixture)
 		f := &fixture{t: t, cancel: cancel}
 		f.Batcher = NewBatcher(ctx, Config{
 			Limits: limits, SubmitPages: f.submitPages, Expansion: NewExpansionWindow(ctx, nil, nil), GetSchedule: func() pacing.Schedule { return testSchedule },
+			FindShardID: func(row string) uint64 { return 1 + uint64(strings.Count(row, "org")) },
 		})
 		defer f.WaitForBatches()
 		defer cancel(nil)
@@ -109,7 +110,9 @@ func (f *fixture) sendRequest(pageCount int, hosts ...string) error {
 		url := fmt.Sprintf("http://%s/%d", hosts[index%len(hosts)], index)
 		version, err := linkindex.NewVersion(&crawl.Change{URL: url, FetchedAt: time.Unix(1, 0), Kind: crawl.KindDeleted})
 		assert.NoError(f.t, err)
-		assert.NoError(f.t, submission.SubmitPage(context.Background(), version))
+		if err := submission.SubmitPage(context.Background(), version); err != nil {
+			return err
+		}
 	}
 	outcome, err := submission.WaitForPages(context.Background())
 	if err == nil {

@@ -27,8 +27,8 @@ type pendingPage struct {
 	// isBlocked reports that byteCount is charged to the batcher's blockedBytes,
 	// and no longer to its queue and to the submission.
 	isBlocked bool
-	// isOverloaded reports that the page counts in the batcher's overloadedCount.
-	isOverloaded bool
+	// overload is nil until a store refuses the page as overloaded.
+	overload *shardOverload
 }
 
 // Outcome sums up the committed pages of a submission.
@@ -42,8 +42,9 @@ type Outcome struct {
 // Submission tracks the pages of one request. One goroutine calls SubmitPage and
 // then WaitForPages.
 type Submission struct {
-	batcher  *Batcher
-	capacity *semaphore.Weighted
+	batcher   *Batcher
+	capacity  *semaphore.Weighted
+	startTime time.Time
 	// refusal is the error with which the expansion window has refused a page.
 	refusal error
 
@@ -58,14 +59,18 @@ type Submission struct {
 
 // NewSubmission returns a submission without pages.
 func (b *Batcher) NewSubmission() *Submission {
-	return &Submission{batcher: b, capacity: semaphore.NewWeighted(b.config.MaxRequestBytes), referenceCount: 1, done: make(chan struct{})}
+	return &Submission{batcher: b, startTime: time.Now(), capacity: semaphore.NewWeighted(b.config.MaxRequestBytes), referenceCount: 1, done: make(chan struct{})}
 }
 
 // SubmitPage queues version. It blocks while the queue or the submission's share of it is
-// full, and fails only if ctx ends. Once the expansion window has refused a page, the later
+// full. It fails if ctx ends, or if the shard has been overloaded since before the submission began.
+// Once the expansion window has refused a page, the later
 // large ones are refused without a wait, and WaitForPages fails.
 func (s *Submission) SubmitPage(ctx context.Context, version linkindex.Version) (err error) {
 	page := &pendingPage{version: version, submission: s, byteCount: int64(version.CountBytes() + pageOverheadBytes)}
+	if err := s.batcher.checkShard(page); err != nil {
+		return err
+	}
 	expansion := s.batcher.config.Expansion
 	if s.refusal != nil && version.CountExpandedBytes() > ordinaryExpandedBytes {
 		return nil
