@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/multiraft/probe"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -90,6 +91,8 @@ type Config struct {
 	Owner             Owner
 	// LogSpace may be nil if the space of the log is unlimited.
 	LogSpace LogSpace
+	// IOBudget, if not nil, receives the durations of the log's syncs.
+	IOBudget *iobudget.Budget
 	// HasProtobufCommands lets a leader add a checksum to each command, as an unknown field. Without
 	// it, replicas may differ after a leader has resumed from a snapshot of its memory.
 	HasProtobufCommands bool

@@ -96,6 +96,7 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync, mustMarkTail boo
 	duration := time.Since(startTime)
 	if mustSync {
 		h.syncDurations.Observe(duration.Seconds())
+		h.config.IOBudget.RecordLogSync(duration)
 		h.lastSyncDuration.Store(int64(duration))
 	}
 	h.recordDelay(duration)

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -75,6 +76,8 @@ type Node struct {
 	RestartRecord *restart.Record
 	// Disk is the space budget of the data directory. FS keeps it current.
 	Disk *diskspace.Budget
+	// IOBudget follows the syncs of the Raft log.
+	IOBudget *iobudget.Budget
 
 	identity        *pb.NodeIdentity
 	log             *raftlog.Log
@@ -99,7 +102,7 @@ type fatalError struct{ error }
 // handover that the end of ctx begins.
 // Before it returns, runRole must stop Server and close the host that it made.
 func Run(ctx context.Context, config Config, role string, runRole func(context.Context, *Node) error) (err error) {
-	n := &Node{Config: config, readTimer: newReadTimer()}
+	n := &Node{Config: config, IOBudget: iobudget.New(), readTimer: newReadTimer()}
 	n.Logger = cmp.Or(n.Logger, slog.Default())
 	if n.FS == nil {
 		n.FS = vfs.Default
@@ -218,7 +221,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.CommitRegistry,
 		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, LogSpace: logSpace{n.Disk},
 		MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: registry, FailWithLostWrites: n.FailWithLostWrites,
-		HasProtobufCommands: true,
+		HasProtobufCommands: true, IOBudget: n.IOBudget,
 	})
 }
 

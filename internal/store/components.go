@@ -35,7 +35,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
 	}
 	s.engine = storage.NewEngine(ctx, storage.Config{
-		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
+		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, IOBudget: n.IOBudget, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
 		Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, OpenLog: n.OpenLog, SyncDirectory: n.SyncDirectory, Fail: n.Fail,
 		RepairFromPeer: func(file table.FileDescriptor) error {
 			return peers.RepairFile(ctx, s.engine.Directory, file, s.listRepairSources())

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	// Disk, if not nil, is asked before each write. A flush waits for space. Any other
 	// writer fails with diskspace.ErrNoSpace, and so returns what it has taken.
 	Disk *diskspace.Budget
+	// IOBudget, if not nil, paces the writers whose policy has IsThrottled.
+	IOBudget *iobudget.Budget
 	// CacheBytes bounds the indexes, Bloom filters and decoded entries in memory.
 	CacheBytes int64
 	// BlockBytes is about what a point read decompresses in one run, or half of that in a
@@ -57,8 +60,6 @@ type Directory struct {
 	// recordHandle is that of GetRecordDirectory.
 	recordHandle vfs.File
 	fileBytes    atomic.Int64
-	// compactionSyncMutex is held by a compaction during a sync and the pause after it.
-	compactionSyncMutex sync.Mutex
 
 	mutex sync.Mutex
 	// files is nil once the directory is closed.

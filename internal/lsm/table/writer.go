@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,11 +19,6 @@ import (
 // maxUnsyncedBytes makes a writer wait for the disk. An fsync of the Raft log can
 // queue behind everything that has been written and not synced.
 const maxUnsyncedBytes = 4 << 20
-
-// compactionPauseFactor is how many times as long as each sync a compaction then pauses.
-// The compactions of a directory take turns, so together they keep the disk busy for a
-// third of the time at most, however slow it is.
-const compactionPauseFactor = 2
 
 // WritePolicy says how a Writer shares the space and the time of the disk.
 type WritePolicy struct {
@@ -171,15 +165,7 @@ func (w *Writer) syncOutput() error {
 	if !w.policy.IsThrottled {
 		return w.output.SyncData()
 	}
-	w.directory.compactionSyncMutex.Lock()
-	defer w.directory.compactionSyncMutex.Unlock()
-	startTime := time.Now()
-	err := w.output.SyncData()
-	select {
-	case <-time.After(compactionPauseFactor * time.Since(startTime)):
-	case <-w.ctx.Done():
-	}
-	return err
+	return w.directory.Options.IOBudget.RunWrite(w.ctx, w.output.SyncData)
 }
 
 // Finish makes the file durable. It returns no run if nothing was added, and

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/lsm/transfer"
@@ -50,6 +51,7 @@ type Config struct {
 	FS            vfs.FS
 	DataDirectory string
 	Disk          *diskspace.Budget
+	IOBudget      *iobudget.Budget
 	// MemoryBytes is for memtables, indexes and filters.
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a partition splits.
@@ -101,7 +103,7 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 		}
 	}()
 	options := table.Options{
-		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk,
+		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk, IOBudget: e.IOBudget,
 		CacheBytes: e.MemoryBytes / 4, PartitionBytes: e.SplitBytes,
 	}
 	if e.Directory, err = lsm.OpenDirectory(options); err != nil {
