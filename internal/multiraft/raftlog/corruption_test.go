@@ -61,7 +61,7 @@ func TestBitFlipInSyncedDataFailsOpen(t *testing.T) {
 		for offset := length - 1; offset >= 0; offset -= 11 {
 			fs := s.cloneAfterKill()
 			flipBit(t, fs, path, offset)
-			_, err := openWithLimits(fs, testDirectory, testLimits)
+			_, err := openWithFullReplay(fs)
 			require.ErrorIs(t, err, ErrCorrupted, "%s at offset %d", path, offset)
 		}
 	}

@@ -6,8 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// logIndex is the in-memory state of all logs. Only applyRecord changes it,
-// both when writing and when recovering, so the two cannot disagree.
+// logIndex is the in-memory state of all logs. applyRecord changes it
+// both when writing and when replaying, so the two cannot disagree.
 type logIndex struct {
 	groups map[ID]*group
 	usage  segmentUsage
@@ -48,6 +48,8 @@ func (x *logIndex) applyRecord(cursor *recordCursor, updates []Update) error {
 			if len(updates) > 0 {
 				uncached, updates = updates[0].Entries, updates[1:]
 			}
+		case opcode == opSegmentIndex:
+			cursor.readBytes(cursor.readUvarint())
 		case opcode == opRemove:
 			if g != nil {
 				g.reset(Position{})

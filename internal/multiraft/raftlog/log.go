@@ -2,8 +2,9 @@
 // of segment files, so that one fsync serves them all.
 //
 // Each Write appends one checksummed record to the last segment. An index in
-// memory maps entries to file offsets, and Open rebuilds it by replaying the
-// segments. The oldest segment is recycled once no stored entry needs it; if a
+// memory maps entries to file offsets, and Open rebuilds it from the segments' indexes
+// and by replaying the last few segments.
+// The oldest segment is recycled once no stored entry needs it; if a
 // few entries would keep it, they are copied to the last segment first.
 //
 // The package assumes that a crash leaves each 512-byte sector with either its
@@ -32,6 +33,8 @@ type limits struct {
 	// chunkBytes bounds what is read from disk to serve one small entry.
 	chunkBytes int
 	cacheBytes int
+	// replayedSegmentCount is how many of the last segments Open reads and verifies whole, at least 1.
+	replayedSegmentCount int
 }
 
 // Log is the shared log of a node. Write and Close need one caller at a time;
@@ -67,8 +70,9 @@ type Log struct {
 // Damaged or missing synced data gives an error that wraps ErrCorrupted. The
 // exception is damage after a crash that also destroys every later record and
 // sync marker of the last segment: only MarkTail distinguishes it from a torn tail.
+// Damaged entries in segments that are not replayed give that error when they are read.
 func Open(fs vfs.FS, directory string, options ...Option) (*Log, error) {
-	return openWithLimits(fs, directory, limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20}, options...)
+	return openWithLimits(fs, directory, limits{segmentBytes: 16 << 20, chunkBytes: 32 << 10, cacheBytes: 64 << 20, replayedSegmentCount: 4}, options...)
 }
 
 // An Option configures a Log before Open recovers it.

@@ -13,7 +13,7 @@ import (
 )
 
 // testLimits make a few kilobytes cover rotation, eviction and relocation.
-var testLimits = limits{segmentBytes: 8 << 10, chunkBytes: 256, cacheBytes: 4 << 10}
+var testLimits = limits{replayedSegmentCount: 1, segmentBytes: 8 << 10, chunkBytes: 256, cacheBytes: 4 << 10}
 
 const testDirectory = "/node/log"
 

@@ -14,6 +14,7 @@ const (
 	opDeclare                      // term, first index, count: entries whose chunks lie elsewhere
 	opRelocate                     // extent count, then (count, chunk) for each extent
 	opBaseChecksum                 // index, checksum: ignored unless index is Base.Index
+	opSegmentIndex                 // length, index of the previous segment: replay skips it
 )
 
 func appendUvarints(buffer []byte, values ...uint64) []byte {

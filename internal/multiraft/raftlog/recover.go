@@ -16,10 +16,20 @@ func (l *Log) recoverState() error {
 	if err := l.openSegments(c, numbers); err != nil {
 		return err
 	}
+	indexed, firstReplayed, err := l.readIndexes()
+	if err != nil {
+		return err
+	}
+	if len(l.segments) > 0 {
+		if err := l.applyCheckpoint(l.segments[firstReplayed]); err != nil {
+			return err
+		}
+		indexed.attachTo(l.index.groups)
+	}
 	var buffer []byte
 	var length uint32
-	for i, s := range l.segments {
-		finalLength := c.closedLength
+	for i := firstReplayed; i < len(l.segments); i++ {
+		s, finalLength := l.segments[i], c.closedLength
 		if i+1 < len(l.segments) {
 			finalLength = l.segments[i+1].previousLength
 		}
@@ -82,6 +92,18 @@ func (l *Log) openSegments(c control, numbers []uint32) error {
 	return nil
 }
 
+// applyCheckpoint starts the replay at s.
+func (l *Log) applyCheckpoint(s *segment) error {
+	checkpoint, err := s.readCheckpoint()
+	if err != nil {
+		return err
+	}
+	if err := l.index.applyRecord(&recordCursor{decoder: *checkpoint}, nil); err != nil {
+		return s.newCorruptionError(segmentHeaderBytes, err.Error())
+	}
+	return nil
+}
+
 // recoverSegment reads s into data, replays it and returns the length of its
 // valid prefix. If sealed is set, that prefix must be all of data.
 func (l *Log) recoverSegment(s *segment, data []byte, sealed bool) (uint32, error) {
@@ -119,8 +141,8 @@ func (l *Log) replayRecords(s *segment, data []byte) (uint32, error) {
 			return offset, nil
 		}
 		endOffset := offset + recordHeaderBytes + uint32(len(payload))
-		// A later checkpoint only repeats the state that replay has reached.
-		if offset > segmentHeaderBytes || s == l.segments[0] {
+		// A checkpoint only repeats the state that replay has reached.
+		if offset > segmentHeaderBytes {
 			cursor := recordCursor{decoder{data: payload}, s.number, endOffset}
 			if err := l.index.applyRecord(&cursor, nil); err != nil {
 				return 0, s.newCorruptionError(offset, err.Error())

@@ -197,7 +197,8 @@ func (l *Log) startSegment(number uint32) error {
 	l.segments = append(l.segments, s)
 	l.segmentMutex.Unlock()
 
-	data := appendCheckpoint(make([]byte, segmentHeaderBytes+recordHeaderBytes), l.index.groups)
+	data := appendSegmentIndex(make([]byte, segmentHeaderBytes+recordHeaderBytes), l.index.groups, number-1)
+	data = appendCheckpoint(data, l.index.groups)
 	l.tail = tailState{length: uint32(len(data)), syncedLength: uint32(len(data))}
 	s.encodeHeader(data)
 	s.sealRecord(data[segmentHeaderBytes:], l.tail.syncedLength)
