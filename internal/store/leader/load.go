@@ -28,8 +28,8 @@ const (
 	minGenerationSize  = 512
 	maxGenerationSize  = 8192
 	generationDuration = 10 * time.Second
-	// rollupSampleInterval makes one delta in so many request a rollup, which finds
-	// the hot counters without counting per counter.
+	// rollupSampleInterval makes one delta in so many a sample, which finds the hot
+	// counters without counting per counter.
 	rollupSampleInterval = 512
 )
 
@@ -122,7 +122,7 @@ func (l *Leader) sampleWrites(lock *mvcc.Lock) {
 		rowsUntilRollup = rollupSampleInterval - 1
 		for mutation := range mutations.All() {
 			if mutation.Operation == rowcodec.OperationAdd {
-				l.reads.requestRollup(row, mutation.Column)
+				l.reads.sampleDelta(row, mutation.Column)
 			}
 		}
 	}

@@ -1,7 +1,9 @@
 package leader
 
 import (
+	"hash/crc32"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -18,7 +20,9 @@ type readState struct {
 	// counter has thousands of deltas above its last rollup.
 	stableSums map[counterAddress]*pb.Cell
 	rollups    map[counterAddress]struct{}
-	load       loadMeter
+	// sampledCounters has the hashes of the counters of recent samples, each in one possible slot.
+	sampledCounters [256]atomic.Uint32
+	load            loadMeter
 }
 
 // publishTimestamps shows readers the timestamps of the lock manager. The caller holds
@@ -49,6 +53,15 @@ func (s *readState) storeStableSum(counter *pb.Cell, timestamp uint64, sum *pb.C
 	defer s.mutex.Unlock()
 	if timestamp == s.stableTimestamp && len(s.stableSums) < maxStableSums {
 		s.stableSums[counterAddress{string(counter.Row), string(counter.Column)}] = sum
+	}
+}
+
+// sampleDelta requests a rollup from the second recent sample of a counter on. Most samples are of
+// counters with few deltas, and a sum of those would still read a block of each run.
+func (s *readState) sampleDelta(row, column []byte) {
+	hash := crc32.Update(crc32.ChecksumIEEE(row), crc32.IEEETable, column)
+	if s.sampledCounters[hash%uint32(len(s.sampledCounters))].Swap(hash) == hash {
+		s.requestRollup(row, column)
 	}
 }
 
