@@ -105,11 +105,7 @@ func (it *Iterator) seekTarget(target kv.SeekTarget) bool {
 func (it *Iterator) seekInPartition() bool {
 	it.selectPartition()
 	inputs := slices.Grow(it.merger.GetInputBuffer(), len(it.memoryCursors)+len(it.fileCursors))
-	for index := range it.memoryCursors {
-		if c := &it.memoryCursors[index]; c.Seek(&it.target) {
-			inputs = append(inputs, kv.MergeInput{Entry: &c.Entry, Cursor: c})
-		}
-	}
+	inputs = memtable.AppendInputs(inputs, it.memoryCursors, &it.target)
 	for index := range it.fileCursors {
 		c := &it.fileCursors[index]
 		if c.IsDeferred = it.target.DefersOlderRuns; !c.IsDeferred && c.Seek(&it.target) {

@@ -39,10 +39,8 @@ func TestLongRunsAreMergedOnlyAfterSeeks(t *testing.T) {
 		addRun(timestamp)
 	}
 	require.Len(t, cursors, 10)
-	for range 2 * runLength {
-		for index := range cursors {
-			cursors[index].Seek(&kv.SeekTarget{})
-		}
+	for range runLength / 4 {
+		memtable.AppendInputs(nil, cursors, &kv.SeekTarget{})
 	}
 	addRun(10)
 	require.Len(t, cursors, 1)

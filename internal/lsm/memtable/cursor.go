@@ -21,17 +21,19 @@ type Cursor struct {
 	index     int
 	// countsSeeks is set in one cursor of a table.
 	countsSeeks bool
+	// missingFilterBits is scratch space of AppendInputs.
+	missingFilterBits uint64
 }
 
-// AppendCursors appends a cursor for each run that may have keys with a timestamp in interval. If
-// skipsChunks is set, the cursors omit most other keys.
+// AppendCursors appends a cursor for each run. If skipsChunks is set, it omits most keys with a
+// timestamp outside interval, and the runs that have no other.
 func (m *Table) AppendCursors(cursors []Cursor, interval kv.TimestampRange, skipsChunks bool) []Cursor {
 	var chunks chunkSpan
 	if skipsChunks {
 		chunks = m.findChunks(interval)
 	}
 	for _, run := range m.runs {
-		if interval.Overlaps(run.timestamps) {
+		if !skipsChunks || interval.Overlaps(run.timestamps) {
 			cursors = append(cursors, Cursor{table: m, run: run, chunks: chunks, countsSeeks: run == m.runs[0]})
 		}
 	}
@@ -54,11 +56,29 @@ func (c *Cursor) SampleKeys(stride int) iter.Seq[[]byte] {
 	}
 }
 
+// AppendInputs seeks target with all cursors, and appends those that have an entry.
+func AppendInputs(inputs []kv.MergeInput, cursors []Cursor, target *kv.SeekTarget) []kv.MergeInput {
+	// This loop is short enough for the cache misses of several runs to overlap.
+	for index := range cursors {
+		c := &cursors[index]
+		if c.missingFilterBits = 0; target.Group != nil {
+			c.missingFilterBits = c.run.groups.findMissingBits(uint32(target.GroupHash))
+		}
+	}
+	for index := range cursors {
+		c := &cursors[index]
+		if c.countsSeeks {
+			c.table.seekCount.Add(1)
+		}
+		if c.missingFilterBits == 0 && c.Seek(target) {
+			inputs = append(inputs, kv.MergeInput{Entry: &c.Entry, Cursor: c})
+		}
+	}
+	return inputs
+}
+
 // Seek implements kv.Cursor.
 func (c *Cursor) Seek(target *kv.SeekTarget) bool {
-	if c.countsSeeks {
-		c.table.seekCount.Add(1)
-	}
 	low, high := 0, len(c.run.locations)
 	if target.Group != nil {
 		if low, high = c.run.groups.restrictRange(c.run.locations, uint32(target.GroupHash)); low == high {

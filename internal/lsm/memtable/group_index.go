@@ -44,6 +44,16 @@ func (t *groupTable) locateFilterBits(hash uint32) (word *uint64, mask uint64) {
 	return &t.filter[int(hash)&(len(t.filter)-1)], 1<<(hash>>26) | 1<<(hash>>20&63)
 }
 
+// findMissingBits returns zero if the run may have the group.
+func (x *groupIndex) findMissingBits(groupHash uint32) uint64 {
+	table := x.table.Load()
+	if table == nil {
+		return 0
+	}
+	word, mask := table.locateFilterBits(groupHash)
+	return mask &^ *word
+}
+
 // restrictRange returns a range of the run's locations that has all those of the group.
 func (x *groupIndex) restrictRange(locations []location, groupHash uint32) (start, end int) {
 	table := x.table.Load()
@@ -52,9 +62,6 @@ func (x *groupIndex) restrictRange(locations []location, groupHash uint32) (star
 			x.startBuild(locations)
 		}
 		return 0, len(locations)
-	}
-	if word, mask := table.locateFilterBits(groupHash); *word&mask != mask {
-		return 0, 0
 	}
 	slot := table.findSlot(groupHash)
 	return int(slot.start), int(slot.end)

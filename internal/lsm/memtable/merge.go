@@ -17,6 +17,9 @@ const (
 	// A tree that expects reads merges up to maxEagerMergeLength entries without waiting for them.
 	// Only a write starts a merge, so reads after the last one would otherwise visit hundreds of runs.
 	maxEagerMergeLength = 16 << 10
+	// entriesPerVisit is how many entries can be merged in the time that a seek spends on one run, whose
+	// memory is seldom in the processor's cache.
+	entriesPerVisit = 8
 )
 
 // addRun keeps the number of runs logarithmic in the number of entries.
@@ -33,16 +36,15 @@ func (b *Builder) addRun(run *sortedRun) {
 	}
 }
 
-// selectMergeInputs returns the longest suffix of the runs that is due, which may be empty. A visit of a
-// run costs a seek about as much as an entry costs a merge, so an early merge waits until the visits
-// of its runs have cost as much as it will.
+// selectMergeInputs returns the longest suffix of the runs that is due, which may be empty. An early merge
+// waits until the seeks that have visited its runs have cost as much as it will.
 func (b *Builder) selectMergeInputs() (inputs []*sortedRun) {
 	var entryCount, visitCount int64
 	seekCount := b.seekCount.Load()
 	for index, run := range slices.Backward(b.runs) {
 		length := int64(len(run.locations))
 		entryCount, visitCount = entryCount+length, visitCount+seekCount-run.initialSeekCount
-		isRead := b.ExpectsReads && entryCount <= max(visitCount, maxEagerMergeLength)
+		isRead := b.ExpectsReads && entryCount <= max(entriesPerVisit*visitCount, maxEagerMergeLength)
 		if entryCount >= unreadFanIn*length || (isRead && entryCount >= ReadFanIn*length) {
 			inputs = b.runs[index:]
 		}
