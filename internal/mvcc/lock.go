@@ -73,10 +73,8 @@ func (l *Lock) HasRowInRange(start, end []byte) bool {
 	if bytes.Compare(l.LastRow, end) < 0 {
 		return true
 	}
-	for row := range l.Rows.All() {
-		if bytes.Compare(row, start) >= 0 {
-			return bytes.Compare(row, end) < 0
-		}
+	for row := range l.Rows.AllFrom(start) {
+		return bytes.Compare(row, end) < 0
 	}
 	return false
 }

@@ -149,6 +149,27 @@ func (b Batch) All() iter.Seq2[[]byte, Mutations] {
 	}
 }
 
+// AllFrom is All for the rows at or above start, in a valid batch. It does not decode the earlier keys.
+func (b Batch) AllFrom(start []byte) iter.Seq2[[]byte, Mutations] {
+	offset := 0
+	// The previous row is below start, and shares exactly matchedLength bytes with it.
+	for matchedLength := 0; offset < len(b); {
+		sharedLength, suffixStart, suffixEnd, _, end := b.LocateRow(offset)
+		if sharedLength <= matchedLength {
+			suffix, rest := b[suffixStart:suffixEnd], start[sharedLength:]
+			if bytes.Compare(suffix, rest) >= 0 {
+				break
+			}
+			matchedLength = sharedLength + crbytes.CommonPrefix(suffix, rest)
+		}
+		offset = end
+	}
+	return func(yield func([]byte, Mutations) bool) {
+		for c := (batchCursor{row: start, rest: b[offset:]}); c.advance() && yield(c.row, c.mutations); {
+		}
+	}
+}
+
 // RowSpan summarizes the rows of a batch.
 type RowSpan struct {
 	FirstRow, LastRow []byte

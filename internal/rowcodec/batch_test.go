@@ -29,6 +29,27 @@ func TestRowsDecodeWithoutChangingTheBatch(t *testing.T) {
 	})
 }
 
+// A client may share fewer bytes with the previous row than it could.
+func TestAllFromOmitsExactlyTheLesserRows(t *testing.T) {
+	anyRow := rapid.StringMatching(`[ab]{1,6}`)
+	rapid.Check(t, func(t *rapid.T) {
+		rows, start := slices.Compact(slices.Sorted(slices.Values(rapid.SliceOfN(anyRow, 10, 40).Draw(t, "rows")))), anyRow.Draw(t, "start")
+		var batch rowcodec.Batch
+		var previousRow []byte
+		for _, row := range rows {
+			batch, previousRow = batch.Append(previousRow[:len(previousRow)-rapid.IntRange(0, len(previousRow)).Draw(t, "unshared length")], []byte(row), []byte(row)), []byte(row)
+		}
+		actual, startBytes := []string{}, []byte(start)
+		for row, mutations := range batch.AllFrom(startBytes) {
+			require.Equal(t, string(mutations), string(row))
+			actual = append(actual, string(row))
+		}
+		index, _ := slices.BinarySearch(rows, start)
+		require.Equal(t, rows[index:], actual)
+		require.Equal(t, start, string(startBytes))
+	})
+}
+
 func TestExcludeRemovesCommonRows(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rows, otherRows := rowtest.RowsGenerator.Draw(t, "rows"), rowtest.RowsGenerator.Draw(t, "other rows")

@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -47,10 +48,7 @@ func (r Read) FindBlocker(candidate *Lock) *Lock {
 	if lock == nil || !lock.Overlaps(r.Start, r.End) {
 		return nil
 	}
-	for row, mutations := range lock.Rows.All() {
-		if bytes.Compare(row, r.Start) < 0 {
-			continue
-		}
+	for row, mutations := range lock.Rows.AllFrom(r.Start) {
 		if bytes.Compare(row, r.End) >= 0 {
 			break
 		}
@@ -79,6 +77,8 @@ func (r Read) includesColumn(row, column []byte) bool {
 	if len(r.Request.Keys) == 0 {
 		return len(r.Request.Column) == 0 || bytes.Equal(column, r.Request.Column)
 	}
-	_, isRead := slices.BinarySearchFunc(r.Request.Keys, &pb.Cell{Row: row, Column: column}, (*pb.Cell).CompareAddress)
+	_, isRead := slices.BinarySearchFunc(r.Request.Keys, row, func(key *pb.Cell, row []byte) int {
+		return cmp.Or(bytes.Compare(key.Row, row), bytes.Compare(key.Column, column))
+	})
 	return isRead
 }
