@@ -196,7 +196,11 @@ func encodeOutcomeKey(primaryRow []byte, startTimestamp uint64) []byte {
 
 // EncodeNotificationKey returns the engine key of a notification.
 func EncodeNotificationKey(notification Notification) []byte {
-	key := appendEscaped(KeyspaceNotifications.GetBound(notification.Row), []byte(notification.Observer))
+	return appendNotificationKey(make([]byte, 0, len(notification.Row)+len(notification.Observer)+2*timestampLength), notification)
+}
+
+func appendNotificationKey(key []byte, notification Notification) []byte {
+	key = appendEscaped(KeyspaceNotifications.appendRow(key, notification.Row), []byte(notification.Observer))
 	return binary.BigEndian.AppendUint64(key, notification.Timestamp)
 }
 

@@ -101,7 +101,7 @@ func (w *Writer) ListNotifications() []Notification {
 // AddNotification stores a notification, and reports whether it is new.
 func (w *Writer) AddNotification(notification Notification) (isNew bool) {
 	previousCount := len(w.notificationKeys)
-	w.notificationKeys[string(EncodeNotificationKey(notification))] = struct{}{}
+	w.notificationKeys[string(appendNotificationKey(make([]byte, 0, 256), notification))] = struct{}{}
 	return len(w.notificationKeys) > previousCount
 }
 
