@@ -43,7 +43,7 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		}
 		return a.changeEpoch(func(wasLeader bool) error {
 			err := a.storeNewRange(func(runs lsm.Partitions, edit *storage.CatalogEdit) (lsm.Partitions, error) {
-				leftRuns, rightRuns, err := runs.Split(mvcc.KeyspaceData.GetBound(command.Row))
+				leftRuns, rightRuns, err := a.set.Engine.SplitRuns(runs, mvcc.KeyspaceData.GetBound(command.Row))
 				edit.PutReplica(a.buildCheckpoint(right), rightRuns)
 				return leftRuns, err
 			})

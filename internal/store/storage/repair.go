@@ -1,12 +1,15 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/events"
 )
@@ -64,6 +67,19 @@ func (e *Engine) startRepair(damage *table.CorruptionError) bool {
 		delete(t.isRunning, number)
 	})
 	return true
+}
+
+// SplitRuns is runs.Split for a caller that cannot fail. It waits for the repair of damaged files.
+func (e *Engine) SplitRuns(runs lsm.Partitions, boundary []byte) (left, right lsm.Partitions, err error) {
+	for {
+		left, right, err = runs.Split(boundary)
+		if damage, isDamage := errors.AsType[*table.CorruptionError](err); !isDamage || !e.startRepair(damage) {
+			return left, right, err
+		}
+		if rpc.Sleep(e.ctx, repairInterval/10) != nil {
+			return nil, nil, multiraft.ErrStopped
+		}
+	}
 }
 
 // RunScrubber verifies the checksums of all run files in turn, until the store stops. The order is

@@ -64,3 +64,16 @@ func TestStoreStopsIfNoPeerProvidesItsDamagedFile(t *testing.T) {
 		require.ErrorIs(t, f.WaitForExit(f.leader), table.ErrCorrupted)
 	})
 }
+
+// Failure: the split stops the store, and does so again at each start.
+func TestSplitOfDamagedFileWaitsForItsRepair(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		f.overwriteRows(fixture.LeftRow, 8)
+		f.damageFiles(f.followers[0], 10)
+		f.SplitShard(fixture.BoundaryRow)
+		time.Sleep(5 * time.Second)
+		require.False(t, f.followers[0].HasExited())
+		f.requireIdenticalFiles()
+		f.requireRowsOn(f.followers[0])
+	})
+}
