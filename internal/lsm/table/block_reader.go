@@ -64,7 +64,7 @@ func (r *blockReader) readEntries(f *File, start, end, windowEnd int64, group []
 		return groupEntries{entries: r.entries}, nil
 	}
 	r.group = append(r.group[:0], group...)
-	return groupEntries{r.group, r.entries}, nil
+	return groupEntries{group: r.group, entries: r.entries}, nil
 }
 
 func (r *blockReader) decompressBlock(block []byte) error {

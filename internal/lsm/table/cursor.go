@@ -74,8 +74,11 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	if target.Group != nil && !c.index.filter.mayContain(target.GroupHash) {
 		return false
 	}
-	block := c.index.findBlock(key)
-	for matchedLength, hasBlock := 0, c.enterBlock(block); hasBlock && c.Advance(); {
+	if !c.enterBlock(c.index.findBlock(key)) {
+		return false
+	}
+	offset, matchedLength := c.decoded.index.findOffset(key)
+	for c.rest = c.rest[min(offset, len(c.rest)):]; c.Advance(); {
 		var isBelow bool
 		if matchedLength, isBelow = c.CompareWithTarget(key, matchedLength); isBelow {
 			continue

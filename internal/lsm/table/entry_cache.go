@@ -39,7 +39,13 @@ type blockAddress struct {
 }
 
 // groupEntries is the entries that a block has of group, or all its entries if group is nil.
-type groupEntries struct{ group, entries []byte }
+type groupEntries struct {
+	group, entries []byte
+	// index may be nil.
+	index *seekIndex
+}
+
+func (g *groupEntries) countBytes() int { return cap(g.group) + cap(g.entries) + g.index.countBytes() }
 
 // includesGroup reports whether g has the block's entries of group, which is nil for all groups.
 func (g *groupEntries) includesGroup(group []byte) bool {
@@ -104,13 +110,13 @@ func (c *entryCache) replaceSlot(slot *entrySlot, address blockAddress, added gr
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.hitCount /= popularHitCount; slot.hitCount == 0 {
-		c.setSlot(slot, address, groupEntries{bytes.Clone(added.group), bytes.Clone(added.entries)})
+		c.setSlot(slot, address, groupEntries{bytes.Clone(added.group), bytes.Clone(added.entries), newSeekIndex(added.entries)})
 	}
 }
 
 // setSlot must be called with the slot's mutex held.
 func (c *entryCache) setSlot(slot *entrySlot, address blockAddress, content groupEntries) {
-	c.byteCount.Add(int64(cap(content.group) + cap(content.entries) - cap(slot.group) - cap(slot.entries)))
+	c.byteCount.Add(int64(content.countBytes() - slot.countBytes()))
 	slot.address, slot.groupEntries, slot.hitCount = address, content, 0
 }
 

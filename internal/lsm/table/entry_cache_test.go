@@ -6,13 +6,15 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 func TestEntryCacheKeepsPopularGroupWithinCapacity(t *testing.T) {
 	t.Parallel()
 	const capacityBytes = 128 << 10
 	cache, address := newEntryCache(bytesPerGroupSlot, func() int64 { return capacityBytes }), blockAddress{fileNumber: 1}
-	popular := groupEntries{[]byte("popular/"), []byte("entries")}
+	popular := groupEntries{group: []byte("popular/"), entries: []byte("entries")}
 	cache.addEntries(address, popular)
 	for index := range 1000 {
 		for range popularHitCount * popularHitCount {
@@ -22,7 +24,7 @@ func TestEntryCacheKeepsPopularGroupWithinCapacity(t *testing.T) {
 		group := fmt.Appendf(nil, "%03d/", index)
 		_, isCached := cache.findEntries(address, group)
 		require.False(t, isCached, "group %q has the entries of another group of its block", group)
-		cache.addEntries(address, groupEntries{group, bytes.Repeat(group, 1500)})
+		cache.addEntries(address, groupEntries{group: group, entries: bytes.Repeat(group, 1500)})
 		cachedBytes := 0
 		for slotIndex := range cache.slots {
 			cachedBytes += len(cache.slots[slotIndex].entries)
@@ -34,7 +36,7 @@ func TestEntryCacheKeepsPopularGroupWithinCapacity(t *testing.T) {
 func TestBlockCacheAdmitsFreelyOnlyWhileItHasSpace(t *testing.T) {
 	t.Parallel()
 	const blockCount = 10 * missesPerEviction
-	capacityBytes, block := int64(2<<20), groupEntries{entries: make([]byte, 64<<10)}
+	capacityBytes, block := int64(2<<20), groupEntries{entries: kv.AppendEntry(nil, 0, []byte("key"), make([]byte, 60<<10))}
 	cache := newEntryCache(bytesPerBlockSlot, func() int64 { return capacityBytes })
 	readFile := func(number uint64) (admittedCount int) {
 		for offset := range int64(blockCount) {
@@ -46,7 +48,7 @@ func TestBlockCacheAdmitsFreelyOnlyWhileItHasSpace(t *testing.T) {
 		require.LessOrEqual(t, cache.byteCount.Load(), capacityBytes)
 		return admittedCount
 	}
-	require.Greater(t, readFile(1), 25)
+	require.Greater(t, readFile(1), 2*blockCount/missesPerEviction)
 	require.Equal(t, blockCount/missesPerEviction, readFile(2))
 	cache.removeFile(&File{Number: 1})
 	require.Positive(t, cache.byteCount.Load())

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/test/lsmtest"
 )
@@ -109,7 +110,7 @@ func TestRunReleasedAfterCloseStaysOnDisk(t *testing.T) {
 func TestPointReadsShareCachedBlock(t *testing.T) {
 	t.Parallel()
 	fs, readCount := lsmtest.NewReadCountingFS()
-	f, keys := lsmtest.OpenFixtureWithCache(t, fs, 1<<20), lsmtest.ListNumberedKeys(100, 1)
+	f, keys := lsmtest.OpenFixtureWithCache(t, fs, 1<<20), lsmtest.ListNumberedKeys(250, 1)
 	f.Directory.Options.BlockBytes = 32 << 10
 	tree := f.Directory.NewTree(nil)
 	lsmtest.AddKeys(tree, keys...)
@@ -121,6 +122,13 @@ func TestPointReadsShareCachedBlock(t *testing.T) {
 		it := view.NewIterator(lsm.IteratorOptions{})
 		it.SeekInGroup([]byte(key))
 		require.Equal(t, []string{key}, lsmtest.ReadKeys(t, it, len(keys)))
+		require.NoError(t, it.Close())
+	}
+	// A run that ends within the block has none of its later keys.
+	view = lsm.NewRunView(view.Schema, view.Partitions.ListRuns(), kv.Span{Lower: []byte(keys[50]), Upper: []byte(keys[100])}, nil)
+	for index, key := range keys {
+		it := view.NewIterator(lsm.IteratorOptions{})
+		require.Equal(t, index >= 50 && index < 100, it.SeekInGroup([]byte(key)), "key %q", key)
 		require.NoError(t, it.Close())
 	}
 	require.EqualValues(t, 2, readCount.Load(), "reads of the section index and the data block")
