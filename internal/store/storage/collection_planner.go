@@ -18,8 +18,8 @@ const (
 	// maxGarbageShare is the share of a store's run files that may be garbage. The estimates lag, so
 	// the peak is near a quarter. Collecting a partition with the share g writes (1-g)/g bytes for each
 	// byte that it frees.
-	maxGarbageShare = 0.2
-	// lowDiskGarbageShare trades four times the rewriting for a quarter of the garbage.
+	maxGarbageShare = 1.0 / 6
+	// lowDiskGarbageShare trades three times the rewriting for a third of the garbage.
 	lowDiskGarbageShare = 1.0 / 16
 	// criticalDiskGarbageShare makes all garbage due.
 	criticalDiskGarbageShare = 0

@@ -20,8 +20,8 @@ func TestCollectionsAreSelectedByGarbage(t *testing.T) {
 		garbageShare              float64
 	}{
 		"first load":               {[]int64{0, 1, 2}, nil, coldDelay, maxGarbageShare},
-		"within the store's share": {[]int64{45, 10, 4}, nil, 0, maxGarbageShare},
-		"most garbage first":       {[]int64{28, 45, 25, 40, 27}, []int64{45, 40}, 0, maxGarbageShare},
+		"within the store's share": {[]int64{40, 5, 4}, nil, 0, maxGarbageShare},
+		"most garbage first":       {[]int64{23, 45, 20, 40, 22}, []int64{45, 40}, 0, maxGarbageShare},
 		"mostly garbage":           {[]int64{0, 0, 50, 0}, []int64{50}, 0, maxGarbageShare},
 		"idle":                     {[]int64{12, 13, 20}, []int64{20, 13}, 1, maxGarbageShare},
 		"cold":                     {[]int64{2, 5, 10}, []int64{10, 5}, coldDelay, maxGarbageShare},

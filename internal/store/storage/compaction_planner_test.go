@@ -74,12 +74,12 @@ func TestMergesAndCollectionsDoNotStarveEachOther(t *testing.T) {
 		expected                          []jobCounts
 	}{
 		"only merges":                {[]compactionCandidate{unmerged, lagging, lagging}, nil, 0, maxGarbageShare, []jobCounts{{}, {400, 0}, {400, 0}}},
-		"collections beside merges":  {[]compactionCandidate{merged, unmerged, lagging}, []int{0}, 0.21, maxGarbageShare, []jobCounts{{0, 100}, {1, 0}, {400, 0}}},
-		"both in one shard":          {[]compactionCandidate{unmerged}, []int{0}, 0.21, maxGarbageShare, []jobCounts{{200, 50}}},
-		"merge behind another shard": {[]compactionCandidate{unmerged, lagging, lagging}, []int{0}, 0.21, maxGarbageShare, []jobCounts{{200, 50}, {400, 0}, {201, 0}}},
-		"garbage near its limit":     {[]compactionCandidate{merged, merged}, []int{0, 1}, 0.21, maxGarbageShare, []jobCounts{{0, 100}, {}}},
+		"collections beside merges":  {[]compactionCandidate{merged, unmerged, lagging}, []int{0}, 0.17, maxGarbageShare, []jobCounts{{0, 100}, {1, 0}, {400, 0}}},
+		"both in one shard":          {[]compactionCandidate{unmerged}, []int{0}, 0.17, maxGarbageShare, []jobCounts{{200, 50}}},
+		"merge behind another shard": {[]compactionCandidate{unmerged, lagging, lagging}, []int{0}, 0.17, maxGarbageShare, []jobCounts{{200, 50}, {400, 0}, {201, 0}}},
+		"garbage near its limit":     {[]compactionCandidate{merged, merged}, []int{0, 1}, 0.17, maxGarbageShare, []jobCounts{{0, 100}, {}}},
 		"garbage lags":               {[]compactionCandidate{merged, merged, lagging}, []int{0, 1}, 0.3, maxGarbageShare, []jobCounts{{0, 100}, {0, 100}, {400, 0}}},
-		"mostly dead file":           {[]compactionCandidate{{needsMerge: true, runCount: 3}}, []int{0}, 0.21, maxGarbageShare, []jobCounts{{1, 100}}},
+		"mostly dead file":           {[]compactionCandidate{{needsMerge: true, runCount: 3}}, []int{0}, 0.17, maxGarbageShare, []jobCounts{{1, 100}}},
 		"transfer":                   {[]compactionCandidate{transferring}, []int{0}, 0.3, maxGarbageShare, []jobCounts{{}}},
 		"transfer from low disk":     {[]compactionCandidate{transferring}, []int{0}, 0.3, lowDiskGarbageShare, []jobCounts{{0, 100}}},
 		"low disk":                   {[]compactionCandidate{unmerged}, []int{0}, 0.3, lowDiskGarbageShare, []jobCounts{{80, 80}}},
