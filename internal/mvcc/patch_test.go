@@ -48,12 +48,15 @@ func (m *modelledEngine) listCellKinds() (kinds []kind) {
 	return kinds
 }
 
-func TestWholeVersionFollowsMaxPatchCountPatches(t *testing.T) {
+func TestColdReadOfOftenPatchedCellIsBounded(t *testing.T) {
 	m := newModelledEngine(t)
 	for range 3 * (MaxPatchCount + 1) {
 		m.writeSimilarValue("row", "source")
 		m.flush()
 	}
+	m.remainingReadCount = 0
+	m.read(nil, func(reader *Reader) { reader.GetVersion([]byte("row"), []byte("source"), math.MaxUint64) })
+	require.LessOrEqual(t, -m.remainingReadCount, 2*(MaxPatchCount+1), "an index and a block for each patch, and for the whole version")
 	chain := append(slices.Repeat([]kind{kindPatch}, MaxPatchCount), kindValue)
 	require.Equal(t, slices.Repeat(chain, 3), m.listCellKinds())
 	m.requireModelAt(m.lastTimestamp)
