@@ -84,12 +84,14 @@ func (c *collapsedText) addASCII(text []byte) (byteCount int) {
 // that ExtractPage uses. The result is a few bytes past crawl.MaxAnchorBytes at
 // most; crawl.LinkBuilder cuts it.
 func CollapseAnchor(text []byte) string {
-	if len(text) == 0 {
-		return ""
-	}
-	anchor := collapsedText{text: make([]byte, 0, min(len(text), crawl.MaxAnchorBytes)+1+utf8.UTFMax)}
+	return string(CollapseAnchorInto(nil, text))
+}
+
+// CollapseAnchorInto is CollapseAnchor with a result that reuses the capacity of buffer.
+func CollapseAnchorInto(buffer, text []byte) []byte {
+	anchor := collapsedText{text: buffer[:0]}
 	anchor.addText(text, crawl.MaxAnchorBytes+1)
-	return string(anchor.text)
+	return anchor.text
 }
 
 // textHasher computes the content hash from the visible text of a page, of which

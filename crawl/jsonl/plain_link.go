@@ -1,9 +1,8 @@
 package jsonl
 
 import (
-	"unsafe"
-
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/internal/plainjson"
 )
 
 // cutPlainLink decodes the link object that starts text, if it has the usual form: the fields url,
@@ -11,48 +10,28 @@ import (
 // most one space after each separator. It keeps its position in a register, where the scanner needs
 // a store and a write barrier for each token.
 func cutPlainLink(text []byte) (link crawl.Link, rest []byte, ok bool) {
-	if rest, ok = cutToken(text, `{"url":`); !ok {
+	if rest, ok = plainjson.CutToken(text, `{"url":`); !ok {
 		return link, nil, false
 	}
-	link.URL, rest = cutPlainString(rest)
-	field, _ := cutToken(rest, ",")
-	if value, hasAnchor := cutToken(field, `"anchor":`); hasAnchor {
-		link.Anchor, rest = cutPlainString(value)
-		field, _ = cutToken(rest, ",")
+	link.URL, rest = plainjson.CutString(rest)
+	field, _ := plainjson.CutToken(rest, ",")
+	if value, hasAnchor := plainjson.CutToken(field, `"anchor":`); hasAnchor {
+		link.Anchor, rest = plainjson.CutString(value)
+		field, _ = plainjson.CutToken(rest, ",")
 	}
-	if value, hasRel := cutToken(field, `"rel":`); hasRel {
-		if rest, ok = cutToken(value, "[]"); !ok {
+	if value, hasRel := plainjson.CutToken(field, `"rel":`); hasRel {
+		if rest, ok = plainjson.CutToken(value, "[]"); !ok {
 			link.Rel, rest = cutPlainRel(value)
 		}
 	}
-	rest, ok = cutToken(rest, "}")
+	rest, ok = plainjson.CutToken(rest, "}")
 	return link, rest, ok
 }
 
 // cutPlainRel returns an empty rest unless text starts with a list of one plain string.
 func cutPlainRel(text []byte) (_ crawl.Rel, rest []byte) {
-	rest, _ = cutToken(text, "[")
-	name, rest := cutPlainString(rest)
-	rest, _ = cutToken(rest, "]")
+	rest, _ = plainjson.CutToken(text, "[")
+	name, rest := plainjson.CutString(rest)
+	rest, _ = plainjson.CutToken(rest, "]")
 	return crawl.ParseRel(name), rest
-}
-
-// cutToken removes token, and a space after it.
-func cutToken(text []byte, token string) (rest []byte, ok bool) {
-	if len(text) <= len(token) || string(text[:len(token)]) != token {
-		return nil, false
-	} else if text[len(token)] == ' ' {
-		return text[len(token)+1:], true
-	}
-	return text[len(token):], true
-}
-
-// cutPlainString returns an empty rest unless text starts with a string without escapes.
-func cutPlainString(text []byte) (content string, rest []byte) {
-	if len(text) > 0 && text[0] == '"' {
-		if end := 1 + countPlainBytes(text[1:]); end < len(text) && text[end] == '"' {
-			return unsafe.String(&text[1], end-1), text[end+1:]
-		}
-	}
-	return "", nil
 }

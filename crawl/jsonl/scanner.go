@@ -1,11 +1,11 @@
 package jsonl
 
 import (
-	"encoding/binary"
 	"errors"
-	"math/bits"
 
 	"github.com/go-faster/jx"
+
+	"github.com/cutwater/cutwater/crawl/internal/plainjson"
 )
 
 var errUnexpectedToken = errors.New("unexpected token")
@@ -65,7 +65,7 @@ func (s *scanner) readString() ([]byte, error) {
 		return nil, errUnexpectedToken
 	}
 	text := s.unread[1:]
-	if length := countPlainBytes(text); length < len(text) && text[length] == '"' {
+	if length := plainjson.CountPlainBytes(text); length < len(text) && text[length] == '"' {
 		s.unread = text[length+1:]
 		return text[:length], nil
 	}
@@ -75,26 +75,6 @@ func (s *scanner) readString() ([]byte, error) {
 	}
 	s.decoder.ResetBytes(raw)
 	return s.decoder.StrAppend(make([]byte, 0, len(raw)))
-}
-
-// countPlainBytes returns the index of the first quote, backslash or control
-// character of text, or len(text). It tests eight bytes at a time.
-func countPlainBytes(text []byte) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	index := 0
-	for ; index+8 <= len(text); index += 8 {
-		word := binary.LittleEndian.Uint64(text[index:])
-		// A subtraction sets the high bit of an ASCII byte that is below the subtrahend.
-		// Its borrow can mark only later bytes. XOR with 2 maps the quote to ' ' and
-		// keeps the control characters below that.
-		if marks := (((word ^ 2*ones) - '!'*ones) | ((word ^ '\\'*ones) - ones)) &^ word & highBits; marks != 0 {
-			return index + bits.TrailingZeros64(marks)/8
-		}
-	}
-	for index < len(text) && text[index] >= ' ' && text[index] != '"' && text[index] != '\\' {
-		index++
-	}
-	return index
 }
 
 // readList calls readItem at each item of the array or object that starts at the

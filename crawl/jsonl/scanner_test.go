@@ -1,9 +1,7 @@
 package jsonl
 
 import (
-	"bytes"
 	"encoding/json"
-	"slices"
 	"strings"
 	"testing"
 
@@ -12,19 +10,6 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 )
-
-func TestCountPlainBytesMatchesByteLoopForEveryPair(t *testing.T) {
-	for index := range 17 {
-		for pair := range 1 << 16 {
-			text := bytes.Repeat([]byte{'a'}, 18)
-			text[index], text[index+1] = byte(pair), byte(pair>>8)
-			expected := slices.IndexFunc(append(text, 0), func(value byte) bool { return value < ' ' || value == '"' || value == '\\' })
-			if actual := countPlainBytes(text); actual != expected {
-				require.Equal(t, expected, actual, "text %q", text)
-			}
-		}
-	}
-}
 
 // TestParserAgreesWithStandardLibraryOnEditedLines compares each edited line with
 // its re-encoding by encoding/json, which has other whitespace, escapes and order.

@@ -154,69 +154,13 @@ func (p *watPage) readHead(pageURL string, response *response) (head watHead, er
 	}))
 }
 
-func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkStats, error) {
-	builder := crawl.AcquireLinkBuilder()
-	defer builder.Release()
-	builder.Reset(change.URL)
-	var pageRel crawl.Rel
-	if head.robots.Nofollow {
-		pageRel = crawl.RelNofollow
-	}
-	var link watLink
-	err := visitItems(p.Links, func(decoder *jx.Decoder) error {
-		link = watLink{link.path[:0], link.url[:0], link.text[:0], link.alt[:0], link.rel[:0]}
-		err := decoder.ObjBytes(link.decodeField)
-		if string(link.path) == "A@/href" || string(link.path) == "AREA@/href" {
-			builder.AddElement(head.base, unescapeAttribute(string(link.url)), decodeAnchor(link.text), decodeAnchor(link.alt), pageRel|crawl.ParseRel(string(link.rel)))
-		}
-		return err
-	})
-	return builder.Build(change), err
-}
-
-// watLink is an item of watPage.Links, in reused buffers.
-type watLink struct{ path, url, text, alt, rel []byte }
-
-func (l *watLink) decodeField(decoder *jx.Decoder, name []byte) (err error) {
-	var value *[]byte
-	switch string(name) {
-	case "path":
-		value = &l.path
-	case "url":
-		value = &l.url
-	case "text":
-		value = &l.text
-	case "alt":
-		value = &l.alt
-	case "rel":
-		value = &l.rel
-	}
-	if value == nil || len(*value) > 0 || decoder.Next() != jx.String {
-		return decoder.Skip()
-	}
-	*value, err = decoder.StrAppend(*value)
-	return err
-}
-
-func decodeAnchor(text []byte) string {
-	if bytes.IndexByte(text, '&') >= 0 {
-		text = []byte(html.UnescapeString(string(text)))
-	}
-	return htmlextract.CollapseAnchor(text)
-}
-
-// visitItems calls decodeItem at each item of list, which may be absent.
-func visitItems(list json.RawMessage, decodeItem func(*jx.Decoder) error) error {
+// visitObjects calls visit with the string fields of each object in list.
+func visitObjects(list json.RawMessage, visit func(fields header)) error {
 	if len(list) == 0 {
 		return nil
 	}
-	return jx.DecodeBytes(list).Arr(decodeItem)
-}
-
-// visitObjects calls visit with the string fields of each object in list.
-func visitObjects(list json.RawMessage, visit func(fields header)) error {
 	var fields header
-	return visitItems(list, func(decoder *jx.Decoder) error {
+	return jx.DecodeBytes(list).Arr(func(decoder *jx.Decoder) error {
 		const maxFieldCount = 64
 		fields = fields[:0]
 		err := decoder.Obj(func(decoder *jx.Decoder, name string) error {
