@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 )
@@ -57,6 +58,9 @@ type Observer struct {
 	ReadColumns []string
 	// MaxBatchRows limits the rows of one call of Observe. The default is 512.
 	MaxBatchRows int
+	// GetRoundInterval, if set, returns the least time between a worker's last claim of rows and its
+	// next, unless that claim has left rows. More changes to one row then share a run.
+	GetRoundInterval func() time.Duration
 	// Observe is given rows in ascending order. Its writes commit together, unless
 	// it returns an error. It may be called again for the same change, so it must
 	// have no effects outside the transaction. A batch that fails, or is too large

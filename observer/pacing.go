@@ -73,10 +73,16 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	schedule := g.client.GetSchedule()
+	_, remainingCount := g.sumSources(now)
+	if g.observer.GetRoundInterval != nil && remainingCount == 0 {
+		if dueTime := g.lastRoundTime.Add(g.observer.GetRoundInterval()); dueTime.After(now) {
+			return dueTime.Sub(now) + schedule.GetPhaseDelay(dueTime, pacing.PhaseClaim), true
+		}
+	}
 	if now.Sub(g.lastRoundTime) > schedule.GetPeriod() {
 		return 0, false
 	}
-	if _, remainingCount := g.sumSources(now); 2*remainingCount >= g.getTargetBatchRows() {
+	if 2*remainingCount >= g.getTargetBatchRows() {
 		// Ticks would limit the throughput of small batches.
 		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > minSlotLimit
 	}

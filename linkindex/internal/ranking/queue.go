@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +27,10 @@ const (
 	maxRunBuckets = 16
 	// maxRunBytes of updates are about 45,000 link changes.
 	maxRunBytes = 4 << 20
+	// After a run of busyRunBytes, the next waits for maxRoundInterval, so that a popular target is
+	// read and written once for many links. A small run, as before a wait, delays nothing.
+	busyRunBytes     = 64 << 10
+	maxRoundInterval = 850 * time.Millisecond
 	// firstLookback is how far before its cursor the scan of a bucket starts: 256 ms, in which
 	// most transactions of the first stage commit.
 	firstLookback client.Timestamp = 256 << 18
@@ -63,8 +68,12 @@ func getBucketRange(bucketRow string) client.Range {
 func (v *Views) Observer() observer.Observer {
 	return observer.Observer{
 		Name: ObserverName, Table: updateTable, Column: notifiedColumn, Weak: true, Upstream: []observer.Observer{schema.NewObserver(nil)},
-		MaxBatchRows: maxRunBuckets, Observe: v.applyBuckets,
+		MaxBatchRows: maxRunBuckets, GetRoundInterval: v.getRoundInterval, Observe: v.applyBuckets,
 	}
+}
+
+func (v *Views) getRoundInterval() time.Duration {
+	return maxRoundInterval * time.Duration(min(v.lastRunBytes.Load(), busyRunBytes)) / busyRunBytes
 }
 
 func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter, rows []string) error {
@@ -91,9 +100,10 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 	if err != nil {
 		return err
 	}
-	changes := newBatch(snapshot, v.metadata.GetDomains())
+	changes, byteCount := newBatch(snapshot, v.metadata.GetDomains()), 0
 	for _, b := range buckets {
 		for _, cell := range b.cells {
+			byteCount += len(cell.Value)
 			if err := decodeUpdates(cell, changes); err != nil {
 				return err
 			}
@@ -105,9 +115,10 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 	changes.writeTo(transaction)
 	for _, b := range buckets {
 		if b.deleteCells(transaction); b.isTruncated {
-			err = observer.ErrIncomplete
+			err, byteCount = observer.ErrIncomplete, 0
 		}
 	}
+	v.lastRunBytes.Store(int64(byteCount))
 	return err
 }
 

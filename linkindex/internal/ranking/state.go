@@ -53,6 +53,8 @@ type Views struct {
 	metadata   *metadata.Cache
 	finalState atomic.Pointer[timelineState]
 	watermarks watermarkHistory
+	// lastRunBytes is the size of the updates in the last run, or zero if that has left some.
+	lastRunBytes atomic.Int64
 }
 
 type timelineState struct {
