@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -26,8 +27,13 @@ const (
 	RankingComplete  = ranking.PhaseComplete
 )
 
-// rankingStateInterval separates a worker's calls of GetRankingState.
-const rankingStateInterval = 100 * time.Millisecond
+const (
+	// rankingStateInterval separates a worker's calls of GetRankingState.
+	rankingStateInterval = 100 * time.Millisecond
+	// The second stage caches its cells in this share of a worker's memory, or else in the default.
+	rankingCacheDivisor      = 16
+	defaultRankingCacheBytes = 256 << 20
+)
 
 // ConfigureRankingViews decides whether the index has the ranking views. Only the first call after
 // the creation of the index, or after the end of UpgradeSchema, has an effect. Every gateway calls it.
@@ -61,6 +67,7 @@ func (x *Index) RunWorker(ctx context.Context, options observer.Options) error {
 			hasStarted = true
 			rankingOptions := options
 			rankingOptions.MemoryBytes /= 4
+			x.ranking.SetCacheBytes(cmp.Or(options.MemoryBytes/rankingCacheDivisor, defaultRankingCacheBytes))
 			group.Go(func() error { return observer.Run(ctx, x.cluster, rankingOptions, x.RankingObserver()) })
 		}
 		return false, nil

@@ -15,6 +15,7 @@ type batch struct {
 	// reader must be safe for concurrent use.
 	reader   client.Reader
 	resolver *domain.Resolver
+	caches   [bucketCount]*cellCache
 
 	// targets is keyed by URL, and domains by name.
 	targets, domains map[string]*summaryChange

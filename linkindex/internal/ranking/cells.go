@@ -82,6 +82,14 @@ func decodeSummary(cell client.Cell, buffer []member) (summary, error) {
 	return decoded, nil
 }
 
+// encodeCount returns an absent cell for zero.
+func encodeCount(key client.Key, count int64) client.Cell {
+	if count == 0 {
+		return client.Cell{Key: key}
+	}
+	return client.Cell{Key: key, Value: binary.AppendVarint(nil, count), Exists: true}
+}
+
 // decodeCount returns the number in a cell of an overflow table or of clusterTable, or zero if it is absent.
 func decodeCount(cell client.Cell) (int64, error) {
 	count, length := binary.Varint(cell.Value)
@@ -123,13 +131,15 @@ func (r *valueReader) readNumber() int64 {
 }
 
 // readString returns a string that aliases the value.
-func (r *valueReader) readString() (text string) {
+func (r *valueReader) readString() string { return schema.AliasString(r.readBytes()) }
+
+func (r *valueReader) readBytes() (content []byte) {
 	byteCount, length := binary.Uvarint(r.unread)
 	if length <= 0 || byteCount > uint64(len(r.unread)-length) {
 		r.markMalformed()
-		return ""
+		return nil
 	}
 	end := length + int(byteCount)
-	text, r.unread = schema.AliasString(r.unread[length:end]), r.unread[end:]
-	return text
+	content, r.unread = r.unread[length:end:end], r.unread[end:]
+	return content
 }

@@ -53,7 +53,9 @@ func (b *batch) applyClusters(ctx context.Context) error {
 	}
 	err = readRankedSizes(ctx, b.reader, unreadHashes, oldSizes)
 	for contentHash, newSize := range newSizes {
-		b.replaceCount(buildKey(clusterTable, contentHash), oldSizes[contentHash], newSize)
+		if newSize != oldSizes[contentHash] {
+			b.addWrite(encodeCount(buildKey(clusterTable, contentHash), newSize))
+		}
 		b.moveIndexRow(rankTable, buildClusterRankRow(contentHash, oldSizes[contentHash]), buildClusterRankRow(contentHash, newSize))
 	}
 	return err

@@ -32,6 +32,7 @@ func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
 		cache, err := metadata.Open(t.Context(), cluster)
 		require.NoError(t, err)
 		f := &fixture{New(cluster, cache), t, map[link]int64{}, map[string]PageState{}}
+		f.SetCacheBytes(bucketCount << 15)
 		require.NoError(t, f.Configure(t.Context(), true))
 		test(t, f)
 	})

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -88,12 +90,13 @@ func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter,
 // otherwise about byteLimit bytes. It returns observer.ErrIncomplete if more remain. After any
 // other error it has written nothing.
 func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter, rows []string, byteLimit int64) error {
+	timeline := v.cluster.GetTimeline()
 	// Unlike the transaction, its snapshot allows concurrent reads.
 	snapshot, err := v.cluster.NewSnapshotAt(ctx, transaction.StartTimestamp())
 	if err != nil {
 		return err
 	}
-	buckets, err := readBuckets(ctx, snapshot, rows, byteLimit)
+	buckets, repairTimestamp, err := readBuckets(ctx, snapshot, rows, byteLimit)
 	if err == nil {
 		err = v.metadata.Refresh(ctx)
 	}
@@ -102,6 +105,7 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 	}
 	changes, byteCount := newBatch(snapshot, v.metadata.GetDomains()), 0
 	for _, b := range buckets {
+		changes.caches[b.number] = v.takeCache(b.number, cacheVersion{timeline, repairTimestamp, string(b.cursor.Value)})
 		for _, cell := range b.cells {
 			byteCount += len(cell.Value)
 			if err := decodeUpdates(cell, changes); err != nil {
@@ -114,7 +118,8 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 	}
 	changes.writeTo(transaction)
 	for _, b := range buckets {
-		if b.deleteCells(transaction); b.isTruncated {
+		changes.caches[b.number].version.cursor = b.deleteCells(transaction)
+		if v.caches[b.number].Store(changes.caches[b.number]); b.isTruncated {
 			err, byteCount = observer.ErrIncomplete, 0
 		}
 	}
@@ -124,38 +129,41 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 
 // bucketScan is the part of a bucket that one run applies.
 type bucketScan struct {
-	// cursor has the start timestamp of the last cell that a run has applied.
+	number int
+	// cursor has the start timestamp of the last cell that a run has applied, and an ID of that run.
 	cursor      client.Cell
 	queuedCount int64
 	cells       []client.Cell
 	isTruncated bool
 }
 
-func readBuckets(ctx context.Context, snapshot *client.Snapshot, rows []string, byteLimit int64) ([]bucketScan, error) {
-	cursors, err := snapshot.BatchGet(ctx, buildKeys(cursorTable, rows))
+func readBuckets(ctx context.Context, snapshot *client.Snapshot, rows []string, byteLimit int64) (_ []bucketScan, repairTimestamp client.Timestamp, _ error) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row string) bool { return !slices.Contains(bucketRows[:], row) })
+	cursors, err := snapshot.BatchGet(ctx, append(buildKeys(cursorTable, rows), repairKey))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	counters, err := snapshot.BatchSum(ctx, buildKeys(updateTable, rows))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var remainingBytes atomic.Int64
 	remainingBytes.Store(byteLimit)
 	buckets := make([]bucketScan, len(rows))
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range buckets {
-		buckets[index] = bucketScan{cursor: cursors[index], queuedCount: counters[index].GetValue(0)}
+		buckets[index] = bucketScan{number: slices.Index(bucketRows[:], rows[index]), cursor: cursors[index], queuedCount: counters[index].GetValue(0)}
 		group.Go(func() error { return buckets[index].readCells(ctx, snapshot, &remainingBytes) })
 	}
-	return buckets, group.Wait()
+	return buckets, cursors[len(rows)].Timestamp, group.Wait()
 }
 
 // readCells starts near the cursor, since deleted cells slow a scan until they are collected. A
 // slow transaction commits its cells before the cursor, so the scan is extended backward until it
 // has found as many cells as the counter has.
 func (b *bucketScan) readCells(ctx context.Context, reader client.Reader, remainingBytes *atomic.Int64) error {
-	start, _ := client.ParseTimestamp(string(b.cursor.Value))
+	position, _, _ := strings.Cut(string(b.cursor.Value), " ")
+	start, _ := client.ParseTimestamp(position)
 	rows := getBucketRange(b.cursor.Row)
 	for lookback := firstLookback; ; lookback *= 4 {
 		start -= min(start, lookback)
@@ -180,15 +188,18 @@ func (b *bucketScan) readCells(ctx context.Context, reader client.Reader, remain
 	}
 }
 
-func (b *bucketScan) deleteCells(transaction client.ReadWriter) {
+// deleteCells returns the new value of the cursor.
+func (b *bucketScan) deleteCells(transaction client.ReadWriter) string {
 	if len(b.cells) == 0 {
-		return
+		return string(b.cursor.Value)
 	}
 	for _, cell := range b.cells {
 		transaction.Delete(cell.Key)
 	}
 	transaction.Add(buildKey(updateTable, b.cursor.Row), -int64(len(b.cells)))
-	schema.ReplacementWriter{ReadWriter: transaction}.Set(b.cursor.Key, []byte(parseQueuePosition(b.cells[len(b.cells)-1].Row).String()))
+	cursor := fmt.Sprint(parseQueuePosition(b.cells[len(b.cells)-1].Row), transaction.StartTimestamp(), rand.Uint64())
+	schema.ReplacementWriter{ReadWriter: transaction}.Set(b.cursor.Key, []byte(cursor))
+	return cursor
 }
 
 // notifyQueuedBuckets notifies each bucket that has updates. A recovery may have lost its notification.

@@ -78,6 +78,20 @@ func TestConcurrentRunsForOneBucketConflictWithoutACommonUpdate(t *testing.T) {
 	})
 }
 
+func TestCacheIsDroppedAfterAnAbortedRunAndAfterARunOfAnotherWorker(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		first, second := f.Views, New(f.cluster, f.metadata)
+		for index, worker := range []*Views{first, first, second, first} {
+			f.Views = worker
+			if f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("%d", 2)...); index == 1 {
+				require.NoError(t, f.applyBuckets(t.Context(), f.beginTransaction(), bucketRows[:]))
+			}
+			f.applyAllUpdates(maxRunBytes)
+			f.requireTopURLs(URLSelection{}, 1)
+		}
+	})
+}
+
 func TestRemovalsSetNoValue(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		links := buildAnchorLinks("%d", 2*MaxAnchors)

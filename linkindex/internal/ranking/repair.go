@@ -121,6 +121,7 @@ func CorrectDefects(ctx context.Context, transaction client.ReadWriter, snapshot
 		bucketRow, _, _ := strings.Cut(key.Row, bucketSeparator)
 		transaction.Delete(buildKey(cursorTable, bucketRow))
 	}
+	transaction.Set(repairKey, nil)
 	// That also ends the quarantine of a bucket that has met a malformed row.
 	for _, row := range bucketRows {
 		transaction.Notify(buildNotifiedKey(row))
@@ -143,6 +144,10 @@ type Correction struct {
 
 // CorrectQuantities queues corrections as updates, so that it does not conflict with the second stage.
 func CorrectQuantities(ctx context.Context, transaction client.ReadWriter, domains *domain.Resolver, corrections []Correction) error {
+	if len(corrections) == 0 {
+		return nil
+	}
+	transaction.Set(repairKey, nil)
 	var indexRows []Quantity
 	updates := NewUpdates(transaction)
 	for _, correction := range corrections {

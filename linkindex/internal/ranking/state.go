@@ -55,6 +55,8 @@ type Views struct {
 	watermarks watermarkHistory
 	// lastRunBytes is the size of the updates in the last run, or zero if that has left some.
 	lastRunBytes atomic.Int64
+	cacheBytes   atomic.Int64
+	caches       [bucketCount]atomic.Pointer[cellCache]
 }
 
 type timelineState struct {

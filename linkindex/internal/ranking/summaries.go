@@ -55,6 +55,7 @@ type summaryChange struct {
 	// isRebuild makes the change rely on no invariant between the summary and its overflow rows.
 	isRebuild bool
 
+	cache     *cellCache
 	oldFields [fieldCount]int64
 	// boundary, unless its count is zero, precedes every member that had an overflow row.
 	boundary member
@@ -76,11 +77,12 @@ func (c *summaryChange) addMemberDelta(name string, amount int64) {
 func (b *batch) applySummaries(ctx context.Context, l *layout, changes []*summaryChange, handlePresence func(change *summaryChange, name string, delta int64) error) error {
 	// Both the reads and the writes are sorted later, which is then cheap.
 	slices.SortFunc(changes, func(first, second *summaryChange) int { return strings.Compare(first.row, second.row) })
-	keys := make([]client.Key, len(changes))
-	for index, change := range changes {
-		keys[index] = buildKey(l.table, change.row)
+	read := cachedRead{cells: make([]client.Cell, 0, len(changes))}
+	for _, change := range changes {
+		change.cache = b.caches[getBucket(change.domain)]
+		read.addKey(buildKey(l.table, change.row), change.cache)
 	}
-	cells, err := b.reader.BatchGet(ctx, keys)
+	cells, err := read.readCells(ctx, b.reader)
 	if err != nil {
 		return err
 	}
@@ -107,10 +109,15 @@ func (b *batch) applySummaries(ctx context.Context, l *layout, changes []*summar
 	for index, change := range changes {
 		b.placeMembers(l, change)
 		if value = change.appendEncoded(value[:0]); !bytes.Equal(value, cells[index].Value) {
-			b.addWrite(client.Cell{Key: keys[index], Value: bytes.Clone(value), Exists: len(value) > 0})
+			b.writeCell(change, client.Cell{Key: cells[index].Key, Value: bytes.Clone(value), Exists: len(value) > 0})
 		}
 	}
 	return nil
+}
+
+func (b *batch) writeCell(change *summaryChange, cell client.Cell) {
+	b.addWrite(cell)
+	change.cache.storeCell(cell)
 }
 
 // addStored adds stored to the deltas, and lists in overflow the members that may have a row.
@@ -134,7 +141,7 @@ func (c *summaryChange) addStored(l *layout, stored summary, overflow *overflowR
 	}
 	for index := range c.members {
 		if c.isRebuild || (index >= len(stored.members) && (stored.fields[overflowField] != 0 || c.fields[overflowField] != 0)) {
-			overflow.keys = append(overflow.keys, buildKey(l.overflowTable, joinParts(c.row, c.members[index].name)))
+			overflow.addKey(buildKey(l.overflowTable, joinParts(c.row, c.members[index].name)), c.cache)
 			overflow.members = append(overflow.members, &c.members[index])
 		}
 	}
@@ -156,12 +163,12 @@ func (c *summaryChange) sumMemberDeltas() {
 
 // overflowRead has the overflow row of each of members.
 type overflowRead struct {
-	keys    []client.Key
+	cachedRead
 	members []*member
 }
 
 func (r *overflowRead) readCounts(ctx context.Context, reader client.Reader) error {
-	cells, err := reader.BatchGet(ctx, r.keys)
+	cells, err := r.readCells(ctx, reader)
 	for index := 0; index < len(cells) && err == nil; index++ {
 		r.members[index].overflowCount, err = decodeCount(cells[index])
 		r.members[index].count += r.members[index].overflowCount
@@ -263,7 +270,7 @@ func (b *batch) placeMembers(l *layout, change *summaryChange) {
 		case overflowCount == 0:
 			change.fields[overflowField]--
 		}
-		if b.replaceCount(buildKey(l.overflowTable, joinParts(change.row, m.name)), m.overflowCount, overflowCount); l.isOrdered {
+		if b.writeCell(change, encodeCount(buildKey(l.overflowTable, joinParts(change.row, m.name)), overflowCount)); l.isOrdered {
 			b.moveIndexRow(anchorOrderTable, buildAnchorOrderRow(change.row, m.name, m.overflowCount), buildAnchorOrderRow(change.row, m.name, overflowCount))
 		}
 	}

@@ -1,7 +1,6 @@
 package ranking
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/cutwater/cutwater/client"
@@ -21,13 +20,6 @@ type writeSet struct {
 
 func (w *writeSet) addWrite(cell client.Cell) {
 	w.writes, w.byteCount = append(w.writes, cell), w.byteCount+len(cell.Row)+len(cell.Value)
-}
-
-// replaceCount replaces the number in a cell. Zero stands for an absent cell.
-func (w *writeSet) replaceCount(key client.Key, oldCount, newCount int64) {
-	if oldCount != newCount {
-		w.addWrite(client.Cell{Key: key, Value: binary.AppendVarint(nil, newCount), Exists: newCount != 0})
-	}
 }
 
 // moveIndexRow moves an empty cell. The row "" stands for none.
