@@ -65,3 +65,17 @@ func TestBatchesGrowIfRowsWouldWait(t *testing.T) {
 	g.sources[1].remainingCount = rowCount
 	require.Equal(t, 2, g.countBatches(rowCount))
 }
+
+func TestRoundIntervalDelaysARoundUnlessRowsAreLeft(t *testing.T) {
+	t.Parallel()
+	g, now := newTestGatherer(t, 1), time.Now()
+	g.observer.GetRoundInterval = func() time.Duration { return time.Second }
+	g.lastRoundTime = now.Add(-400 * time.Millisecond)
+	delay, _ := g.getRoundDelay(now)
+	require.GreaterOrEqual(t, delay, 600*time.Millisecond)
+	require.LessOrEqual(t, delay, 600*time.Millisecond+g.client.GetSchedule().GetPeriod())
+
+	g.sources[1].remainingCount = 1
+	delay, _ = g.getRoundDelay(now)
+	require.Zero(t, delay)
+}
