@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
@@ -101,12 +103,21 @@ var fieldByKind = [...]int{
 // the summaries of targets, and both change those of domains.
 func (b *batch) computeWrites(ctx context.Context) error {
 	ctx = client.WithBatchReadLimit(ctx, maxBatchBytes)
-	for _, apply := range []func(context.Context) error{b.applyPairs, b.applyTargets, b.applyDomains, b.applyClusters} {
-		if err := cmp.Or(apply(ctx), b.checkSize()); err != nil {
-			return err
+	// The sizes of clusters can wait for the locks of the first stage.
+	var clusterWrites writeSet
+	var group errgroup.Group
+	group.Go(func() error { return b.applyClusters(ctx, &clusterWrites) })
+	group.Go(func() error {
+		for _, apply := range []func(context.Context) error{b.applyPairs, b.applyTargets, b.applyDomains} {
+			if err := cmp.Or(apply(ctx), b.checkSize()); err != nil {
+				return err
+			}
 		}
-	}
-	return nil
+		return nil
+	})
+	err := group.Wait()
+	b.writes = append(b.writes, clusterWrites.writes...)
+	return err
 }
 
 // countPresenceChange returns 1 if a count has become positive, -1 if it has ceased to be, and otherwise 0.

@@ -21,7 +21,7 @@ func (b *batch) addClusterChange(contentHash string, isRemoval bool) {
 
 // applyClusters reads one value for most changes: a cluster that has grown matters only if it now
 // has minRankedClusterSize members, and one that has shrunk only if it is ranked.
-func (b *batch) applyClusters(ctx context.Context) error {
+func (b *batch) applyClusters(ctx context.Context, output *writeSet) error {
 	var grownHashes, shrunkHashes []string
 	for contentHash, change := range b.clusters {
 		if change.hasGrown {
@@ -54,9 +54,9 @@ func (b *batch) applyClusters(ctx context.Context) error {
 	err = readRankedSizes(ctx, b.reader, unreadHashes, oldSizes)
 	for contentHash, newSize := range newSizes {
 		if newSize != oldSizes[contentHash] {
-			b.addWrite(encodeCount(buildKey(clusterTable, contentHash), newSize))
+			output.addWrite(encodeCount(buildKey(clusterTable, contentHash), newSize))
 		}
-		b.moveIndexRow(rankTable, buildClusterRankRow(contentHash, oldSizes[contentHash]), buildClusterRankRow(contentHash, newSize))
+		output.moveIndexRow(rankTable, buildClusterRankRow(contentHash, oldSizes[contentHash]), buildClusterRankRow(contentHash, newSize))
 	}
 	return err
 }
