@@ -40,9 +40,11 @@ type model struct {
 	vocabulary *vocabulary
 
 	// The other workloads set these fields; the default crawl leaves them zero.
-	extraBodySize  int64
-	isSingleDomain bool
-	hasFixedLinks  bool
+	extraBodySize int64
+	// extraExternalPermille is added to both shares of links that leave their domain.
+	extraExternalPermille int64
+	isSingleDomain        bool
+	hasFixedLinks         bool
 }
 
 func newModel(seed uint64, visits schedule) *model {
@@ -185,7 +187,7 @@ func (b *pageBuilder) addTemplateLinks(index int64) {
 		r := newRandom(b.seed, purposeTemplateLink, b.source.domain, slot, generation)
 		// Slots use disjoint indexes, and successive generations different ones.
 		target := address{domain: b.source.domain, index: slot + generation%2*b.site.templateSize}
-		if slot > 0 && r.drawChance(externalTemplatePermille) {
+		if slot > 0 && r.drawChance(externalTemplatePermille+b.extraExternalPermille) {
 			firstEra := (generation*templateLinkLifetime-slot)*erasPerTemplateRevision - b.site.templatePhase
 			target = b.drawExternalTarget(&r, b.getEraEpoch(firstEra))
 		}
@@ -203,7 +205,7 @@ func (m *model) getEraEpoch(era int64) *epoch {
 // addBodyLink adds link number number of the page, drawing until its target is new.
 func (b *pageBuilder) addBodyLink(number int64, known *epoch, internalCount int64) {
 	r := newRandom(b.seed, purposeBodyLink, b.visit.page, number)
-	isExternal := r.drawChance(externalBodyPermille)
+	isExternal := r.drawChance(externalBodyPermille + b.extraExternalPermille)
 	for {
 		target := address{domain: b.source.domain}
 		if isExternal {

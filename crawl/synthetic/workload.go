@@ -41,6 +41,11 @@ var workloads = []Workload{
 		result.extraBodySize = largePageLinkCount
 		return result
 	}},
+	{"external-links", "the crawl with about 80% of its links between domains", false, func(seed uint64, _ int64) stream {
+		result := newModel(seed, getCrawlSchedule())
+		result.extraExternalPermille = 700
+		return result
+	}},
 	{"viral-target", "the crawl with a link from every page to " + ViralURL, false, func(seed uint64, _ int64) stream {
 		return viralStream{model: newModel(seed, getCrawlSchedule())}
 	}},

@@ -23,6 +23,9 @@ func TestWorkloads(t *testing.T) {
 		"large-pages": func(t *testing.T, _ *replay, s summary) {
 			require.Greater(t, slices.Min(s.outlinkCounts), 2000)
 		},
+		"external-links": func(t *testing.T, _ *replay, s summary) {
+			require.InDelta(t, 0.2, float64(s.internalLinkCount)/float64(s.linkCount), 0.05)
+		},
 		"viral-target": func(t *testing.T, _ *replay, s summary) {
 			require.Equal(t, s.livePageCount, s.inlinkCounts[0])
 		},

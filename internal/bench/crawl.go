@@ -268,7 +268,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	r.prober.freshness.addMetrics(report, "freshness", "Freshness")
 	r.queries.countLatencies.addMetrics(report, "count_query", "Count query")
 	r.queries.inlinkLatencies.addMetrics(report, "inlinks_query", "Inlinks query")
-	r.ranking.addMetrics(report, "", "")
+	r.ranking.addMetrics(report)
 	r.addFaultMetrics()
 	r.addTimelineMetrics()
 	return r.addLivePageCounts(ctx)

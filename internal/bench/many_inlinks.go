@@ -3,17 +3,21 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 const (
 	popularURL = "https://popular.example/"
 	// One in keptInlinkDivisor sources keeps its link.
 	keptInlinkDivisor = 100
-	sourcesPerDomain  = 100
+	sourcesPerDomain  = 10
+	// Each anchor is that of linksPerAnchor consecutive sources.
+	linksPerAnchor = 4
 	// popularQueryClientCount is small, so that latency includes no queueing.
 	popularQueryClientCount = 4
 )
@@ -29,11 +33,13 @@ func formatSourceURL(index int64) string {
 	return fmt.Sprintf("https://site%08d.example/page/%02d", index/sourcesPerDomain, index%sourcesPerDomain)
 }
 
+func formatAnchor(index int64) string { return fmt.Sprintf("Popular %08d", index/linksPerAnchor) }
+
 // GetChange implements changeStream.
 func (s inlinkStream) GetChange(index int64) crawl.Change {
 	change := crawl.Change{URL: formatSourceURL(index % s.sourceCount), FetchedAt: time.Date(2015, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(index) * time.Millisecond), Kind: crawl.KindDeleted}
 	if index < s.sourceCount {
-		change.Kind, change.Links = crawl.KindLive, []crawl.Link{{URL: popularURL, Anchor: "Popular"}}
+		change.Kind, change.Links = crawl.KindLive, []crawl.Link{{URL: popularURL, Anchor: formatAnchor(index)}}
 	}
 	return change
 }
@@ -52,6 +58,22 @@ func (s inlinkStream) describeTarget(deletedCount int64) []queryTarget {
 	return []queryTarget{{url: popularURL, inlinkCount: s.sourceCount - deletedCount, isSource: func(url string) bool { return sources[url] }}}
 }
 
+// describeFeatures returns the expected features after the first deletedCount deletions.
+func (s inlinkStream) describeFeatures(deletedCount int64) api.LinkFeatures {
+	linkCount := s.sourceCount - deletedCount
+	features := api.LinkFeatures{
+		Target: popularURL, ExternalInlinks: linkCount, FollowedExternalInlinks: linkCount, Anchors: []api.Anchor{},
+		ReferringDomains: min((s.sourceCount-1)/sourcesPerDomain-deletedCount/sourcesPerDomain+1, linkCount),
+	}
+	for start := deletedCount; start < s.sourceCount && len(features.Anchors) <= linkindex.MaxAnchors; {
+		end := min((start/linksPerAnchor+1)*linksPerAnchor, s.sourceCount)
+		features.Anchors, start = append(features.Anchors, api.Anchor{Text: formatAnchor(start), Links: end - start}), end
+	}
+	slices.SortStableFunc(features.Anchors, func(first, second api.Anchor) int { return int(second.Links - first.Links) })
+	features.Anchors = features.Anchors[:min(len(features.Anchors), linkindex.MaxAnchors)]
+	return features
+}
+
 func runManyInlinks(ctx context.Context, s *session) error {
 	if err := s.requireEmptyIndex(ctx); err != nil {
 		return err
@@ -62,6 +84,9 @@ func runManyInlinks(ctx context.Context, s *session) error {
 	var check answerCheck
 	measureStage := func(prefix, label string, deletedCount int64) error {
 		load := operationLoad{clientCount: popularQueryClientCount, duration: s.Duration / 6}
+		if err := s.measureFeatures(ctx, load, prefix, label, stream.describeFeatures(deletedCount), &check); err != nil {
+			return err
+		}
 		return s.measureQueries(ctx, load, nil, prefix, label, stream.describeTarget(deletedCount), &check)
 	}
 	if err := s.measureIngest(ctx, stream, 0, sourceCount, "additions", "Additions"); err != nil {

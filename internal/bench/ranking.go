@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
+	"reflect"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -34,8 +36,7 @@ func (r *rankingLoad) sendQueries(ctx context.Context, queries *queryLoad, stop 
 			return
 		case <-time.After(time.Until(getScheduledTime(queries.startTime, number, rate))):
 		}
-		err := r.sendQuery(ctx, queries.gateway, target, number%topQueryInterval == 1)
-		if failure, isFailure := errors.AsType[*api.Error](err); isFailure && failure.Code == api.CodeNotFound {
+		if err := r.sendQuery(ctx, queries.gateway, target, number%topQueryInterval == 1); lacksRankingViews(err) {
 			return
 		} else if err != nil {
 			queries.recordFailure(err)
@@ -64,8 +65,33 @@ func (r *rankingLoad) sendQuery(ctx context.Context, gateway *api.Client, target
 	return nil
 }
 
-func (r *rankingLoad) addMetrics(report *Report, prefix, label string) {
-	r.lags.addMetrics(report, prefix+"ranking_lag", label+"Ranking lag")
-	r.featureLatencies.addMetrics(report, prefix+"features_query", label+"Features query")
-	r.topLatencies.addMetrics(report, prefix+"top_query", label+"Top query")
+func (r *rankingLoad) addMetrics(report *Report) {
+	r.lags.addMetrics(report, "ranking_lag", "Ranking lag")
+	r.featureLatencies.addMetrics(report, "features_query", "Features query")
+	r.topLatencies.addMetrics(report, "top_query", "Top query")
+}
+
+func lacksRankingViews(err error) bool {
+	failure, isFailure := errors.AsType[*api.Error](err)
+	return isFailure && failure.Code == api.CodeNotFound
+}
+
+// measureFeatures is measureQueries for the features of one target, if the index has them.
+func (s *session) measureFeatures(ctx context.Context, load operationLoad, prefix, label string, expected api.LinkFeatures, check *answerCheck) error {
+	load.runOperation = func(ctx context.Context, _ int) error {
+		response, err := s.gateway.GetFeatures(ctx, expected.Target, false, api.ReadOptions{})
+		if err == nil {
+			check.recordAnswer(reflect.DeepEqual(expected, response.LinkFeatures), "the features are %+v, expected %+v", response.LinkFeatures, expected)
+		}
+		return err
+	}
+	if lacksRankingViews(load.runOperation(ctx, 0)) {
+		return nil
+	}
+	results, err := s.measurePartitionedOperations(ctx, prefix+"features", load, nil)
+	if err != nil {
+		return fmt.Errorf("query features: %w", err)
+	}
+	results.addMetrics(s.report, prefix+"features_query", label+"Features queries")
+	return nil
 }

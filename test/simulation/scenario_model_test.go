@@ -136,13 +136,19 @@ func (m *pageModel) exportViews() (exportDirectory string, pages map[string]mode
 	return exportDirectory, pages
 }
 
-// compareExport requires that all five files equal what test/reference computes from versions.
+// compareExport requires that the first stage's files equal what test/reference computes from
+// versions, and then that all files of an export after a wait do.
 func (m *pageModel) compareExport(exportDirectory string, versions map[string]modelPage) {
 	var index reference.Index
 	require.NoError(m.t, index.AddChanges(bytes.NewReader(m.encodePages(slices.Collect(maps.Values(versions))))))
 	comparison, err := index.CompareExport(exportDirectory)
 	require.NoError(m.t, err)
 	m.requireEqual("differences between the export and the model", "", comparison.FormatDifferences())
+	m.waitForIndex()
+	exportDirectory, _ = m.exportViews()
+	comparison, err = index.CompareSettledExport(exportDirectory)
+	require.NoError(m.t, err)
+	m.requireEqual("differences between the export after a wait and the model", "", comparison.FormatDifferences())
 }
 
 // compareViews does not wait for the index.
