@@ -8,11 +8,22 @@ import (
 	"github.com/cutwater/cutwater/linkindex"
 )
 
-// prepareSchemaUpgrade returns the index to schema version 1, and lets the gateway upgrade it under load.
+// prepareSchemaUpgrade returns the index to schema version 1, and lets the gateway upgrade it and
+// fill its ranking views under load.
 func prepareSchemaUpgrade(c *scenario) (runRound func()) {
 	c.pages.ingestAllPages()
 	return func() {
+		// No worker of this release has run before a real upgrade.
+		workers := c.listProcesses(roleWorker)
+		for _, worker := range workers {
+			worker.ownership.Lock()
+			worker.Kill()
+		}
 		c.commitOnce(downgradeSchema)
+		for _, worker := range workers {
+			worker.start()
+			worker.ownership.Unlock()
+		}
 		changes := c.pages.drawVersions(c.pages.drawURLs(12))
 		runConcurrently(func() { c.pages.ingestGradually(changes) }, func() {
 			gateway := c.listProcesses(roleGateway)[0]
@@ -25,16 +36,29 @@ func prepareSchemaUpgrade(c *scenario) (runRound func()) {
 		})
 		c.pages.waitForIndex()
 		c.readSnapshot("read the redirects", c.compareRedirects)
+		c.pages.compareViews()
 	}
 }
 
 func downgradeSchema(ctx context.Context, transaction client.ReadWriter) error {
 	transaction.Set(client.Key{Table: linkindex.MetadataTable, Row: "schema_version", Column: "v"}, []byte("1"))
-	for cell, err := range transaction.Scan(ctx, client.Range{Table: "rd"}) {
+	ranges := []client.Range{{Table: "pg", Column: "r"}, client.NewPrefixRange(linkindex.MetadataTable, "ranking_")}
+	for _, table := range []string{"rd", "xa", "xb", "xc", "xd", "xm", "xo", "xp", "xr", "xt", "xu"} {
+		ranges = append(ranges, client.Range{Table: table})
+	}
+	for _, rows := range ranges {
+		for cell, err := range transaction.Scan(ctx, rows) {
+			if err != nil {
+				return err
+			}
+			transaction.Delete(cell.Key)
+		}
+	}
+	for counter, err := range transaction.ScanCounters(ctx, client.Range{Table: "xu"}) {
 		if err != nil {
 			return err
 		}
-		transaction.Delete(cell.Key)
+		transaction.Add(counter.Key, -counter.GetValue(0))
 	}
 	return nil
 }

@@ -1,0 +1,57 @@
+# Ranking views
+
+## Problem
+
+Ranking needs each target's external links, referring domains and top anchors, the graph of domains, and ranked lists. Distinct counts and orders are not sums, so each change needs a read. The budget was 20% more CPU and disk than the four views, a p99 lag of 3 s, and queries that do not depend on the number of inlinks.
+
+## What a crawl asks for
+
+From a replay of 900,000 changes of seed 3, with 270,000 live pages. "Per change" counts distinct keys in the last 10,000 changes.
+
+| | Per page | Per change |
+|---|---|---|
+| External links | 5.5 | 2.51, of which 0.48 are removals |
+| Their targets | 0.95 | 1.35 |
+| Pairs of a target and a source domain | 3.41 | |
+| Pairs of a target and an anchor | 2.52 | |
+| Pairs of domains | 2.66 | 1.97, of which 1.15 appear or vanish |
+| Target domains | 0.12 | 0.78 |
+
+63% of the targets have one external link, but 78% of the changes of links go to targets with at least four. A change also alters 1.6 clusters, and 0.4 states of pages.
+
+**Roofline.** An exact `top` must notice every change of a distinct count, so each touched target and pair needs a read and a write: 3.3 of each per change. At about 4.5 µs for either, that is 30 µs before any anchor, list or queue. The design below has about 7 reads and 8.5 writes. These are estimates from unit costs.
+
+## Options
+
+Only the chosen ones were built. The others were rejected on the counts above.
+
+| Question | Options | Choice |
+|---|---|---|
+| Sums of external and followed links | Fields of the count's counter, or of the second stage's cell | The cell. It is written anyway, its fields then agree with each other, and an index without the views pays nothing. They lag like the rest. |
+| Small targets | Compute them from their links, or store them | Store them. `top --state gone` needs each target in a list, so each needs a stored score. Its anchors then cost bytes but no key, and `features`, exports and a feed read one cell. Promoting a target would need its links less the queued updates. |
+| Referring domains of a target | A row for each target and source domain, or a list of targets in the cell of the pair of domains | The list. One read then decides both distinct counts, which saves about 1.6 reads and writes. |
+| Top anchors | An ordered index that queries scan, or the first 32 in the target's cell | The cell. In an index each popular anchor leaves a tombstone every second, which each query would step over. The writer scans the other anchors only if one of the 32 falls below the former last. |
+| Order of a list | Exact scores, or tiers of six bits | Tiers, for the same reason. The price is that a query reads the whole last tier, which is slow only if very many items have nearly the same score of 64 or more. |
+| `top --domain` | A second list, or a histogram of tiers in the domain's cell | The histogram, which says where to scan the one list. It saves about 1.7 writes. |
+| The state of a target | Read its page, or queue its changes | Queue them. The state is then a sum, which `verify` checks without a join. It costs a row for each page. |
+| Clusters | Count them again, or copy the first stage's sizes of two or more | Copy them, since 90% of the pages have no duplicate. |
+| The queue | `combine.Queue`, or its own | Its own. A combine queue folds one value for each key, and runs the time segments of a bucket concurrently, so that they conflict on popular keys under a backlog. |
+| The fill | A pinned snapshot, a cursor that the first stage locks, or a marker in each page | Markers. A pin does not survive a failure or a restore, and a locked cursor would abort the first stage. The markers stay afterwards. |
+| Repair | Rebuild the views, or queue each error | Queue it. A rebuild would take the views away for hours, and would need a fence against paused workers. |
+
+## Wrong guesses
+
+- The design assumed point reads of about 5 µs. Columnar blocks then made each hit in a file cost 20 to 30 µs, so the worker now caches what it has written.
+- `verify` first excused a cluster's ranked size if any update of it was queued. But a removal looks only at ranked clusters, so a repair left some unranked. `TestRepairCorrectsRankingViewsBesideQueuedUpdates` found that.
+
+## Measurements
+
+`bench --rate 5000 --duration 20s --gc-retention 8s --seed 4`, one run each and with profiling, on a 32-core machine with a load average above 150. Only the ratios mean anything, and the load inflates the fixed costs that both runs share. `verify` passed after both.
+
+| | Without the views | With them |
+|---|---|---|
+| CPU per change: stores, workers, all | 731, 74, 1,100 µs | 848, 135, 1,294 µs: 18% more |
+| Data per page: settled, peak | 2,044, 2,792 bytes | 2,308, 3,028 bytes: 13% and 8% more |
+| Freshness p50, p99 | 847, 1,328 ms | 849, 1,414 ms |
+| Ranking lag p50, p99 | | 2.5, 3.7 s |
+| Query p50: count, `features`, `top` of 100 | 13 ms | 13, 19, 38 ms |
