@@ -159,7 +159,7 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
 		return ignoreEOF(err)
 	}
 	appliedIndex := snapshot.Applied.Index
-	if receipt.IsFetching {
+	if snapshot.AwaitBulk != nil {
 		g.enqueueEvent(func() { g.snapshotIndexes[replicaID] = math.MaxUint64 })
 		appliedIndex, err = snapshot.AwaitBulk(func() (err error) {
 			for receipt.GetIsFetching() {

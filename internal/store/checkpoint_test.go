@@ -233,3 +233,21 @@ func TestFlushBeforeSplitPrecedesItsEntry(t *testing.T) {
 	require.NoError(t, <-applied)
 	require.Equal(t, previousIndex, storedIndex)
 }
+
+// Failure: a follower takes its own failure for a change, and repeats the job without a delay.
+func TestFailedJobAnnouncesNoManifest(t *testing.T) {
+	f := startFixture(t)
+	f.writeFiles(10, "a")
+	r := f.getReplica("a")
+	changed := r.Storage.WatchManifest()
+	f.injector.Store(new(func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, catalogDirectory) {
+			return syscall.EIO
+		}
+		return nil
+	}))
+	defer f.injector.Store(nil)
+	require.ErrorIs(t, r.Storage.CollectPartitions(nil), syscall.EIO)
+	require.ErrorIs(t, r.WriteCheckpoint(), syscall.EIO)
+	require.Equal(t, changed, r.Storage.WatchManifest())
+}

@@ -95,9 +95,12 @@ func (s *Shard) runCompaction(plan func(compaction.Collector) *compaction.Compac
 // installRuns is installJob for a job that changes the runs.
 func (s *Shard) installRuns(ctx context.Context, changes []compaction.Change, install func(lsm.Commit) error) error {
 	return s.installJob(ctx, func() error {
-		defer s.publishManifest()
-		s.recordChanges(changes)
-		return install(func(runs lsm.Partitions) error { return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs)) })
+		err := install(func(runs lsm.Partitions) error { return s.engine.Catalog.Commit(new(CatalogEdit).PutRuns(s.id, runs)) })
+		if err == nil {
+			s.recordChanges(changes)
+			s.publishManifest()
+		}
+		return err
 	})
 }
 

@@ -109,10 +109,13 @@ func (s *Shard) storeFlush(c Checkpoint, getRuns flushSource) error {
 	if s.Tree.HasFlushed(c.Mark) {
 		return nil
 	}
-	defer s.publishManifest()
-	return s.flushTree(c, getRuns, func(runs lsm.Partitions) error {
+	err := s.flushTree(c, getRuns, func(runs lsm.Partitions) error {
 		return s.engine.Catalog.Commit(new(CatalogEdit).PutReplica(c.Checkpoint, runs))
 	})
+	if err == nil {
+		s.publishManifest()
+	}
+	return err
 }
 
 func (s *Shard) getStoredSpan() kv.Span {

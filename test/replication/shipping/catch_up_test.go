@@ -62,3 +62,14 @@ func TestLargeMemtableIsSentAsCompressedFile(t *testing.T) {
 		require.Less(t, f.CountEvents("catch_up_bytes"), uint64(rowBytes))
 	})
 }
+
+// Failure: the sender panics, since it opens its view only after such a receipt.
+func TestSnapshotSurvivesLossOfProgressReceipts(t *testing.T) {
+	runShippingTest(t, func(_ *testing.T, f *shippingFixture) {
+		target := f.AddStore()
+		f.writeRows(fixture.LeftRow, 4)
+		f.AddFilter(func(m fixture.Message) bool { return m.Receipt.GetIsFetching() })
+		f.MoveReplica(fixture.LeftRow, f.followers[0], target)
+		f.requireRowsOn(target)
+	})
+}
