@@ -37,6 +37,9 @@ type StoreSample struct {
 	// AppendDelaysMicroseconds has the mean delay of the appends to each peer, by node ID.
 	AppendDelaysMicroseconds map[uint64]int64
 	IsCatchingUp             bool
+	// IsOverdue marks an old sample, whose delays are ignored. A delayed link also delays
+	// heartbeats, so the peers' samples still count for the store.
+	IsOverdue bool
 }
 
 // StoreStatus is the result of a ClusterMonitor for one store. Its zero value is a healthy store.
@@ -65,14 +68,16 @@ func NewClusterMonitor() *ClusterMonitor {
 	}
 }
 
-// ObserveStores takes the last sample of each live store, and returns the statuses by node ID.
+// ObserveStores takes the last sample of each live or suspect store, and returns the statuses by node ID.
 func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSample) map[uint64]StoreStatus {
 	m.slowStores.removeExpired(now)
 	m.slowTransfers.removeExpired(now)
 	maps.DeleteFunc(m.slowCauses, func(nodeID uint64, _ string) bool { return !m.slowStores.isActive(now, nodeID) })
 	ownDelays, statuses := map[uint64]time.Duration{}, map[uint64]StoreStatus{}
 	for nodeID, sample := range samples {
-		ownDelays[nodeID] = sample.Delay
+		if !sample.IsOverdue {
+			ownDelays[nodeID] = sample.Delay
+		}
 		statuses[nodeID] = StoreStatus{IsBalancingSuspended: sample.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
 	}
 	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples), slowLinkDuration, "its network link")
@@ -147,17 +152,21 @@ func computeLinkDelays(samples map[uint64]StoreSample) map[uint64]time.Duration 
 	}
 	for senderID, sample := range samples {
 		for receiverID, delay := range sample.AppendDelaysMicroseconds {
-			if peerDelays[senderID] != nil && peerDelays[receiverID] != nil {
+			if !sample.IsOverdue && peerDelays[senderID] != nil && peerDelays[receiverID] != nil {
 				delay = max(delay, peerDelays[senderID][receiverID])
 				peerDelays[senderID][receiverID], peerDelays[receiverID][senderID] = delay, delay
 			}
 		}
 	}
 	delays := map[uint64]time.Duration{}
-	for nodeID := range samples {
+	for nodeID, sample := range samples {
 		delays[nodeID] = 0
 		if sorted := slices.Sorted(maps.Values(peerDelays[nodeID])); len(sorted) >= 2 {
 			delays[nodeID] = time.Duration(sorted[len(sorted)-1-max(1, len(sorted)/3)]) * time.Microsecond
+		}
+		if sample.IsOverdue && delays[nodeID] <= minSlowDelay {
+			// The store may be down, and then cannot lead for a slow one.
+			delete(delays, nodeID)
 		}
 	}
 	return delays

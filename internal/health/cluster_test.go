@@ -84,6 +84,22 @@ func TestSlowLinksAreAttributedToTheirCommonStore(t *testing.T) {
 	}
 }
 
+func TestPeersShowSlowLinkOfStoreWithOverdueHeartbeat(t *testing.T) {
+	t.Parallel()
+	delayed := StoreSample{AppendDelaysMicroseconds: map[uint64]int64{3: 900_000}}
+	for name, test := range map[string]struct {
+		samples         map[uint64]StoreSample
+		expectedNodeIDs []uint64
+	}{
+		"delayed": {map[uint64]StoreSample{1: delayed, 2: delayed, 3: {IsOverdue: true}}, []uint64{3}},
+		"down":    {map[uint64]StoreSample{1: {Delay: time.Second}, 2: {}, 3: {IsOverdue: true}}, nil},
+	} {
+		monitor := NewClusterMonitor()
+		require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), test.samples))
+		require.Equal(t, test.expectedNodeIDs, listSlowStores(monitor, time.Unix(1, 0).Add(slowDuration), test.samples), name)
+	}
+}
+
 func TestBalancingIsSuspendedAfterSlowTransferAndDuringCatchUp(t *testing.T) {
 	t.Parallel()
 	monitor, now := NewClusterMonitor(), time.Unix(1, 0)

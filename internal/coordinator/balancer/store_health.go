@@ -15,8 +15,10 @@ import (
 func (b *Balancer) updateStoreHealth(stores []placement.Store) {
 	samples := map[uint64]health.StoreSample{}
 	for _, store := range stores {
-		if store.State == placement.StoreLive {
-			samples[store.ID] = b.stores.GetHeartbeat(store.ID).Health
+		if store.State == placement.StoreLive || store.State == placement.StoreSuspect {
+			sample := b.stores.GetHeartbeat(store.ID).Health
+			sample.IsOverdue = store.State == placement.StoreSuspect
+			samples[store.ID] = sample
 		}
 	}
 	statuses, causes := b.healthMonitor.ObserveStores(time.Now(), samples), map[uint64]string{}
