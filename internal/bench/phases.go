@@ -47,14 +47,14 @@ func (r *Report) addPhaseMetrics(requiredCount int) string {
 		insideCount++
 		endSeconds, staleSeconds := math.Inf(1), 0.0
 		if index+1 < len(r.Phases) {
-			endSeconds = max(r.Phases[index+1].StartSeconds, phase.StartSeconds+1)
+			endSeconds = max(r.getAffectedStart(index+1), phase.StartSeconds+1)
 		}
 		for _, entry := range r.Timeline {
 			if entry.ElapsedSeconds <= endSeconds && entry.FreshnessP99Milliseconds > convertToMilliseconds(maxSustainedP99) {
 				staleSeconds = max(entry.ElapsedSeconds-phase.StartSeconds, 0)
 			}
 		}
-		peakMilliseconds := findPeakP99(r.Timeline, phase.StartSeconds, endSeconds)
+		peakMilliseconds := findPeakP99(r.Timeline, r.getAffectedStart(index), endSeconds)
 		r.addMetric(phase.Name+"_peak_p99_ms", "Phase "+phase.Name+": highest p99 freshness of any second", peakMilliseconds, "ms")
 		r.addMetric(phase.Name+"_stale_s", "Phase "+phase.Name+": end of the last second with p99 over 2 s", staleSeconds, "s")
 		figure := fmt.Sprintf("%s %.0f ms", phase.Name, peakMilliseconds)
@@ -67,12 +67,22 @@ func (r *Report) addPhaseMetrics(requiredCount int) string {
 	return "peak p99 freshness: " + strings.Join(figures, ", ")
 }
 
+// getAffectedStart returns the time from which scheduled changes count for a phase. The fault also
+// delays those that are in flight when it begins.
+func (r *Report) getAffectedStart(phaseIndex int) float64 {
+	if phaseIndex == 1 {
+		return r.Phases[phaseIndex].StartSeconds - 1
+	}
+	return r.Phases[phaseIndex].StartSeconds
+}
+
 // summarizeTimeline sets Summary.
 func (r *Report) summarizeTimeline() {
-	stepSeconds := max((len(r.Timeline)+maxSummaryColumns-1)/maxSummaryColumns, 1)
+	loadSeconds := min(len(r.Timeline), int(r.Options.Duration.Seconds()))
+	stepSeconds := max((loadSeconds+maxSummaryColumns-1)/maxSummaryColumns, 1)
 	var freshness, rates strings.Builder
 	var acknowledgedCount int64
-	for end := stepSeconds; end <= len(r.Timeline); end += stepSeconds {
+	for end := stepSeconds; end <= loadSeconds; end += stepSeconds {
 		fmt.Fprintf(&freshness, " %.1f", findPeakP99(r.Timeline, float64(end-stepSeconds), float64(end))/1000)
 		fmt.Fprintf(&rates, " %.0f", float64(r.Timeline[end-1].AcknowledgedCount-acknowledgedCount)/float64(stepSeconds)/1000)
 		acknowledgedCount = r.Timeline[end-1].AcknowledgedCount

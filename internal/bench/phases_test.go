@@ -11,7 +11,7 @@ import (
 func newOutageReport(duration time.Duration) *Report {
 	report := newReport(Options{Duration: duration})
 	report.Phases = []Phase{{"start", 0}, {"outage", 4}, {"return", 7}, {"recovered", 8}}
-	freshness := []float64{500, 500, 600, 500, 4000, 2500, 500, 900, 500, 500, 700, 500}
+	freshness := []float64{500, 500, 600, 3000, 4000, 2500, 500, 900, 500, 500, 700, 500}
 	var sentBytes int64
 	for index, megabytes := range []int64{9, 9, 9, 9, 6, 6, 6, 15, 15, 9, 9, 9} {
 		sentBytes += megabytes * 1e6
