@@ -71,7 +71,8 @@ func TestConflictCheckOfOldTransactionReadsOnlyNewerRuns(t *testing.T) {
 		}
 		_, err := prewriteRows(commitTimestamp - 1)
 		fixture.RequireFailure(t, pb.Failure_CONFLICT, err)
-		duration, err := prewriteRows(commitTimestamp + 1)
+		// The commit cache of the new leader covers any later start timestamp.
+		duration, err := prewriteRows(commitTimestamp)
 		require.NoError(t, err)
 		require.Less(t, duration, coldReadDelay)
 	})
