@@ -17,6 +17,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/parallelism"
 )
 
 const (
@@ -107,6 +108,10 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			slog.SetDefault(options.logger)
 			limitRuntimeMemory(command.Name(), options.budget, ballast.Cap())
 			raiseTimerSlack()
+			// A gateway or worker has long computations in every round.
+			if role := command.Name(); role == "store" || role == "coordinator" {
+				go parallelism.FollowLoad(ctx)
+			}
 		}
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {
