@@ -69,3 +69,17 @@ func TestLazyProposalsWaitForBatchInFlightOrNextTick(t *testing.T) {
 		require.Equal(t, []int{3}, c.takeAppendSizes())
 	})
 }
+
+func TestHeartbeatRepairsLostAppendOnlyAfterTick(t *testing.T) {
+	runInCluster(t, func(t *testing.T, c *testCluster) {
+		c.setFilter(func(e envelope) bool { return len(e.Entries) > 0 })
+		go func() { _ = c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil) }()
+		c.takeDelivered()
+		c.setFilter(nil)
+		require.NoError(t, c.groups[1].ConfirmLeadership(c.term))
+		require.Len(t, c.takeDelivered(), 4, "a heartbeat to each follower, and its response")
+		advanceClock(tickInterval)
+		require.NoError(t, c.groups[1].ConfirmLeadership(c.term))
+		require.Equal(t, []int{1}, c.takeAppendSizes())
+	})
+}

@@ -118,15 +118,21 @@ func (l *leader) needsCommitBroadcast() bool {
 	return !l.hasCommittedInTerm || slices.ContainsFunc(l.appended, (*Proposal).isUrgent)
 }
 
-// isLazyCommitNotice reports whether message only announces the commit of lazy proposals, which the next
-// append or probe does too. Raft sends one to all followers when the commit index advances, and one
-// in response to each later acknowledgement.
-func (l *leader) isLazyCommitNotice(message *raftpb.Message, hasCommitAdvanced bool) bool {
+// isRedundantAppend reports whether message is an empty append that lazy proposals do not need. Raft
+// sends one when the commit index advances and after each later acknowledgement, although the next append
+// or probe has that index. It also sends one after each heartbeat of ReadIndex, although the last append is still in flight.
+func (l *leader) isRedundantAppend(message *raftpb.Message, hasCommitAdvanced bool) bool {
 	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 {
 		return false
 	}
-	progress := l.getFollowerProgress(message.GetTo())
-	return hasCommitAdvanced || (progress.State == tracker.StateReplicate && progress.Match == message.GetIndex() && progress.Match > l.urgentIndex)
+	switch progress := l.getFollowerProgress(message.GetTo()); {
+	case hasCommitAdvanced || progress.State != tracker.StateReplicate:
+		return hasCommitAdvanced
+	case progress.Match == message.GetIndex():
+		return progress.Match > l.urgentIndex
+	default:
+		return !l.config.HasRegistry && l.hasAppendedInTick && message.GetIndex() == l.log.tail.getLast().Position.Index
+	}
 }
 
 // attachProposals moves the proposals of the committed entries to task.

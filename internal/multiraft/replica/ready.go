@@ -105,7 +105,7 @@ func (r *Replica) handleRaftReady() {
 			// The votes of the peers can elect a candidate without its own. If its term
 			// were not durable, it could restart and win that term again with another log.
 			heldMessages = append(heldMessages, r.prepareMessage(message))
-		case !isLazy || !r.leader.isLazyCommitNotice(message, ready.HardState != nil):
+		case !isLazy || !r.leader.isRedundantAppend(message, ready.HardState != nil):
 			r.sendRaftMessage(r.prepareMessage(message))
 		}
 	}
