@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/bits"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc/mem"
 )
@@ -43,7 +44,14 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 
 // bufferPool has a pool for each capacity that is a power of two. Unlike gRPC's own, it
 // does not clear a buffer: the codec and the transport both overwrite its whole length.
-type bufferPool [bits.UintSize]sync.Pool
+type bufferPool [bits.UintSize]struct {
+	// A sync.Pool keeps a private buffer for each core, and drops it after two collections, so it rarely
+	// has a large one. So the last buffers of up to maxRetainedBytes are retained apart from it.
+	retained [2]atomic.Pointer[[]byte]
+	sync.Pool
+}
+
+const maxRetainedBytes = 2 * MaxBatchBytes
 
 var sharedBufferPool bufferPool
 
@@ -51,16 +59,33 @@ func getCapacityExponent(length int) int { return bits.Len(uint(max(length, 1) -
 
 func (p *bufferPool) Get(length int) *[]byte {
 	exponent := getCapacityExponent(length)
-	buffer, isPooled := p[exponent].Get().(*[]byte)
-	if !isPooled {
+	buffer := p.takeBuffer(exponent)
+	if buffer == nil {
 		return new(make([]byte, length, 1<<exponent))
 	}
 	*buffer = (*buffer)[:length]
 	return buffer
 }
 
-func (p *bufferPool) Put(buffer *[]byte) {
-	if exponent := getCapacityExponent(cap(*buffer)); cap(*buffer) == 1<<exponent {
-		p[exponent].Put(buffer)
+func (p *bufferPool) takeBuffer(exponent int) *[]byte {
+	for index := range p[exponent].retained {
+		if buffer := p[exponent].retained[index].Swap(nil); buffer != nil {
+			return buffer
+		}
 	}
+	buffer, _ := p[exponent].Get().(*[]byte)
+	return buffer
+}
+
+func (p *bufferPool) Put(buffer *[]byte) {
+	exponent := getCapacityExponent(cap(*buffer))
+	if cap(*buffer) != 1<<exponent {
+		return
+	}
+	for index := range p[exponent].retained {
+		if 1<<exponent <= maxRetainedBytes && p[exponent].retained[index].CompareAndSwap(nil, buffer) {
+			return
+		}
+	}
+	p[exponent].Put(buffer)
 }
