@@ -17,7 +17,6 @@ import (
 
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
-	"github.com/cutwater/cutwater/internal/parallelism"
 )
 
 const (
@@ -111,10 +110,6 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			}
 			limitRuntimeMemory(command.Name(), options.budget, ballast.Cap())
 			raiseTimerSlack()
-			// A gateway or worker has long computations in every round.
-			if role := command.Name(); role == "store" || role == "coordinator" {
-				go parallelism.FollowLoad(ctx)
-			}
 		}
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {

@@ -4,11 +4,11 @@ package server
 
 import (
 	"errors"
+	"runtime"
 
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/internal/admission"
-	"github.com/cutwater/cutwater/internal/parallelism"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
@@ -48,7 +48,7 @@ type Server struct {
 
 // New returns a server without streams.
 func New(config Config) *Server {
-	return &Server{Config: config, scanner: scan.NewScanner(config.Replicas, parallelism.GetCoreCount()), requestDurations: newRequestDurations()}
+	return &Server{Config: config, scanner: scan.NewScanner(config.Replicas, runtime.GOMAXPROCS(0)), requestDurations: newRequestDurations()}
 }
 
 // AllocateTimestamps implements pb.StoreServer.

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
-	"github.com/cutwater/cutwater/internal/parallelism"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/events"
 )
@@ -56,7 +56,7 @@ type shardStatus struct {
 
 // NewScheduler returns the scheduler of the shards that listShards returns.
 func NewScheduler(engine *Engine, listShards func() []*Shard) *Scheduler {
-	slotCount := max(parallelism.GetCoreCount()/8, 2)
+	slotCount := max(runtime.GOMAXPROCS(0)/8, 2)
 	newSlots := func() chan struct{} { return make(chan struct{}, slotCount) }
 	return &Scheduler{engine: engine, listShards: listShards, flushSlots: newSlots(), mergeSlots: newSlots(), collectionSlots: newSlots(), estimationSlots: newSlots()}
 }
@@ -109,7 +109,7 @@ func (s *Scheduler) startJob(slots chan struct{}, isRunning *atomic.Bool, job fu
 	isRunning.Store(true)
 	s.engine.Tasks.Go(func() {
 		startTime := time.Now()
-		err := s.engine.CheckError(parallelism.RunLongTask(job))
+		err := s.engine.CheckError(job())
 		<-slots
 		if errors.Is(err, diskspace.ErrNoSpace) {
 			s.engine.Events.Record(events.DeferredCompaction, 1)
