@@ -1,6 +1,0 @@
-//go:build !linux
-
-package cli
-
-// requestHugePages has an effect only on Linux.
-func requestHugePages(int) {}
