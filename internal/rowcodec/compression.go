@@ -12,6 +12,8 @@ import (
 const (
 	// A smaller batch has too few repetitions to pay for the encoder's setup.
 	minCompressedBatchBytes = 1 << 10
+	// From minEntropyCodedBytes on, a SIMD block repays the setup of its Huffman tables.
+	minEntropyCodedBytes = 8 << 10
 	// Only a single row makes a larger batch.
 	maxCompressedBatchBytes = 2 << 20
 	// A store decodes all requests of a message before it admits them, so maxCompressionRatio
@@ -38,7 +40,11 @@ func (b Batch) Compress() CompressedBatch {
 	buffer := compressionBufferPool.Get().(*[]byte)
 	defer compressionBufferPool.Put(buffer)
 	*buffer = slices.Grow(*buffer, minlz.MaxEncodedLen(len(b)))
-	compressed := CompressedBatch(minlz.TryEncode((*buffer)[:cap(*buffer)], b, minlz.LevelFastest))
+	level := minlz.LevelFastest
+	if len(b) >= minEntropyCodedBytes {
+		level = minlz.LevelSuperFastSIMD
+	}
+	compressed := CompressedBatch(minlz.TryEncode((*buffer)[:cap(*buffer)], b, level))
 	if len(compressed) > len(b)/4*3 || len(b) > compressed.getMaxDecodedBytes() {
 		return nil
 	}

@@ -45,6 +45,7 @@ func FuzzDecodeRows(f *testing.F) {
 	batch := newCompressibleBytes(2000, 500)
 	f.Add([]byte(batch))
 	f.Add([]byte(batch.Compress()))
+	f.Add([]byte(newCompressibleBytes(9000, 1000).Compress()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, _ := rowcodec.DecodeRows(&pb.PrewriteRequest{CompressedRows: data})
 		require.LessOrEqual(t, len(decoded), 2<<20)
