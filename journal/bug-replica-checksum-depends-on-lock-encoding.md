@@ -6,4 +6,4 @@
 
 **Fix.** `View.ComputeChecksum` hashes decoded rows (028c6da).
 
-**Test.** `test/simulation` compares the replicas while locks are held. Without the fix, 8 of its first 20 seeds failed.
+**Test.** `TestReplicasAreEqualWhileACompressedLockIsHeld`. `test/simulation` also compares the replicas while locks are held. Without the fix, 8 of its first 20 seeds failed.

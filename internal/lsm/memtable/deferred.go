@@ -8,7 +8,7 @@ import (
 )
 
 // maxSegmentBytes is the HeapBytes of the deferred batches that are decoded together, in about
-// 30 ms. A new leader's first read waits for all segments, which are decoded in parallel.
+// 40 ms. A new leader's first read waits for all segments, which are decoded in parallel.
 const maxSegmentBytes = 16 << 20
 
 // DeferredBatch is entries that are decoded only if their memtable is read. A replica that installs
