@@ -29,6 +29,8 @@ Each step, in µs a page for the reader and the encoding of its lines. Single ru
 
 The tokenizer of `golang.org/x/net/html` was half of the WARC reader. It streams, and so copies the document, every name and every value. Ours keeps that library's tokens, also where they depart from the HTML Standard, because they decide stored content hashes. A differential test found one difference, in a script with two `<!--`; 1.5 million generated documents and 2,764 real and test documents then agreed. The workaround for tags with very many attributes is gone: such a page took 3.6 s, and takes 0.4 s.
 
+`encoding/json` matched the names of an envelope, such as `Payload-Metadata`, in any case. They now need the case that generators write. The names of headers and of link fields still match in any case.
+
 What remains is flat. In WARC, tokens are 17%, URLs 14%, text 13% and gzip 10%. In WAT, URLs are 18%, duplicates and sorting 14%, the envelope 12% and gzip 11%. Gzip is the roofline, about ten times below the total.
 
 - Wrong guess: that branches at the ends of words were the cost of text. On the crawl, the third step gained only 1 to 8%.

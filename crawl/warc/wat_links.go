@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"html"
+	"strings"
 	"unsafe"
 
 	"github.com/go-faster/jx"
@@ -35,9 +36,9 @@ func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkSt
 // watLink is an item of watPage.Links.
 type watLink struct{ path, url, text, alt, rel string }
 
-// setField keeps the first value that is not empty.
+// setField keeps the first value that is not empty. The case of name does not matter.
 func (l *watLink) setField(name, value string) {
-	switch {
+	switch name = strings.ToLower(name); {
 	case name == "path" && l.path == "":
 		l.path = value
 	case name == "url" && l.url == "":

@@ -7,6 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func TestFirstLinkFieldOfAnyCaseCounts(t *testing.T) {
+	var links []watLink
+	require.NoError(t, visitLinks([]byte(`[{"URL":"a","url":"b"}]`), func(link watLink) { links = append(links, link) }))
+	require.Equal(t, []watLink{{url: "a"}}, links)
+}
+
 // FuzzVisitLinks compares visitLinks with the complete decoder.
 func FuzzVisitLinks(f *testing.F) {
 	for _, list := range []string{
