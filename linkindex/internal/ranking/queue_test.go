@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 const targetURL = "https://target.com/"
@@ -89,6 +90,20 @@ func TestCacheIsDroppedAfterAnAbortedRunAndAfterARunOfAnotherWorker(t *testing.T
 			f.applyAllUpdates(maxRunBytes)
 			f.requireTopURLs(URLSelection{}, 1)
 		}
+	})
+}
+
+func TestCorrectionAppliesToTheStoredCellAndNotToTheCachedOne(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("%02d", MaxAnchors+1)...)
+		f.applyAllUpdates(maxRunBytes)
+		transaction, lastAnchor := f.beginTransaction(), fmt.Sprint(MaxAnchors)
+		damaged := encodeCount(buildKey(anchorTable, joinParts(schema.EncodeURLKey(targetURL), lastAnchor)), -1)
+		transaction.Set(damaged.Key, damaged.Value)
+		require.NoError(t, CorrectQuantities(t.Context(), transaction, f.metadata.GetDomains(), []Correction{{Quantity{KindAnchorLinks, targetURL, lastAnchor}, 2}}))
+		f.commitTransaction(transaction)
+		f.applyAllUpdates(maxRunBytes)
+		f.requireConsistentTables()
 	})
 }
 
