@@ -46,7 +46,16 @@ Only the chosen ones were built. The others were rejected on the counts above.
 
 ## Measurements
 
-`bench --rate 5000 --duration 20s --gc-retention 8s --seed 4`, one run each and with profiling, on a 32-core machine with a load average above 150. Only the ratios mean anything, and the load inflates the fixed costs that both runs share. `verify` passed after both.
+The first version ran in every round and had no cache. On a quiet 32-core machine, fca7a3e missed the CPU budget by far. These are medians of three runs of 20 s at 10,000 changes a second, without profile-guided optimization.
+
+| | Without the views | With them |
+|---|---|---|
+| Changes per CPU-second | 2,130 (1,760 to 2,276) | 1,448 (1,282 to 1,455): 47% more CPU |
+| CPU per change: stores, gateway, workers, coordinators | 326, 66, 40, 38 µs | 464, 72, 85, 73 µs |
+| Settled data per page | 2,092 bytes | 2,210 bytes |
+| p99 of the lag, `features`, `top` | | 817 ms (801 to 1,920), 13 ms, 20 ms |
+
+The lag had slack, so runs now wait for about a second under load, and the worker caches its cells. The two changes were measured only together: `bench --rate 5000 --duration 20s --gc-retention 8s --seed 4`, one run each and with profiling, on a 32-core machine with a load average above 150. Only the ratios mean anything, and the load inflates the fixed costs that both runs share. `verify` passed after both.
 
 | | Without the views | With them |
 |---|---|---|

@@ -165,7 +165,7 @@ func TestProxyWithDefaultSettings(t *testing.T) {
 			requireExport(t, &expected, runWithKill("export"))
 			paths, err := filepath.Glob(filepath.Join(runWithKill("export", "--format", "parquet"), "*.parquet"))
 			require.NoError(t, err)
-			require.Len(t, paths, 5)
+			require.Len(t, paths, 7)
 			for _, path := range paths {
 				content, err := os.ReadFile(path)
 				require.NoError(t, err)

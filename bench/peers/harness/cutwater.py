@@ -25,6 +25,7 @@ class Cutwater(System):
         self.start_process(
             CUTWATER,
             "up",
+            "--ranking-views=false",
             f"--data-dir={data_directory}",
             f"--base-port={self.base_port}",
             f"--stores={self.replica_count}",
