@@ -6,8 +6,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -33,17 +31,16 @@ func (x *Index) ListEquivalentURLs(ctx context.Context, reader client.Reader, ur
 
 // SumFeatures returns the sums of the features and of the inlink counts of target and otherURLs.
 // So a domain counts once for each of the URLs to which it links, and an anchor only where it is
-// among the first MaxAnchors. reader must be safe for concurrent use.
+// among the first MaxAnchors.
 func SumFeatures(ctx context.Context, reader client.Reader, target string, otherURLs []string) (sum Features, inlinkCount int64, _ error) {
 	urls := append([]string{target}, otherURLs...)
-	var counts []int64
-	var group errgroup.Group
-	group.Go(func() (err error) {
-		counts, err = CountInlinks(ctx, reader, urls)
-		return err
-	})
+	// The first read selects the snapshot of a View, which would repeat a concurrent one.
 	parts, err := GetFeatures(ctx, reader, urls)
-	if err := cmp.Or(group.Wait(), err); err != nil {
+	if err != nil {
+		return Features{}, 0, err
+	}
+	counts, err := CountInlinks(ctx, reader, urls)
+	if err != nil {
 		return Features{}, 0, err
 	}
 	if len(otherURLs) == 0 {
