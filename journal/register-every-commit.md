@@ -49,6 +49,7 @@ The coordinators' further 36 µs are 7% of a change.
 
 - A registration waits for the batch in flight, or for the next Raft tick.
 - Its commit index travels with the next append or probe. Raft also announced it in response to each late acknowledgement, which the stores did 272 times a second.
+- Raft followed each confirmation round with an empty append, if another append was in flight. That now waits for a tick.
 - A commit index is written with the next entry or tick.
 - The calls [stay open](framing.md#unary-calls).
 

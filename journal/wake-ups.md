@@ -42,3 +42,24 @@ Raw calls save about 6% of the gateway, 19% of the coordinators and 6% of the wo
 - **Skipping the second validation of a parsed page** was not built either: it is under 2 µs.
 
 Three quarters of what stores spend on reading for requests is the engine's point lookup, not the copying or encoding of the answer.
+
+## 24 stores
+
+At 1,500 changes a second, Go's scheduler had 11% of the stores' CPU time, its monitor thread 5%, the log 9%, the Raft loop 7% and [gRPC](framing.md) 24%. At 10,000 a second, the stores together sent 3,400 response batches a second, 1,100 probes and replies, and 950 appends, and synced 900 times. The gateway sent 2,200 batches of reads, for the benchmark's queries and freshness probes. That is six appends to a follower in a round that needs three or four.
+
+Two small changes were kept, and not measured alone:
+
+- The gateway asked every store for its progress eleven times a second, because of a few large pages. It now does so at most four times while its expansion window is mostly free.
+- A `sync.Pool` rarely had a large send buffer, and page faults in new ones were 2% of a store's CPU time. Two of each size are now retained.
+
+These lost:
+
+| Change | Runs | Without | With |
+|---|---|---|---|
+| `GOMAXPROCS=2` | 24 stores at 10,000/s, contended host: changes per CPU-second | 756, 876, 973 | 893, 1,080, 915 |
+| | p99 freshness, ms | 692, 638, 819 | 972, 695, 1,048 |
+| `GOMAXPROCS=1` in a store or coordinator under half a core and without a background job (c77f31c, removed in 3618cba) | 24 stores at 10,000/s, quiet host: changes per CPU-second | 721, 785, 859 | 913, 825, 715 |
+| | p99 freshness, ms | 861, 678, 708 | 709, 1,059, 2,657 |
+| Transparent huge pages for half of a store's memory (99515b9, removed in fc72a96) | 3 stores at 3,000/s, overloaded machine, not verified: µs a change in the stores | 1,026, 1,027, 946 | 966, 966 |
+
+A round of 192 ms instead of 150 on small clusters was not measured. It slows all work that advances once a round, and `TestBackfillContinuesPastQuarantinedRows` timed out.

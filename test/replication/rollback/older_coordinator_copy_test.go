@@ -2,11 +2,13 @@ package rollback
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -54,6 +56,34 @@ func TestCounterHasAllCommitsAfterRollbackOfCoordinator(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: the new timeline starts above the limit that the store has reported, but below the one that it has written.
+func TestTimelineStartsAboveLimitThatStoreHasNotReportedToCopy(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		clock := new(fixture.ManualClock)
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1, Clock: clock.GetTime})
+		store, coordinator := f.StoreNodes[0], f.CoordinatorNodes[0]
+		fault := f.AttachDiskFault(store)
+		f.SetCell(fixture.LeftRow, "old")
+		blockedCount, unblock := fault.BlockOperations(func(operation errorfs.Op) bool {
+			return fixture.IsSync(operation) && strings.HasPrefix(operation.Path, fixture.BarriersPath)
+		})
+		clock.StepTime(time.Hour)
+		f.WaitUntil("the store writes its next limit", func() bool { return blockedCount.Load() > 0 })
+		coordinatorDisk := coordinator.CopyDisk()
+		unblock()
+		f.AdvanceTime(2 * time.Second)
+		f.SetCell(fixture.LeftRow, "new")
+		storeDisk := store.CopyDisk()
+		store.Stop()
+		coordinator.Stop()
+		clock.StepTime(-time.Hour)
+		fixture.RestartWithDisk(coordinator, coordinatorDisk)
+		fixture.RestartWithDisk(store, storeDisk)
+		f.ConnectClients()
+		require.Equal(t, "new", f.GetCell(fixture.LeftRow))
+	})
 }
 
 // incrementCounter adds 1 in each of transactionCount concurrent transactions, and then reads the sum.
