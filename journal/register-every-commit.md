@@ -53,4 +53,6 @@ The coordinators' further 36 µs are 7% of a change.
 - A commit index is written with the next entry or tick.
 - The calls [stay open](framing.md#unary-calls).
 
+On three stores the coordinators then took 38 µs a change, against 54 above and 17 in e3957db. Those runs did not alternate.
+
 A leader could also remember the timestamp of a confirmed read, and confirm no earlier one again. That was not built: one request with a timestamp of a lost timeline would then allow stale reads.

@@ -52,6 +52,8 @@ Two small changes were kept, and not measured alone:
 - The gateway asked every store for its progress eleven times a second, because of a few large pages. It now does so at most four times while its expansion window is mostly free.
 - A `sync.Pool` rarely had a large send buffer, and page faults in new ones were 2% of a store's CPU time. Two of each size are now retained.
 
+A store of 1 GiB or more requests transparent huge pages for half of its memory (99515b9). On three stores, the median of three alternating runs rose from 1,920 changes per CPU-second (1,900 to 1,920) to 1,986 (1,896 to 2,002), and the stores fell from 374 to 358 µs a change. An overloaded machine had shown no clear gain.
+
 These lost:
 
 | Change | Runs | Without | With |
@@ -60,6 +62,5 @@ These lost:
 | | p99 freshness, ms | 692, 638, 819 | 972, 695, 1,048 |
 | `GOMAXPROCS=1` in a store or coordinator under half a core and without a background job (c77f31c, removed in 3618cba) | 24 stores at 10,000/s, quiet host: changes per CPU-second | 721, 785, 859 | 913, 825, 715 |
 | | p99 freshness, ms | 861, 678, 708 | 709, 1,059, 2,657 |
-| Transparent huge pages for half of a store's memory (99515b9, removed in fc72a96) | 3 stores at 3,000/s, overloaded machine, not verified: µs a change in the stores | 1,026, 1,027, 946 | 966, 966 |
 
 A round of 192 ms instead of 150 on small clusters was not measured. It slows all work that advances once a round, and `TestBackfillContinuesPastQuarantinedRows` timed out.

@@ -17,6 +17,9 @@ import (
 // mapped pages of the binary.
 const executableBytes = 32 << 20
 
+// minHugePageBudget leaves room for the free parts of huge pages, which stay resident.
+const minHugePageBudget memory.Budget = 1 << 30
+
 // minBudgets has the least --memory of each role. A gateway needs its minimum to parse
 // one record of the largest size, and a worker to index one such page.
 var minBudgets = map[string]memory.Budget{
