@@ -59,6 +59,10 @@ Four more changes came from the profile of three stores at 8,000 changes and 1,0
 | `fca7a3e` | One allocation for a notification | `AddNotification` | 0.84 | 0.63 |
 | | | All stores | 114 | 102 |
 
+On an otherwise idle machine, three stores at `fca7a3e` without the ranking views did 2,130 changes per CPU-second (1,760–2,276), with 326 µs in the stores and 40 in the workers. An earlier series of `e3957db`, with longer runs, had 1,959 (1,723–1,986), 366 and 47. Both are medians of three without PGO, and the difference includes the new file format, patches and shipping.
+
+The effect on small transactions is unknown. One pair of runs, at a load average of 400 to 700, gave 2,029 per CPU-second for `e3957db` and 1,653 for `8ebff1e`.
+
 ## Roofline and what is left
 
 At 1.3 ns a byte for a hop and 1.5 for a log, three of each cost 9 µs for 1,049 bytes, and cost 22 before. Validation is the cheapest pass that decodes every row, at 2.1 µs. A leader needs at least three: to lock, to commit and to flush. That is 6 µs, and it takes 26 without reads:
