@@ -40,6 +40,9 @@ const (
 // Go's collector, writes in progress, locks and commit caches.
 const minOtherMemoryBytes = 352 << 20
 
+// maxReadBufferBytes of the caches' share are left for the blocks that cursors are decoding.
+const maxReadBufferBytes = 64 << 20
+
 // GetDefaultMemoryBytes returns the engine's share of a store's budget.
 func GetDefaultMemoryBytes(budget memory.Budget) int64 {
 	budgetBytes := max(budget.GetBytes(), memory.MinStoreBudget.GetBytes())
@@ -104,7 +107,7 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	}()
 	options := table.Options{
 		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk, IOBudget: e.IOBudget,
-		CacheBytes: e.MemoryBytes / 4, PartitionBytes: e.SplitBytes,
+		CacheBytes: e.MemoryBytes/4 - min(e.MemoryBytes/8, maxReadBufferBytes), PartitionBytes: e.SplitBytes,
 	}
 	if e.Directory, err = lsm.OpenDirectory(options); err != nil {
 		return nil, err
