@@ -37,6 +37,17 @@ With a quarter or a fifth, the peak followed the load: hardly anything was colle
 
 A sixth has a price at full size, which was not measured. Partitions are then collected at about 29% instead of 40%, which writes 2.5 bytes for each that it frees instead of 1.5.
 
+One store with `--memory 512MiB --split-bytes 128MiB --gc-retention 15s` and eight threads ingested the crawl at full speed for 100 s, once each on the saturated machine, without `verify`:
+
+| | Changes | Run files at the end | Peak of estimated garbage: first, second half | KB written a change | Peak memory | Store CPU, µs a change |
+|---|---|---|---|---|---|---|
+| e3957db | 530,000 | 1,920 MB | 46%, 51% | 12.9 | 487 MiB | 396 |
+| Now | 503,000 | 425 MB | 30%, 21% | 5.1 | 448 MiB | 484 |
+
+With one replica nothing is saved by building files once, so the last column shows what the compression costs.
+
+A preload by `bench` of such a store had fallen to about 2,000 pages a second, at 532 MiB. Its heap was at the limit, and a quarter of its CPU returned pages to the kernel. The caches then gave up 20 MiB for the buffers of cursors. That preload was not repeated, nor compared with e3957db.
+
 ## Estimates
 
 With the old number of samples, the larger blocks made estimates 15% of the CPU of 24 small stores. They now sample by bytes, and took 0.5% on three stores.

@@ -1,6 +1,7 @@
 package lsm_test
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -28,8 +29,11 @@ func TestFlushThatFailsInLaterFileLeavesNone(t *testing.T) {
 			require.NoError(t, err)
 			tree.Replace(left.Join([]byte(boundary), right))
 		}
-		for _, key := range lsmtest.ListNumberedKeys(3, 2) {
-			tree.Add([]byte(key), make([]byte, 4<<20))
+		// The second row has one version, so its file is first written when it ends.
+		value := make([]byte, 4<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value[:1000])
+		for _, key := range append(lsmtest.ListNumberedKeys(3, 2), lsmtest.ListNumberedKeys(3, 3)[2]) {
+			tree.Add([]byte(key), value)
 		}
 		tree.Publish()
 		require.ErrorIs(t, tree.Flush(t.Context(), tree.Freeze(), lsmtest.LowestKey, lsmtest.HighestKey, lsmtest.CommitNothing), errorfs.ErrInjected)

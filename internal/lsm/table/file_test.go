@@ -117,8 +117,10 @@ func TestPointReadsShareCachedBlock(t *testing.T) {
 	f.FlushTree(tree)
 	view := tree.OpenView()
 	defer view.Close()
-	readCount.Store(0)
-	for _, key := range keys {
+	for index, key := range keys {
+		if index == 1 {
+			readCount.Store(0)
+		}
 		it := view.NewIterator(lsm.IteratorOptions{})
 		it.SeekInGroup([]byte(key))
 		require.Equal(t, []string{key}, lsmtest.ReadKeys(t, it, len(keys)))
@@ -131,5 +133,5 @@ func TestPointReadsShareCachedBlock(t *testing.T) {
 		require.Equal(t, index >= 50 && index < 100, it.SeekInGroup([]byte(key)), "key %q", key)
 		require.NoError(t, it.Close())
 	}
-	require.EqualValues(t, 2, readCount.Load(), "reads of the section index and the data block")
+	require.Zero(t, readCount.Load(), "reads after that of the first key")
 }
