@@ -46,7 +46,7 @@ One store with `--memory 512MiB --split-bytes 128MiB --gc-retention 15s` and eig
 
 With one replica nothing is saved by building files once, so the last column shows what the compression costs.
 
-A preload by `bench` of such a store had fallen to about 2,000 pages a second, at 532 MiB. Its heap was at the limit, and a quarter of its CPU returned pages to the kernel. The caches then gave up 20 MiB for the buffers of cursors. That preload was not repeated, nor compared with e3957db.
+A preload by `bench` of such a store had fallen to about 2,000 pages a second, at 532 MiB. Its heap was at the limit, and a quarter of its CPU returned pages to the kernel. The caches then gave up 20 MiB for the buffers of cursors. In one pair of runs after that, the first 50 s loaded 142,000 pages at 485 MiB, against 181,000 at 463 MiB with e3957db. The whole preload was not repeated.
 
 ## Estimates
 
@@ -57,3 +57,8 @@ With the old number of samples, the larger blocks made estimates 15% of the CPU 
 ## Memtables
 
 The limit of 64 MiB became an eighth of the engine's memory, up to 256 MiB. A new leader decodes the batches that it has deferred as a follower, at about 2 ms a MiB, on all cores. By arithmetic, three full memtables on four cores add 0.4 s to an election of 1.2 s, and twice the limit would reach 2 s. So more than the default `--memory` lets more shards reach the limit, but does not raise it.
+
+## Not measured
+
+- The CPU of a change with twenty times the data. Such a store decodes a block for most point reads.
+- The failover with full memtables, apart from that arithmetic.
