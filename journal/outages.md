@@ -12,10 +12,10 @@ On 30 stores at 50,000 changes a second, e3957db went from a p99 freshness of 1.
 
 | Fault, three stores | Peak freshness | Over 2 s until | Runs |
 |---|---|---|---|
-| The oracle's zone is killed | 1.7 to 1.8 s | never | 4 |
-| It returns | 0.4 s | never | 4 |
-| One store's fsyncs take 500 ms | 3.1 to 4.7 s | 2.6 to 2.8 s | 4 |
-| One store's round trips take 1 s | 5.0 to 7.2 s | 3.0 to 5.2 s | 16 |
+| The oracle's zone is killed | 1.5 to 1.9 s | never | 16 |
+| It returns | 0.4 to 0.5 s | never | 16 |
+| One store's fsyncs take 500 ms | 3.1 s or more | 2.6 to 6.9 s, [mostly under 3 s](bug-slow-disk-delays-takeover.md) | 30 |
+| One store's round trips take 1 s | 5.0 to 7.4 s | 3.0 to 5.4 s | 28 |
 
 The floor for a kill is the leader timeout of 1.2 s, plus an election and the steady freshness.
 
@@ -41,7 +41,7 @@ The old rule gave 33% in each row. Catch-up from the log is not paced: it fills 
 
 **Backlogs on disk** are limited for each observer: to what the others leave of the share, but at least an equal part. If one has used all of it before another starts, two together can exceed it by half.
 
-**Slow stores.** A store that had recovered kept the only slow slot for its backoff, and a delayed one now displaces it. A store whose heartbeats came late was dropped from the comparison, which restarted its timer. Counting its peers' samples took the last row of the table from 3.0 to 6.6 s (12 runs) to 3.0 to 5.2 s.
+**Slow stores.** A store that had recovered kept the only slow slot for its backoff, and a delayed one now displaces it. A store whose heartbeats came late was dropped from the comparison, which restarted its timer. Counting its peers' samples took the last row of the table from 3.0 to 6.6 s (12 runs) to 3.0 to 5.4 s.
 
 ## Results
 
