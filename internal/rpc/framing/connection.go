@@ -67,7 +67,9 @@ type Connection struct {
 func NewConnection(transport net.Conn, pool mem.BufferPool) *Connection {
 	c := &Connection{Conn: transport, pool: pool, writeSlot: make(chan struct{}, 1), startTime: time.Now(), streams: map[uint64]*Stream{}}
 	c.reader = bufio.NewReaderSize(activityReader{c}, readBufferBytes)
-	c.checkActivity()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.keepAliveTimer = time.AfterFunc(keepAliveInterval, c.checkActivity)
 	return c
 }
 
