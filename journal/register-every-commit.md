@@ -48,7 +48,7 @@ The coordinators' further 36 µs are 7% of a change.
 24 stores at 10,000 changes a second made 428 registrations and 271 reads a second. For those and 167 timestamp requests, the coordinators sent each other 494 appends, 334 empty appends, and 441 heartbeats, besides the responses, and synced 361 times. The rule is unchanged by these:
 
 - A registration waits for the batch in flight, or for the next Raft tick.
-- Its commit index travels with the next append or probe. Raft also announced it in response to each late acknowledgement, which the stores did 272 times a second.
+- Its commit index travels with the next append or probe. A rule against announcing it after a late acknowledgement was removed again: its test passed without it.
 - Raft followed each confirmation round with an empty append, if another append was in flight. That now waits for a tick.
 - A commit index is written with the next entry or tick.
 - The calls [stay open](framing.md#unary-calls).

@@ -7,11 +7,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// holdAcknowledgements returns the function that delivers those of the nodes from minNodeID on.
-func (c *testCluster) holdAcknowledgements(minNodeID uint64) (deliverHeld func()) {
+// holdAcknowledgements returns the function that delivers them.
+func (c *testCluster) holdAcknowledgements() (deliverHeld func()) {
 	var held []envelope
 	c.setFilter(func(e envelope) bool {
-		isHeld := e.fromNodeID >= minNodeID && e.Type == int32(raftpb.MsgAppResp)
+		isHeld := e.Type == int32(raftpb.MsgAppResp)
 		if isHeld {
 			held = append(held, e)
 		}
@@ -35,22 +35,6 @@ func (c *testCluster) takeAppendSizes() (entryCounts []int) {
 	return entryCounts
 }
 
-func TestLateAcknowledgementGetsCommitIndexOnlyOfUrgentProposal(t *testing.T) {
-	runInCluster(t, func(t *testing.T, c *testCluster) {
-		deliverHeld := c.holdAcknowledgements(3)
-		require.NoError(t, c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil))
-		c.takeDelivered()
-		deliverHeld()
-		require.Empty(t, c.takeDelivered())
-
-		deliverHeld = c.holdAcknowledgements(3)
-		require.NoError(t, c.groups[1].Propose(c.term, []byte("urgent"), nil))
-		c.takeDelivered()
-		deliverHeld()
-		require.Equal(t, []string{"lazy", "urgent"}, c.recorders[3].commands)
-	})
-}
-
 func TestLazyProposalsWaitForBatchInFlightOrNextTick(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		startProposals := func(count int) {
@@ -59,7 +43,7 @@ func TestLazyProposalsWaitForBatchInFlightOrNextTick(t *testing.T) {
 				advanceClock(0)
 			}
 		}
-		deliverHeld := c.holdAcknowledgements(2)
+		deliverHeld := c.holdAcknowledgements()
 		startProposals(3)
 		require.Equal(t, []int{1}, c.takeAppendSizes())
 		advanceClock(tickInterval)

@@ -37,8 +37,6 @@ type leader struct {
 	queued, appended []*Proposal
 	// hasAppendedInTick is set by an append, until the next tick.
 	hasAppendedInTick bool
-	// urgentIndex is the last of a committed batch that had a proposal without IsLazy, or the term's first entry.
-	urgentIndex uint64
 	// lastChecksum is that of the last proposal that was appended.
 	lastChecksum uint64
 	// pendingChange is the membership change that is appended and not applied, or nil.
@@ -119,20 +117,14 @@ func (l *leader) needsCommitBroadcast() bool {
 }
 
 // isRedundantAppend reports whether message is an empty append that lazy proposals do not need. Raft
-// sends one when the commit index advances and after each later acknowledgement, although the next append
-// or probe has that index. It also sends one after each heartbeat of ReadIndex, although the last append is still in flight.
+// sends one when the commit index advances, although the next append or probe has that index. It also
+// sends one after each heartbeat of ReadIndex, although the last append is still in flight.
 func (l *leader) isRedundantAppend(message *raftpb.Message, hasCommitAdvanced bool) bool {
 	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 {
 		return false
 	}
-	switch progress := l.getFollowerProgress(message.GetTo()); {
-	case hasCommitAdvanced || progress.State != tracker.StateReplicate:
-		return hasCommitAdvanced
-	case progress.Match == message.GetIndex():
-		return progress.Match > l.urgentIndex
-	default:
-		return !l.config.HasRegistry && l.hasAppendedInTick && message.GetIndex() == l.log.tail.getLast().Position.Index
-	}
+	return hasCommitAdvanced || (!l.config.HasRegistry && l.hasAppendedInTick && message.GetIndex() == l.log.tail.getLast().Position.Index &&
+		l.getFollowerProgress(message.GetTo()).State == tracker.StateReplicate)
 }
 
 // attachProposals moves the proposals of the committed entries to task.
@@ -148,9 +140,6 @@ func (l *leader) attachProposals(task *ApplyTask) {
 		}
 	}
 	task.Proposals = append(task.Proposals, l.appended[:proposalCount]...)
-	if task.LeaderTerm != 0 || slices.ContainsFunc(task.Proposals, (*Proposal).isUrgent) {
-		l.urgentIndex = task.Entries[len(task.Entries)-1].GetIndex()
-	}
 	clear(l.appended[:proposalCount])
 	l.appended = l.appended[proposalCount:]
 }
