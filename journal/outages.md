@@ -66,3 +66,6 @@ On a machine with over 40% steal time, six stores at 4,000 changes a second peak
 
 - A slow link takes about 3 s to detect, and freshness returns 2 to 4 s later. Requests that are pending at the old leader, and retries that visit it during the election, each cost its round trip; their shares were not measured.
 - `delayed-only-quorum-stops-oracle` and `slow-coordinator-disks-delay-commits` are unchanged.
+- **Overload** has no result from an idle machine, and nor have `lost-store` and `slow-link`. On the busy one, twice the peak gave 85% and 62% of its throughput, with a query p99 of 218 and 326 ms, against targets of 90% and 50 ms. Queries were as slow at the peak itself. Limiting a gateway's parsers to half of its cores gave 101% and 1,857 ms in one run, which decides nothing, and was not kept.
+- With fsyncs of 150 ms everywhere, three stores kept 5,000 changes a second, at a p99 freshness of 9 to 16 s (one run, busy machine).
+- On that machine, ingest stopped for most of the outage in four of five runs of `zone-outage` at 2,000 changes a second. In one, the load process with its proxies spent four cores in the kernel and none in user code, at 60 to 70% steal time, and two others had the same timeouts on all links. In the fourth, the fsyncs of all nodes took 0.4 to 1.2 s. The three runs on the idle machine did not show it, but they are of an earlier commit, so a share of the product is not ruled out.
