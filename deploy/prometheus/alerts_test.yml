@@ -333,19 +333,27 @@ tests:
         alertname: CutwaterFeedLagging
         exp_alerts:
           - exp_labels: {severity: warning, job: cutwater, feed: slow}
-            exp_annotations: {summary: "Feed slow lags by 1h 10m 0s, and may expire.", runbook: docs/runbook.md#cutwaterfeedlagging}
+            exp_annotations:
+              summary: "Feed slow lags by 1h 10m 0s, and may expire."
+              runbook: docs/runbook.md#cutwaterfeedlagging
       - eval_time: 105m
         alertname: CutwaterFeedLagging
         exp_alerts:
           - exp_labels: {severity: warning, job: cutwater, feed: slow}
-            exp_annotations: {summary: "Feed slow lags by 1h 45m 0s, and may expire.", runbook: docs/runbook.md#cutwaterfeedlagging}
+            exp_annotations:
+              summary: "Feed slow lags by 1h 45m 0s, and may expire."
+              runbook: docs/runbook.md#cutwaterfeedlagging
           - exp_labels: {severity: warning, job: cutwater, feed: daily}
-            exp_annotations: {summary: "Feed daily lags by 1h 45m 0s, and may expire.", runbook: docs/runbook.md#cutwaterfeedlagging}
+            exp_annotations:
+              summary: "Feed daily lags by 1h 45m 0s, and may expire."
+              runbook: docs/runbook.md#cutwaterfeedlagging
       - eval_time: 1m
         alertname: CutwaterFeedExpired
         exp_alerts:
           - exp_labels: {severity: critical, job: cutwater, feed: old}
-            exp_annotations: {summary: Feed old has expired., runbook: docs/runbook.md#cutwaterfeedexpired}
+            exp_annotations:
+              summary: Feed old has expired.
+              runbook: docs/runbook.md#cutwaterfeedexpired
 
   # a is above its budget, and b below.
   - interval: 1m

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
@@ -23,6 +24,8 @@ var typeBySchemaName = map[string]any{
 	"BackupResponse":       api.BackupResponse{},
 	"FinishRestoreRequest": api.FinishRestoreRequest{},
 	"ConvertedCheckpoint":  api.ConvertedCheckpoint{},
+	"Feed":                 admin.Feed{},
+	"Feeds":                api.FeedsResponse{},
 	"CountResponse":        api.CountResponse{},
 	"DrainResponse":        api.DrainResponse{},
 	"ExpireResponse":       api.ExpireResponse{},
