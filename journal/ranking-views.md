@@ -70,4 +70,4 @@ On the same overloaded machine, one run each:
 - `bench many-inlinks`, with 1 million links from 100,000 domains and with 250,000 anchors, took 28,506 additions and 11,900 deletions a second through both stages. Every answer was right. `features` had a p50 of 5.0 ms, and 5.2 ms after 99% of the links were gone, against 1.5 ms for the count.
 - On an idle index of 200,000 changes, the p50 of a list of 100 was 4.5 ms for `referrers`, 11 to 17 ms for `top urls`, 20 ms for `top domains` and 73 ms for `top clusters`, against 1.2 ms for a count.
 
-Not shown: 40,000 changes a second on one target, 10 million inlinks, or a p99 of 10 ms. All updates of one target domain are in one bucket, whose runs are serial, so that is the first limit to expect.
+Not shown: the cost of the workload `external-links`, 40,000 changes a second on one target, 10 million inlinks, or a p99 of 10 ms. All updates of one target domain are in one bucket, whose runs are serial, so that is the first limit to expect.
