@@ -144,7 +144,7 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 		return s.submitVersion(ctx, held, isBlocked, submission, response)
 	}}
 	var submitErr error
-	err = readRecords(ctx, reader, body, incoming.ContentLength, limits.parseParallelism, overrides, func(record input.Record) error {
+	err = s.readRecords(ctx, reader, body, incoming.ContentLength, overrides, func(record input.Record) error {
 		if record.Line == nil {
 			submitErr = s.submitRecord(ctx, record, blocked, response)
 		} else {

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"sync"
 	"time"
 
@@ -36,6 +37,10 @@ type sequentialParser struct {
 
 var sequentialParserPool = sync.Pool{New: func() any { return &sequentialParser{buffer: bufio.NewReaderSize(nil, 256<<10)} }}
 
+// newParserSlots returns the semaphore of the lines that sequential parsers work on. It leaves half of
+// the cores to queries, which under overload would wait in Go's run queue behind all ingest requests.
+func newParserSlots() chan struct{} { return make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2) }
+
 func parseInputOverrides(incoming *request) (overrides input.Overrides, err error) {
 	if overrides.AssumesGET, err = incoming.getBool("assume_get"); err == nil {
 		overrides.IgnoresDigests, err = incoming.getBool("ignore_digests")
@@ -46,7 +51,7 @@ func parseInputOverrides(incoming *request) (overrides input.Overrides, err erro
 // readRecords is revisit.ReadStream for a request body, except that handle must not
 // keep a record's Change, and gets a line past maxUnreservedLinkBytes unparsed. Closing
 // body must interrupt a read of reader.
-func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, parallelism int, overrides input.Overrides, handle func(input.Record) error) error {
+func (s *service) readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, overrides input.Overrides, handle func(input.Record) error) error {
 	if contentLength > 0 && contentLength <= maxSequentialBodyBytes {
 		defer closeOnCancel(ctx, body)()
 		head := make([]byte, 1)
@@ -56,10 +61,10 @@ func readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentL
 		if reader = io.MultiReader(bytes.NewReader(head), reader); head[0] == '{' {
 			sequential, _ := sequentialParserPool.Get().(*sequentialParser)
 			defer sequentialParserPool.Put(sequential)
-			return sequential.readLines(reader, handle)
+			return sequential.readLines(reader, s.parserSlots, handle)
 		}
 	}
-	budget := input.NewBudget(parallelism)
+	budget := input.NewBudget(s.limits.parseParallelism)
 	budget.MaxLinkBytes = maxUnreservedLinkBytes
 	err := revisit.ReadStream(ctx, reader, budget, overrides, handle)
 	if err != nil {
@@ -98,7 +103,7 @@ func closeOnCancel(ctx context.Context, body io.Closer) (stop func()) {
 	}
 }
 
-func (p *sequentialParser) readLines(reader io.Reader, handle func(input.Record) error) error {
+func (p *sequentialParser) readLines(reader io.Reader, slots chan struct{}, handle func(input.Record) error) error {
 	p.buffer.Reset(reader)
 	defer p.buffer.Reset(nil)
 	lines := jsonl.NewLineReader(p.buffer)
@@ -114,7 +119,10 @@ func (p *sequentialParser) readLines(reader io.Reader, handle func(input.Record)
 			return err
 		}
 		record := input.Record{Position: input.Position{Line: lines.GetLineNumber()}}
-		if change, record.LinkStats, record.Err = p.parser.ParseBoundedLine(line, time.Now(), maxUnreservedLinkBytes); record.Err == nil {
+		slots <- struct{}{}
+		change, record.LinkStats, record.Err = p.parser.ParseBoundedLine(line, time.Now(), maxUnreservedLinkBytes)
+		<-slots
+		if record.Err == nil {
 			record.Change = &change
 		} else if errors.Is(record.Err, jsonl.ErrExpandedLine) {
 			record.Line, record.Err = line, nil

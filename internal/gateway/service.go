@@ -32,6 +32,7 @@ type service struct {
 	bulkBatcher      *ingest.Batcher
 	bulkBodyBytes    *semaphore.Weighted
 	ingestSlots      *semaphore.Weighted
+	parserSlots      chan struct{}
 	largeRecordSlots *semaphore.Weighted
 	readMemory       *semaphore.Weighted
 	feedMemory       *changefeed.Memory
@@ -70,6 +71,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 			FindShardID: func(row string) uint64 { return routes.FindCachedShardID(pageTable, row) },
 		}
 	}
+	s.parserSlots = newParserSlots()
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())
 	s.feedMemory = changefeed.NewMemory(s.readMemory, limits.maxReservedBytes)
 	s.watermarks.Store(&watermarks{timeline: cluster.GetTimeline()})
