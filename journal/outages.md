@@ -39,6 +39,13 @@ The old rule gave 33% in each row. Catch-up from the log is not paced: it fills 
 
 **Backpressure by shard.** A request is refused at its first page in a shard that was overloaded before the request began. Failing only those pages was not built: a crawler repeats the whole request, so each retry would parse and compare all other pages again.
 
+**Parsing** of small JSON Lines bodies uses at most half of a gateway's cores, so that queries do not wait behind it. Three alternating runs of `bench overload` with phases of 12 s, on an idle machine, with a peak of 30,000 to 34,000 changes a second:
+
+| At twice the peak | Share of the peak's throughput | Query p99 |
+|---|---|---|
+| Without the limit | 91, 93, 97% | 153, 117, 109 ms |
+| With it | 102, 99, 99% | 96, 100, 104 ms |
+
 **Backlogs on disk** are limited for each observer: to what the others leave of the share, but at least an equal part. If one has used all of it before another starts, two together can exceed it by half.
 
 **Slow stores.** A store that had recovered kept the only slow slot for its backoff, and a delayed one now displaces it. A store whose heartbeats came late was dropped from the comparison, which restarted its timer. Counting its peers' samples took the last row of the table from 3.0 to 6.6 s (12 runs) to 3.0 to 5.4 s.
@@ -66,6 +73,7 @@ On a machine with over 40% steal time, six stores at 4,000 changes a second peak
 
 - A slow link takes about 3 s to detect, and freshness returns 2 to 4 s later. Requests that are pending at the old leader, and retries that visit it during the election, each cost its round trip; their shares were not measured.
 - `delayed-only-quorum-stops-oracle` and `slow-coordinator-disks-delay-commits` are unchanged.
-- **Overload** has no result from an idle machine, and nor have `lost-store` and `slow-link`. On the busy one, twice the peak gave 85% and 62% of its throughput, with a query p99 of 218 and 326 ms, against targets of 90% and 50 ms. Queries were as slow at the peak itself. Limiting a gateway's parsers to half of its cores gave 101% and 1,857 ms in one run, which decides nothing, and was not kept.
+- Under overload, query p99 is twice its target of 50 ms. It is 62 to 94 ms at the peak itself, and the cause was not measured.
+- `lost-store` and `slow-link` have no result from an idle machine.
 - With fsyncs of 150 ms everywhere, three stores kept 5,000 changes a second, at a p99 freshness of 9 to 16 s (one run, busy machine).
 - On that machine, ingest stopped for most of the outage in four of five runs of `zone-outage` at 2,000 changes a second. In one, the load process with its proxies spent four cores in the kernel and none in user code, at 60 to 70% steal time, and two others had the same timeouts on all links. In the fourth, the fsyncs of all nodes took 0.4 to 1.2 s. The three runs on the idle machine did not show it, but they are of an earlier commit, so a share of the product is not ruled out.
