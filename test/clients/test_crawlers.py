@@ -74,7 +74,7 @@ FIRST_VIEWS = {
     },
     "inlink_counts": {"/": 2, "/article": 2, EXTERNAL_URL: 2, "/news": 1, "/print": 1, "/old": 1, "/forum": 1, "/notes.txt": 1},
     "clusters": {("/", 1), ("/news", 1), ("/print", 2), ("/forum", 1)},
-    "domains": {("127.0.0.1", 5, 11, 9, 0), ("partner.example", 0, 0, 2, 2)},
+    "domains": {("127.0.0.1", 5, 11, 9, 0, 0), ("partner.example", 0, 0, 2, 2, 1)},
 }
 SECOND_VIEWS = {
     "pages": FIRST_VIEWS["pages"] | {"/news": "/new", "/new": "live", "/print": "deleted", "/old": "live"},
@@ -88,7 +88,7 @@ SECOND_VIEWS = {
     },
     "inlink_counts": {"/": 1, "/article": 2, "/new": 2, EXTERNAL_URL: 1},
     "clusters": {("/", 1), ("/new", 1), ("/article", 1), ("/old", 1), ("/forum", 1)},
-    "domains": {("127.0.0.1", 5, 6, 5, 0), ("partner.example", 0, 0, 1, 1)},
+    "domains": {("127.0.0.1", 5, 6, 5, 0, 0), ("partner.example", 0, 0, 1, 1, 1)},
 }
 
 
