@@ -78,7 +78,7 @@ check-parquet: build $(CLIENTS_VENV)/installed ## Compare a Parquet export, read
 	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_local_cluster test_parquet
 
 check-crawlers: build $(CLIENTS_VENV)/installed ## Crawl and recrawl a local site with wget and Scrapy, and check the views.
-	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_crawlers test_scrapy_pipeline test_site_spider
+	cd test/clients && echo test_crawlers test_scrapy_pipeline test_site_spider | xargs -n 1 -P 3 ../../$(CLIENTS_VENV)/bin/python -B -m unittest
 
 $(VENV)/installed: test/linkcheck/requirements.txt
 $(CLIENTS_VENV)/installed: test/clients/requirements.txt

@@ -14,7 +14,7 @@ trap 'rm -rf "$binary_directory"' EXIT
 # The binary is named after the whole path, since two packages can have one name.
 list_tests() {
 	local binary=$binary_directory/${1//\//_}.test name
-	CGO_ENABLED=1 "$GO" test -race -c -o "$binary" "$1"
+	CGO_ENABLED=1 "$GO" test -race -vet=off -c -o "$binary" "$1"
 	(cd "$1" && "$binary" -test.list '^Test') | while read -r name; do
 		printf '%s\0' "$1" "$binary" "$name"
 	done >"$binary.list"
@@ -31,10 +31,13 @@ run_test() {
 export -f list_tests run_test
 export GO binary_directory
 
+job_count=${JOB_COUNT:-$(nproc)}
+# One command compiles all packages, since concurrent ones would each compile the common dependencies.
+CGO_ENABLED=1 "$GO" list -race -export -deps -test "$@" >/dev/null
 # shellcheck disable=SC2016 # The inner shell expands the argument.
 "$GO" list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" |
-	xargs -d '\n' -n 1 -P 4 bash -euo pipefail -c 'list_tests "$1"' list_tests
+	xargs -d '\n' -n 1 -P "$job_count" bash -euo pipefail -c 'list_tests "$1"' list_tests
 cat "$binary_directory"/*.list >"$binary_directory/tests"
 # shellcheck disable=SC2016 # The inner shell expands the arguments.
-xargs -0 -n 3 -P "${JOB_COUNT:-$(nproc)}" bash -c 'run_test "$@"' run_test <"$binary_directory/tests"
+xargs -0 -n 3 -P "$job_count" bash -c 'run_test "$@"' run_test <"$binary_directory/tests"
 echo "$(($(tr -cd '\0' <"$binary_directory/tests" | wc -c) / 3)) tests passed with the race detector"
