@@ -34,10 +34,13 @@ export GO binary_directory
 job_count=${JOB_COUNT:-$(nproc)}
 # One command compiles all packages, since concurrent ones would each compile the common dependencies.
 CGO_ENABLED=1 "$GO" list -race -export -deps -test "$@" >/dev/null
+"$GO" list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" >"$binary_directory/directories"
 # shellcheck disable=SC2016 # The inner shell expands the argument.
-"$GO" list -f '{{if or .TestGoFiles .XTestGoFiles}}{{.Dir}}{{end}}' "$@" |
-	xargs -d '\n' -n 1 -P "$job_count" bash -euo pipefail -c 'list_tests "$1"' list_tests
-cat "$binary_directory"/*.list >"$binary_directory/tests"
+xargs -d '\n' -n 1 -P "$job_count" bash -euo pipefail -c 'list_tests "$1"' list_tests <"$binary_directory/directories"
+# Tests start in the order of the arguments, so the slowest packages should come first.
+while read -r directory; do
+	cat "$binary_directory/${directory//\//_}.test.list"
+done <"$binary_directory/directories" >"$binary_directory/tests"
 # shellcheck disable=SC2016 # The inner shell expands the arguments.
 xargs -0 -n 3 -P "$job_count" bash -c 'run_test "$@"' run_test <"$binary_directory/tests"
 echo "$(($(tr -cd '\0' <"$binary_directory/tests" | wc -c) / 3)) tests passed with the race detector"
