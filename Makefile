@@ -41,10 +41,12 @@ LINT_VENV := bin/tools/lint-venv
 RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/admission ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
 # The packages whose tests start processes, or run long workloads.
 SLOW_PACKAGE_PATTERN := /(test/(endtoend|faults|simulation)|internal/(bench|cli|launcher)|crawl/synthetic)$$
+# The packages whose tests exceed their real-time limits if other tests saturate the machine.
+TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-timed test-untimed test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -61,6 +63,13 @@ test: ## Run the Go tests.
 
 test-quick: ## Run the Go tests except those of the slow packages.
 	$(GO) test $(TEST_FLAGS) $$($(GO) list $(PACKAGES) | grep -Ev '$(SLOW_PACKAGE_PATTERN)')
+
+test-timed: ## Run the Go tests that have tight real-time limits, one package at a time.
+	$(GO) test -p 1 -timeout 20m $(TEST_FLAGS) $$($(GO) list ./... | grep -E '$(TIMED_PACKAGE_PATTERN)')
+
+test-untimed: ## Run the Go tests that test-timed omits.
+	$(GO) test -timeout 20m $(TEST_FLAGS) $$($(GO) list ./... | grep -Ev '$(TIMED_PACKAGE_PATTERN)')
+	$(GO) test -C examples/referringdomains $(TEST_FLAGS) .
 
 test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
