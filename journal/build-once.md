@@ -40,6 +40,14 @@ The sample finds a filter that is often wrong, but not one wrong decision. That 
 | Compactions | d03d3cf | 832 µs | 19.5 KB |
 | **Everything** | d3dd9ee, which removes both others | 688 µs | 22.8 KB |
 
+On a quiet machine, without the ranking views or a compiler profile, three runs each of `bench --rate 10000 --duration 20s --gc-retention 5s --seed 2108` gave:
+
+| Shipped | Changes per CPU-second | Store CPU a change | Network a change |
+|---|---|---|---|
+| Nothing | 1,388 (1,320 to 1,428) | 557 µs | 13.4 KB |
+| Compactions | 1,711 (1,580 to 1,767) | 429 µs | 16.7 KB |
+| Everything | 2,096 (1,939 to 2,249) | 321 µs | 19.1 KB |
+
 The first row stands for identical builds from decisions in the log. It has their work, but each replica still chooses its own compactions.
 
 A profile of a whole run without the ranking views, on the same machine, had 203 CPU-seconds in all nodes. Leaders built 362 MB of flushes and 407 MB of compactions.

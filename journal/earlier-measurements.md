@@ -196,3 +196,21 @@ The text compresses less than that of `heritrix-blackbook.warc.gz`, a real crawl
 | Sorted distinct targets, 32 KiB blocks | 11.6 | 3.7 | 6.9 | 2.6 |
 | The targets of one page | 10.1 | 3.0 | 6.4 | 2.1 |
 | The anchors of one page | 2.6 | 1.5 | 1.9 | 1.1 |
+
+## Before the storage redesign
+
+Medians and ranges of three alternating runs on one 32-core VM. Only the coordinators' CPU, the CPU of small transactions and the time of `ingest` have ranges that do not overlap. [Registering every commit](register-every-commit.md#cost-on-three-stores) explains the first two.
+
+| | ec524a1 | e3957db |
+|---|---|---|
+| `cutwater bench --rate 10000 --duration 30s --seed 1121` | | |
+| Changes per CPU-second | 1,701 (1,506 to 1,766) | 1,775 (1,730 to 1,833) |
+| CPU per change of the coordinators | 58 µs (51 to 71) | 21 µs (20 to 21) |
+| Freshness p99 | 0.96 s (0.58 to 1.30) | 0.57 s (0.54 to 0.98) |
+| `cutwater bench small-transactions --duration 8s --seed 1123` | | |
+| Transactions per second | 27,037 (24,409 to 27,365) | 27,582 (27,281 to 30,862) |
+| Transactions per CPU-second of the cluster | 5,038 (4,367 to 5,144) | 5,576 (5,187 to 6,258) |
+| Latency p99 | 75 ms (75 to 82) | 76 ms (67 to 77) |
+| `cutwater ingest` of `generate --changes 300000 --seed 1125` | 8.6 s (8.5 to 9.3) | 8.0 s (7.8 to 8.3) |
+
+On 24 stores, `bench --stores 24 --rate 10000 --duration 30s --seed 2101` gave 5dc4753 1,045 (1,030 to 1,079) changes per CPU-second, and e3957db 1,118 (1,054 to 1,198).

@@ -125,3 +125,14 @@ A second search used 300,000 changes at `38dbd31`, three times each in turn. All
 | PostgreSQL, in place | 10,000 | 3,435 (3,197 to 3,455) | 21,157 (20,143 to 21,238) |
 
 Per CPU-second Cutwater makes 0.71 times the best PostgreSQL, and 1.24 times the one with batches of 2,000, so the target of 2 is missed either way. At 10,000, now the default, each of 32 connections commits about once. That makes the run a bulk load, which skips nearly every superseded version and shows nothing until near its end. In place with 2,000 was not run.
+
+## ClickHouse
+
+`clickhouse-small` loaded 150,000 changes of seed 2102 three times with each batch size, on a 32-core EPYC VM. All checks passed. Cutwater was not in these runs, so they give no ratio, and `clickhouse-large` has not been run.
+
+| Batch size | changes/CPU-s | Data |
+|---|---|---|
+| 10,000 | 6,720 (6,634 to 7,075) | 174 MB |
+| 50,000, the default | 12,920 (12,594 to 13,021) | 172 MB |
+
+A batch of 50,000 covers most of so small an index, and so skips many versions.

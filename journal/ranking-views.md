@@ -71,3 +71,5 @@ On the same overloaded machine, one run each:
 - On an idle index of 200,000 changes, the p50 of a list of 100 was 4.5 ms for `referrers`, 11 to 17 ms for `top urls`, 20 ms for `top domains` and 73 ms for `top clusters`, against 1.2 ms for a count.
 
 Not shown: the cost of the workload `external-links`, 40,000 changes a second on one target, 10 million inlinks, or a p99 of 10 ms. All updates of one target domain are in one bucket, whose runs are serial, so that is the first limit to expect.
+
+On a quiet machine, the cache and the slower runs took the added CPU from 47% to [32%](../docs/performance.md#the-present-code). The two series differ in duration and in other commits.

@@ -12,3 +12,6 @@ Real processes ran against two models that share no code with the product: one o
 
 - With the ranking views, `wait` took 60 to 116 s after three pages at the limits, against 21 s on e3957db. The machine's load differed, and no profile covers that time.
 - A test that drains a store with a very long run list failed once in its setup, at a load average above 200: a transaction did not lock its rows within 30 s. Its repetition was stopped before the end.
+- Not tested: power loss with the log's segment index, TLS under link faults, and the scrubber. The fix of a nil timer in `framing.NewConnection` has no regression test.
+- `cluster-7.zip` predates the columnar blocks and patches. A regenerated one was refused for lost writes: the generator copies the stores, takes the backup, and only then copies the coordinators. It must copy all at one instant before version 7 is released.
+- `TestShortFaultRun` and the benchmark's tests exceed their timeouts on a saturated machine.
