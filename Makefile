@@ -46,7 +46,7 @@ TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-timed test-untimed test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -58,18 +58,13 @@ profile: ## Renew the profile with which the compiler optimizes the binary.
 	GO="$(GO)" tools/profile.sh
 
 test: ## Run the Go tests.
-	$(GO) test -timeout 20m $(TEST_FLAGS) $(PACKAGES)
+	@$(GO) list $(PACKAGES) >/dev/null
+	$(GO) list $(PACKAGES) | grep -Ev '$(TIMED_PACKAGE_PATTERN)' | xargs -r $(GO) test -timeout 20m $(TEST_FLAGS)
+	$(GO) list $(PACKAGES) | grep -E '$(TIMED_PACKAGE_PATTERN)' | xargs -r $(GO) test -p 1 -timeout 20m $(TEST_FLAGS)
 	$(if $(EXAMPLE),$(GO) test -C $(EXAMPLE) $(TEST_FLAGS) .)
 
 test-quick: ## Run the Go tests except those of the slow packages.
 	$(GO) test $(TEST_FLAGS) $$($(GO) list $(PACKAGES) | grep -Ev '$(SLOW_PACKAGE_PATTERN)')
-
-test-timed: ## Run the Go tests that have tight real-time limits, one package at a time.
-	$(GO) test -p 1 -timeout 20m $(TEST_FLAGS) $$($(GO) list ./... | grep -E '$(TIMED_PACKAGE_PATTERN)')
-
-test-untimed: ## Run the Go tests that test-timed omits.
-	$(GO) test -timeout 20m $(TEST_FLAGS) $$($(GO) list ./... | grep -Ev '$(TIMED_PACKAGE_PATTERN)')
-	$(GO) test -C examples/referringdomains $(TEST_FLAGS) .
 
 test-race: ## Run the Go tests with the race detector, which needs a C compiler.
 	CGO_ENABLED=1 $(GO) test -race -timeout 40m $(TEST_FLAGS) $(PACKAGES)
