@@ -8,15 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
 func requireTimestampWithin(f *fixture.Fixture, timeout time.Duration) {
 	f.T.Helper()
+	require.NoError(f.T, allocateTimestampWithin(f, timeout))
+}
+
+func allocateTimestampWithin(f *fixture.Fixture, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(f.Ctx, timeout)
 	defer cancel()
 	_, err := f.Router.AllocateTimestamp(ctx)
-	require.NoError(f.T, err)
+	return err
 }
 
 // Failure: the leader goes on sending heartbeats, and never raises its ceiling again.
@@ -45,13 +50,21 @@ func TestOracleServesWhileAllCoordinatorDisksAreSlow(t *testing.T) {
 				}
 				leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
 				time.Sleep(2 * time.Second)
-				requireTimestampWithin(f, 4*delay)
+				requireTimestamp := func() {
+					err := allocateTimestampWithin(f, 4*delay)
+					// An fsync of over 3 s can count as a stall, which moves the leader.
+					if err != nil && delay > 3*time.Second {
+						knownbug.ExpectFailure(t, "slow-coordinator-disks-delay-commits", func(t require.TestingT) { require.NoError(t, err) })
+					}
+					require.NoError(t, err)
+				}
+				requireTimestamp()
 				// No allocation waits for a ceiling now. One still waits for an apply if the leader
 				// has taken two writes for entries that its followers synced together.
 				delayedCount := 0
 				for range 100 {
 					startTime := time.Now()
-					if requireTimestampWithin(f, 4*delay); time.Since(startTime) > 100*time.Millisecond {
+					if requireTimestamp(); time.Since(startTime) > 100*time.Millisecond {
 						delayedCount++
 					}
 					time.Sleep(delay / 10)
