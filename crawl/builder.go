@@ -110,6 +110,13 @@ func (b *LinkBuilder) AddValidReference(base *urlnorm.Base, reference, anchor st
 	}
 }
 
+// AddNormalReference is AddValidReference for a reference that is known to be a normalized URL.
+func (b *LinkBuilder) AddNormalReference(target, anchor string, rel Rel) {
+	if b.admitReference() {
+		b.addLink(target, anchor, rel)
+	}
+}
+
 // AddElement is AddReference for a link element of an HTML page, with its text and the
 // alternative text of its image. The anchor is the first text among the copies of the
 // link, or else the first imageText. A page uses AddElement for all links or for none.
@@ -135,10 +142,18 @@ func (b *LinkBuilder) replaceAnchor(link *Link, anchor string) {
 	}
 }
 
-// resolveReference counts a reference that does not resolve.
-func (b *LinkBuilder) resolveReference(base *urlnorm.Base, reference string) (target string, ok bool) {
+// admitReference counts a reference past MaxMemoryBytes.
+func (b *LinkBuilder) admitReference() bool {
 	if b.MaxMemoryBytes > 0 && b.byteCount-len(b.links)*len(b.sourceURL) > b.MaxMemoryBytes {
 		b.stats.OverLimit++
+		return false
+	}
+	return true
+}
+
+// resolveReference counts a reference that does not resolve.
+func (b *LinkBuilder) resolveReference(base *urlnorm.Base, reference string) (target string, ok bool) {
+	if !b.admitReference() {
 		return "", false
 	}
 	target, err := base.Resolve(reference)

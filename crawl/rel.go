@@ -20,6 +20,9 @@ func (r Rel) ListNames() []string {
 // ParseRel returns the flags named in value, a whitespace-separated list such
 // as an HTML rel attribute. Case and unknown names are ignored.
 func ParseRel(value string) Rel {
+	if value == relNames[0] {
+		return RelNofollow
+	}
 	var rel Rel
 	for token := range strings.FieldsSeq(value) {
 		for index, name := range relNames {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -28,13 +29,13 @@ type Version struct {
 // NewVersion encodes change, whose URLs must be normalized. It fails with
 // ErrInvalidChange if change breaks a limit or another rule of crawl.Change.
 func NewVersion(change *crawl.Change) (Version, error) {
-	if err := schema.ValidateChange(change); err != nil {
+	value, linkBytes, err := schema.EncodeValidatedPage(change)
+	if err != nil {
 		return Version{}, fmt.Errorf("%w: page %.120q: %w", ErrInvalidChange, change.URL, err)
 	}
-	row := schema.EncodeURLKey(change.URL)
-	// change.URL may share memory with a large input record; this copy does not.
-	url, _ := schema.DecodeURLKey(row)
-	version := Version{url: url, row: row, value: schema.EncodePage(change), kind: change.Kind, expandedBytes: schema.CountLinkBytes(change)}
+	// change.URL may share memory with a large input record.
+	url := strings.Clone(change.URL)
+	version := Version{url: url, row: schema.EncodeURLKey(url), value: value, kind: change.Kind, expandedBytes: linkBytes}
 	if change.Kind != crawl.KindNotModified && change.LastSeenAt.After(change.FetchedAt) {
 		notModified, err := NewVersion(&crawl.Change{URL: url, FetchedAt: change.LastSeenAt, Kind: crawl.KindNotModified})
 		if err != nil {

@@ -16,9 +16,8 @@ func (p *Parser) decodeLinks() error {
 	return p.scanner.readList(']', func() error {
 		p.hasLinkItem = true
 		p.scanner.peekByte()
-		if link, rest, ok := cutPlainLink(p.scanner.unread); ok {
+		if rest := p.addPlainLinks(base, p.scanner.unread); len(rest) < len(p.scanner.unread) {
 			p.scanner.unread = rest
-			p.builder.AddValidReference(base, link.URL, link.Anchor, link.Rel)
 			return nil
 		}
 		link, err := p.decodeLink()

@@ -16,7 +16,8 @@ import (
 func TestParserAgreesWithStandardLibraryOnEditedLines(t *testing.T) {
 	const line = `{"url":"https://example.com/a","fetched_at":"2020-01-01T00:00:00Z","x":[{},1],"truncated":false,` +
 		`"links":["c",{"url":"/x","anchor":"a\u00e9<\n","rel":["ugc","x"],"y":null},{"rel":[],"url":"https://example.org/"},` +
-		`{"url":"/p","anchor":"é","rel":[]}, {"url": "/q", "rel": ["ugc"]},{"url":"/r","anchor":""}]}`
+		`{"url":"/p","anchor":"é","rel":[]}, {"url": "/q", "rel": ["ugc"]},{"url":"/r","anchor":""},` +
+		`"https://example.org/bare",{"url":"https://example.org/a.b/0123456789abcdef","anchor":"b","rel":["nofollow", "ugc"]}]}`
 	insertions := rapid.SampledFrom([]string{"", "", " ", "\t", "\r\n", ",", ":", `"`, `\`, "{", "}", "[", "]", "\x00", "\f", "n", "null", "é"})
 	var parser Parser
 	rapid.Check(t, func(t *rapid.T) {

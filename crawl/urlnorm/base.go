@@ -22,6 +22,8 @@ const maxParserCost = 1 << 35
 type Base struct {
 	// url is the normalized base. It is empty if the base has no normal form.
 	url string
+	// origin is the result of getNormalOrigin for url, and is set on first use.
+	origin string
 	// parsed is set on first use if url is not empty.
 	parsed *whatwg.Url
 	// parsedText is the serialization of parsed.
@@ -42,10 +44,33 @@ func NewBase(normalizedURL string, queryCharset encoding.Encoding) *Base {
 // Resolve returns the normal form of reference, an absolute or relative URL.
 // The result may share memory with reference.
 func (b *Base) Resolve(reference string) (string, error) {
+	if b.url != "" && len(reference) > 1 && reference[0] == '/' && reference[1] != '/' && isPlainPath(reference) {
+		if b.origin == "" {
+			b.origin = getNormalOrigin(b.url, "")
+		}
+		if b.origin != "" && len(b.origin)+len(reference) <= MaxURLBytes {
+			return b.origin + reference, nil
+		}
+	}
 	if b.recordIfNormal(reference) {
 		return reference, nil
 	}
 	return b.resolveNonNormal(reference)
+}
+
+// IsPlainURL reports that Resolve would return reference unchanged, and that it has only printable
+// ASCII characters other than the quote and the backslash. False proves nothing.
+func (b *Base) IsPlainURL(reference string) bool {
+	pathStart := len(b.lastOrigin)
+	if pathStart == 0 || len(reference) <= pathStart || reference[pathStart] != '/' || reference[:pathStart] != b.lastOrigin {
+		path, isNormal := skipNormalOrigin(reference)
+		if !isNormal || path == "" || path[0] != '/' {
+			return false
+		}
+		pathStart = len(reference) - len(path)
+		b.lastOrigin = reference[:pathStart]
+	}
+	return len(reference) <= MaxURLBytes && isPlainPath(reference[pathStart:])
 }
 
 // recordIfNormal is isNormal, and updates b.lastOrigin.

@@ -10,6 +10,8 @@ const (
 	classUnreserved
 	// classPlain is for the bytes that stand for themselves in both path and query.
 	classPlain
+	// classPlainExceptDot is classPlain without ".".
+	classPlainExceptDot
 )
 
 const (
@@ -32,6 +34,11 @@ func buildByteClasses() (classes [256]uint8) {
 	addClass(classSegment, "'")
 	addClass(classQuery|classPlain, "/?")
 	addClass(classQuery, "\\^`{}")
+	for value, class := range classes {
+		if class&classPlain != 0 && value != '.' {
+			classes[value] |= classPlainExceptDot
+		}
+	}
 	return classes
 }
 
@@ -73,20 +80,28 @@ func skipNormalOrigin(url string) (rest string, ok bool) {
 	return rest, ok
 }
 
-// isPlain reports whether every byte of text is of classPlain. It has no branch
-// that depends on the bytes.
-func isPlain(text string) bool {
-	classes := uint8(classPlain)
-	if len(text) < 8 {
-		return skipClass(text, 0, classPlain) == len(text)
+// isPlainPath reports whether every byte of path, which starts with "/", is of classPlain, and
+// no segment starts with a dot.
+func isPlainPath(path string) bool {
+	classes, table := uint8(classPlain|classPlainExceptDot), &byteClasses
+	if len(path) < 16 {
+		for index := range len(path) {
+			classes &= table[path[index]]
+		}
+	} else {
+		// The last 16 bytes overlap those before, in place of a loop over the remainder.
+		for start, last := 0, len(path)-16; start < len(path); start += 16 {
+			block := path[min(start, last):][:16]
+			classes &= table[block[0]] & table[block[1]] & table[block[2]] & table[block[3]] &
+				table[block[4]] & table[block[5]] & table[block[6]] & table[block[7]]
+			if classes == 0 {
+				return false
+			}
+			classes &= table[block[8]] & table[block[9]] & table[block[10]] & table[block[11]] &
+				table[block[12]] & table[block[13]] & table[block[14]] & table[block[15]]
+		}
 	}
-	// The last eight bytes overlap those before, in place of a loop over the remainder.
-	for start, last := 0, len(text)-8; start < len(text); start += 8 {
-		word := text[min(start, last):][:8]
-		classes &= byteClasses[word[0]] & byteClasses[word[1]] & byteClasses[word[2]] & byteClasses[word[3]] &
-			byteClasses[word[4]] & byteClasses[word[5]] & byteClasses[word[6]] & byteClasses[word[7]]
-	}
-	return classes != 0
+	return classes&classPlainExceptDot != 0 || (classes != 0 && !hasLeadingDot(path))
 }
 
 // hasLeadingDot reports whether a segment of path, which starts with "/", starts
@@ -141,7 +156,7 @@ func isNormalPathAndQuery(text string) bool {
 	if !strings.HasPrefix(text, "/") {
 		return false
 	}
-	if isPlain(text) && !hasLeadingDot(text) {
+	if isPlainPath(text) {
 		return true
 	}
 	index := 0

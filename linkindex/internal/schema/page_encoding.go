@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -62,13 +63,17 @@ func EncodePage(change *crawl.Change) []byte { return EncodePageWithHiddenLinks(
 func EncodePageWithHiddenLinks(change *crawl.Change, hiddenLinks []crawl.Link) []byte {
 	buffer, _ := pageBufferPool.Get().(*[]byte)
 	defer pageBufferPool.Put(buffer)
-	*buffer = appendPage((*buffer)[:0], change)
-	if change.OmitsLinks || len(hiddenLinks) > 0 {
-		hidden := &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks}
-		*buffer = appendPage(*buffer, hidden)
-		(*buffer)[1] |= rewrittenFlag
-	}
+	*buffer = appendHiddenLinks(appendPage((*buffer)[:0], change), change, hiddenLinks)
 	return bytes.Clone(*buffer)
+}
+
+// appendHiddenLinks completes value, which has the header and the links of change.
+func appendHiddenLinks(value []byte, change *crawl.Change, hiddenLinks []crawl.Link) []byte {
+	if change.OmitsLinks || len(hiddenLinks) > 0 {
+		value = appendPage(value, &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks})
+		value[1] |= rewrittenFlag
+	}
+	return value
 }
 
 func encodeFlags(change *crawl.Change) byte {
@@ -95,6 +100,16 @@ func encodeFlags(change *crawl.Change) byte {
 }
 
 func appendPage(value []byte, change *crawl.Change) []byte {
+	value = appendHeader(value, change)
+	previous := change.URL
+	for index := range change.Links {
+		link := &change.Links[index]
+		value, previous = appendLink(value, link, countSharedBytes(previous, link.URL)), link.URL
+	}
+	return value
+}
+
+func appendHeader(value []byte, change *crawl.Change) []byte {
 	value = append(value, PageFormat, encodeFlags(change))
 	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
 	if hasExtension(change) {
@@ -112,17 +127,30 @@ func appendPage(value []byte, change *crawl.Change) []byte {
 	if change.Metadata != "" {
 		value = appendString(value, change.Metadata)
 	}
-	value = binary.AppendUvarint(value, uint64(len(change.Links)))
-	previous := change.URL
-	for _, link := range change.Links {
-		sharedLength := countSharedBytes(previous, link.URL)
-		value = binary.AppendUvarint(value, uint64(sharedLength))
-		value = appendString(value, link.URL[sharedLength:])
-		value = binary.AppendUvarint(value, uint64(len(link.Anchor))<<relBitCount|uint64(link.Rel))
-		value = append(value, link.Anchor...)
-		previous = link.URL
+	return binary.AppendUvarint(value, uint64(len(change.Links)))
+}
+
+func appendLink(value []byte, link *crawl.Link, sharedLength int) []byte {
+	suffix := link.URL[sharedLength:]
+	value = slices.Grow(value, 3*binary.MaxVarintLen64+len(suffix)+len(link.Anchor))
+	length := len(value)
+	value = value[:cap(value)]
+	length += putLength(value[length:], uint(sharedLength))
+	length += putLength(value[length:], uint(len(suffix)))
+	length += copy(value[length:], suffix)
+	length += putLength(value[length:], uint(len(link.Anchor))<<relBitCount|uint(link.Rel))
+	return value[:length+copy(value[length:], link.Anchor)]
+}
+
+// putLength is binary.PutUvarint without a branch between one byte and two, which anchors would
+// mispredict. It may overwrite one more byte.
+func putLength(buffer []byte, number uint) (byteCount int) {
+	for ; number >= 1<<14; byteCount++ {
+		buffer[byteCount], number = byte(number)|0x80, number>>7
 	}
-	return value
+	isLong := (number + 1<<14 - 1<<7) >> 14
+	buffer[byteCount+1], buffer[byteCount] = byte(number>>7), byte(number|isLong<<7)
+	return byteCount + 1 + int(isLong)
 }
 
 func appendString(value []byte, text string) []byte {

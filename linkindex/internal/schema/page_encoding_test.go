@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"testing"
@@ -76,7 +77,9 @@ func TestDeletionEncodingFormat(t *testing.T) {
 func TestPageEncodingRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		change := anyChange.Draw(t, "change")
-		require.NoError(t, ValidateChange(change))
+		value, _, err := EncodeValidatedPage(change)
+		require.NoError(t, err)
+		require.Equal(t, EncodePage(change), value)
 		decoded, err := decodePage(pageURL, EncodePage(change))
 		require.NoError(t, err)
 		require.Equal(t, change, decoded)
@@ -123,5 +126,26 @@ func FuzzDecodePage(f *testing.F) {
 		decoded, err := decodePage(pageURL, EncodePage(change))
 		require.NoError(t, err)
 		require.Equal(t, change, decoded)
+	})
+}
+
+func TestPutLengthEqualsUvarint(t *testing.T) {
+	var buffer [binary.MaxVarintLen64 + 1]byte
+	for number := uint(0); number < 1<<40; number += 1 + number>>10 {
+		require.Equal(t, binary.AppendUvarint(nil, uint64(number)), buffer[:putLength(buffer[:], number)])
+	}
+}
+
+func TestEncodeValidatedPageChecksEachWholeTarget(t *testing.T) {
+	anyTarget := rapid.OneOf(rapid.Just(pageURL), rapid.StringMatching(`(https?://|https:/|http)?[a/\x00]{0,2}`), rapid.StringMatching(`https?://[ab]{0,3}`))
+	rapid.Check(t, func(t *rapid.T) {
+		change, isValid, previous := &crawl.Change{URL: pageURL, FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive}, true, ""
+		for range 4 {
+			target := anyTarget.Draw(t, "target")
+			isValid, previous = isValid && IsValidURL(target) && target > previous && target != pageURL, target
+			change.Links = append(change.Links, crawl.Link{URL: target})
+			_, _, err := EncodeValidatedPage(change)
+			require.Equal(t, isValid, err == nil, err)
+		}
 	})
 }

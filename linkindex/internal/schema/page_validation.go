@@ -1,26 +1,52 @@
 package schema
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/cutwater/cutwater/crawl"
 )
 
-// CountLinkBytes counts the source, the target and the anchor of each link.
-func CountLinkBytes(change *crawl.Change) (byteCount int) {
-	for _, link := range change.Links {
-		byteCount += len(change.URL) + len(link.URL) + len(link.Anchor)
+// EncodeValidatedPage is EncodePage, but checks what the encodings and the diff rely on. The limits
+// also guarantee that the diff between any two versions fits one transaction. linkBytes counts the
+// source, the target and the anchor of each link.
+func EncodeValidatedPage(change *crawl.Change) (_ []byte, linkBytes int, _ error) {
+	if err := validateHeader(change); err != nil {
+		return nil, 0, err
 	}
-	return byteCount
+	buffer, _ := pageBufferPool.Get().(*[]byte)
+	defer pageBufferPool.Put(buffer)
+	value, previous := appendHeader((*buffer)[:0], change), change.URL
+	for index := range change.Links {
+		link := &change.Links[index]
+		// The bytes that a target shares with a valid URL need no check.
+		target, sharedLength := link.URL, countSharedBytes(previous, link.URL)
+		switch {
+		case len(target) > crawl.MaxURLBytes || strings.IndexByte(target[sharedLength:], 0) >= 0 || (sharedLength < len(httpsPrefix) && !IsValidURL(target)):
+			return nil, 0, fmt.Errorf("link %.120q is not normalized", target)
+		case target == change.URL || (index > 0 && (sharedLength == len(target) || (sharedLength < len(previous) && target[sharedLength] < previous[sharedLength]))):
+			return nil, 0, fmt.Errorf("link %.120q is out of order, a duplicate or a self-link", target)
+		case len(link.Anchor) > crawl.MaxAnchorBytes || link.Rel > RelMask:
+			return nil, 0, fmt.Errorf("link %.120q has an anchor over %d bytes or an unknown flag", target, crawl.MaxAnchorBytes)
+		}
+		if linkBytes += len(change.URL) + len(target) + len(link.Anchor); linkBytes <= crawl.MaxLinkBytesPerPage {
+			value = appendLink(value, link, sharedLength)
+		}
+		previous = target
+	}
+	if linkBytes > crawl.MaxLinkBytesPerPage {
+		return nil, 0, fmt.Errorf("links have %d bytes, limit is %d", linkBytes, crawl.MaxLinkBytesPerPage)
+	}
+	*buffer = appendHiddenLinks(value, change, nil)
+	return bytes.Clone(*buffer), linkBytes, nil
 }
 
-// ValidateChange checks what the encodings and the diff rely on. The limits also
-// guarantee that the diff between any two versions fits one transaction.
-func ValidateChange(change *crawl.Change) error {
+func validateHeader(change *crawl.Change) error {
 	switch {
 	case !IsValidURL(change.URL):
 		return errors.New("URL is not normalized")
@@ -48,25 +74,6 @@ func ValidateChange(change *crawl.Change) error {
 		return fmt.Errorf("metadata of %d bytes is not UTF-8 of at most %d", len(change.Metadata), crawl.MaxMetadataBytes)
 	case len(change.Links) > crawl.MaxLinksPerPage:
 		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
-	}
-	return validateLinks(change)
-}
-
-func validateLinks(change *crawl.Change) error {
-	previous := ""
-	for _, link := range change.Links {
-		switch {
-		case !IsValidURL(link.URL):
-			return fmt.Errorf("link %.120q is not normalized", link.URL)
-		case link.URL <= previous || link.URL == change.URL:
-			return fmt.Errorf("link %.120q is out of order, a duplicate or a self-link", link.URL)
-		case len(link.Anchor) > crawl.MaxAnchorBytes || link.Rel > RelMask:
-			return fmt.Errorf("link %.120q has an anchor over %d bytes or an unknown flag", link.URL, crawl.MaxAnchorBytes)
-		}
-		previous = link.URL
-	}
-	if byteCount := CountLinkBytes(change); byteCount > crawl.MaxLinkBytesPerPage {
-		return fmt.Errorf("links have %d bytes, limit is %d", byteCount, crawl.MaxLinkBytesPerPage)
 	}
 	return nil
 }
