@@ -13,10 +13,10 @@ type View struct {
 	Schema *kv.Schema
 	// Partitions is the part that is on disk.
 	Partitions Partitions
-	// Visited, if not nil, counts the entries that Visit passes.
-	Visited *kv.Usage
-	// Balance, if not nil, gets those entries as inputs.
-	Balance *kv.Balance
+	// OnVisit, if not nil, gets each entry of Visit before the visitor does.
+	OnVisit func(key, value []byte)
+	// SkippedDigest, if not nil, gets the duplicates that Visit skips.
+	SkippedDigest *kv.Digest
 	// LocalIndexes, if not nil, keeps the reads of the view out of the index cache.
 	LocalIndexes *table.LocalIndexes
 
@@ -47,22 +47,16 @@ func (v *View) Visit(options IteratorOptions, visit Visitor) (err error) {
 // VisitEntry is one step of Visit, for the current entry of an iterator of v.
 func (v *View) VisitEntry(it *Iterator, visit Visitor) error {
 	key, value := it.GetKey(), it.GetValue()
-	if v.Visited != nil {
-		v.Visited.Record(key, value)
+	if v.OnVisit != nil {
+		v.OnVisit(key, value)
 	}
-	if v.Balance == nil {
-		return visit(key, value)
-	}
-	v.Balance.BeginInput(key, value)
-	err := visit(key, value)
-	v.Balance.EndInput()
-	return err
+	return visit(key, value)
 }
 
 // EndVisit closes the iterator of VisitEntry.
 func (v *View) EndVisit(it *Iterator) error {
-	if v.Balance != nil {
-		v.Balance.Removed += it.merger.SkippedDigest
+	if v.SkippedDigest != nil {
+		*v.SkippedDigest += it.merger.SkippedDigest
 	}
 	return it.Close()
 }

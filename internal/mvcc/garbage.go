@@ -1,14 +1,20 @@
 package mvcc
 
 import (
-	"bytes"
 	"encoding/binary"
 
-	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 )
+
+// NewCollector returns the definition of garbage at safePoint.
+func NewCollector(safePoint uint64) compaction.Collector {
+	return compaction.Collector{
+		Timestamp: safePoint, StaleTimestamp: safePoint, Filter: NewGarbageFilter(safePoint), NewGarbageDigest: newGarbageDigest,
+		PruningFilter: newFilter(safePoint, false), IsPrunable: isPrunable,
+	}
+}
 
 // NewGarbageFilter returns a filter that keeps what reads at or above safePoint
 // need. Up to there, it replaces each counter's entries by one rollup, and each patch and its
@@ -22,32 +28,26 @@ import (
 // so replicas that collect at different times can still be compared.
 func NewGarbageFilter(safePoint uint64) compaction.Filter { return newFilter(safePoint, true) }
 
-// NewPruningFilter is NewGarbageFilter, except that it keeps patches and all their bases.
-func NewPruningFilter(safePoint uint64) compaction.Filter { return newFilter(safePoint, false) }
-
+// newFilter keeps patches and all their bases unless expandsPatches is set.
 func newFilter(safePoint uint64, expandsPatches bool) compaction.Filter {
-	filter := func(view *lsm.View, emit lsm.Visitor) error {
+	return func(view *lsm.View, emit lsm.Visitor) error {
 		c := &collector{safePoint: safePoint, expandsPatches: expandsPatches, emit: emit, needs: map[string]need{}}
 		if err := view.Visit(lsm.IteratorOptions{}, c.visitEntry); err != nil {
 			return err
 		}
 		return c.finishColumn()
 	}
-	if invariants.Enabled {
-		return newCheckedFilter(filter, safePoint)
-	}
-	return filter
 }
 
 // IsOutcomeBelow reports whether key is the outcome record of a transaction that started
 // below timestamp.
 func IsOutcomeBelow(key []byte, timestamp uint64) bool {
-	return dataKey(key).getTimestamp() < timestamp && dataKey(key).getFamily() == familyOutcome
+	return dataKey(key).getTimestamp() < timestamp && dataKey(key).isOutcome()
 }
 
-// IsPrunable implements compaction.Collector.IsPrunable. A tombstone must stay while the versions that
+// isPrunable implements compaction.Collector.IsPrunable. A tombstone must stay while the versions that
 // it hides do, and a counter's entries can only be replaced together.
-func IsPrunable(key []byte) bool {
+func isPrunable(key []byte) bool {
 	versionKind := dataKey(key).getKind()
 	return versionKind.hasValue() || versionKind == kindReference
 }
@@ -92,7 +92,7 @@ func (c *collector) visitEntry(rawKey, value []byte) error {
 		delete(c.needs, string(key.getVersionPrefix()))
 	}
 	if len(c.newest) > 0 {
-		if bytes.Equal(key.getColumnPrefix(), c.newest.getColumnPrefix()) {
+		if key.hasSameColumn(c.newest) {
 			return c.visitOlderEntry(key, value, keyNeed)
 		}
 		if err := c.finishColumn(); err != nil {
@@ -101,17 +101,17 @@ func (c *collector) visitEntry(rawKey, value []byte) error {
 	}
 	switch versionKind := key.getKind(); {
 	case key.getTimestamp() > c.safePoint:
-	case versionKind == kindValue && key.getFamily() == familyOutcome:
+	case key.isOutcome():
 		// A transaction that started at the safe point can still prewrite, and one that
 		// committed above it can still be settled.
 		if key.getTimestamp() < c.safePoint && binary.BigEndian.Uint64(value) <= c.safePoint {
 			return nil
 		}
 	default:
-		c.newest, c.isTombstonePending, c.isSumComplete = append(c.newest, key...), versionKind == kindTombstone, false
-		if versionKind.isCounter() {
+		c.newest, c.isTombstonePending, c.isSumComplete = append(c.newest, key...), versionKind == kindTombstone, versionKind == kindRollup
+		if versionKind == kindDelta {
 			return c.visitOlderEntry(key, value, needNone)
-		} else if c.isTombstonePending {
+		} else if c.isTombstonePending || (c.isSumComplete && len(value) == 0) {
 			return nil
 		}
 	}

@@ -16,7 +16,7 @@ import (
 // collectGarbage checks the read results afterwards.
 func (m *modelledEngine) collectGarbage(safePoint uint64, timestamps ...uint64) (droppedCount int64) {
 	m.flush()
-	planned := compaction.PlanCollection(m.tree, compaction.Collector{Timestamp: safePoint, Filter: NewGarbageFilter(safePoint)}, nil)
+	planned := compaction.PlanCollection(m.tree, NewCollector(safePoint), nil)
 	defer planned.Close()
 	droppedCount, err := planned.Write(context.Background())
 	require.NoError(m.t, err)

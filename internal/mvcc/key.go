@@ -190,6 +190,16 @@ func (k dataKey) getFamily() rowcodec.Family { return rowcodec.Family(k[getRowPr
 func (k dataKey) getKind() kind              { return kind(k[len(k)-1]) }
 func (k dataKey) getTimestamp() uint64       { return ^binary.BigEndian.Uint64(k[len(k)-versionLength:]) }
 
+// isOutcome needs no search for the family, since an outcome's column is empty.
+func (k dataKey) isOutcome() bool {
+	return k[len(k)-versionLength-2] == byte(familyOutcome) && k[len(k)-versionLength-3] == 0
+}
+
+// hasSameColumn accepts an empty other.
+func (k dataKey) hasSameColumn(other dataKey) bool {
+	return len(k) == len(other) && bytes.Equal(k.getColumnPrefix(), other.getColumnPrefix())
+}
+
 func encodeOutcomeKey(primaryRow []byte, startTimestamp uint64) []byte {
 	return appendVersion(appendColumnPrefix(nil, primaryRow, familyOutcome, nil), startTimestamp, kindValue)
 }

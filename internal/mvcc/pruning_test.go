@@ -25,7 +25,7 @@ func TestPruningChangesNoAnswerAndNoChecksum(t *testing.T) {
 			}
 			if action == "prune" {
 				safePoint = pruned.lastTimestamp - rapid.Uint64Range(0, pruned.lastTimestamp-safePoint).Draw(t, "safe point lag")
-				planned := compaction.PlanPruning(pruned.tree, compaction.Collector{Timestamp: safePoint, PruningFilter: NewPruningFilter(safePoint), IsPrunable: IsPrunable}, nil)
+				planned := compaction.PlanPruning(pruned.tree, NewCollector(safePoint), nil)
 				count, err := planned.Write(context.Background())
 				if errors.Is(err, diskspace.ErrNoSpace) {
 					// The bare error reports that no file has garbage to prune. A rejected write wraps it.

@@ -445,6 +445,7 @@ type CompactionChange struct {
 	Lower         []byte                 `protobuf:"bytes,1,opt,name=lower,proto3" json:"lower,omitempty"`
 	Upper         []byte                 `protobuf:"bytes,2,opt,name=upper,proto3" json:"upper,omitempty"`
 	RemovedDigest uint64                 `protobuf:"fixed64,3,opt,name=removed_digest,json=removedDigest,proto3" json:"removed_digest,omitempty"`
+	SafePoint     uint64                 `protobuf:"varint,4,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +497,13 @@ func (x *CompactionChange) GetUpper() []byte {
 func (x *CompactionChange) GetRemovedDigest() uint64 {
 	if x != nil {
 		return x.RemovedDigest
+	}
+	return 0
+}
+
+func (x *CompactionChange) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
 	}
 	return 0
 }
@@ -684,11 +692,13 @@ const file_cutwater_transfer_proto_rawDesc = "" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12%\n" +
 	"\x04runs\x18\x04 \x01(\v2\x11.cutwater.RunListR\x04runs\x12)\n" +
-	"\x10duplicate_digest\x18\x05 \x01(\x06R\x0fduplicateDigest\"e\n" +
+	"\x10duplicate_digest\x18\x05 \x01(\x06R\x0fduplicateDigest\"\x84\x01\n" +
 	"\x10CompactionChange\x12\x14\n" +
 	"\x05lower\x18\x01 \x01(\fR\x05lower\x12\x14\n" +
 	"\x05upper\x18\x02 \x01(\fR\x05upper\x12%\n" +
-	"\x0eremoved_digest\x18\x03 \x01(\x06R\rremovedDigest\"\x9c\x01\n" +
+	"\x0eremoved_digest\x18\x03 \x01(\x06R\rremovedDigest\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x04 \x01(\x04R\tsafePoint\"\x9c\x01\n" +
 	"\n" +
 	"ShardChunk\x12\x1b\n" +
 	"\brun_list\x18\n" +

@@ -174,6 +174,7 @@ func (m *CompactionChange) CloneVT() *CompactionChange {
 	}
 	r := new(CompactionChange)
 	r.RemovedDigest = m.RemovedDigest
+	r.SafePoint = m.SafePoint
 	if rhs := m.Lower; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -479,6 +480,9 @@ func (this *CompactionChange) EqualVT(that *CompactionChange) bool {
 		return false
 	}
 	if this.RemovedDigest != that.RemovedDigest {
+		return false
+	}
+	if this.SafePoint != that.SafePoint {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1011,6 +1015,11 @@ func (m *CompactionChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SafePoint != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SafePoint))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RemovedDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RemovedDigest))
@@ -1324,6 +1333,9 @@ func (m *CompactionChange) SizeVT() (n int) {
 	}
 	if m.RemovedDigest != 0 {
 		n += 9
+	}
+	if m.SafePoint != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2346,6 +2358,25 @@ func (m *CompactionChange) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
+			}
+			m.SafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3562,6 +3593,25 @@ func (m *CompactionChange) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RemovedDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
+			}
+			m.SafePoint = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SafePoint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

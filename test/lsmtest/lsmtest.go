@@ -178,15 +178,41 @@ func GetTimestamp(key string) uint64 {
 
 // NewDroppingCollector drops the keys with one timestamp.
 func NewDroppingCollector(dropped uint64) compaction.Collector {
-	return compaction.Collector{Timestamp: dropped, Filter: func(view *lsm.View, emit lsm.Visitor) error {
-		return compaction.KeepAll(view, func(key, value []byte) error {
-			if GetTimestamp(string(key)) == dropped {
-				return nil
-			}
-			return emit(key, value)
-		})
-	}}
+	return NewCollector(dropped, func(_, key []byte) bool { return GetTimestamp(string(key)) == dropped })
 }
+
+// NewCollector drops the keys for which isGarbage holds. previousKey is empty for the first.
+func NewCollector(timestamp uint64, isGarbage func(previousKey, key []byte) bool) compaction.Collector {
+	return compaction.Collector{
+		Timestamp:        timestamp,
+		NewGarbageDigest: func(uint64) compaction.GarbageDigest { return &garbageDigest{isGarbage: isGarbage} },
+		Filter: func(view *lsm.View, emit lsm.Visitor) error {
+			var previousKey []byte
+			return compaction.KeepAll(view, func(key, value []byte) error {
+				isDropped := isGarbage(previousKey, key)
+				if previousKey = append(previousKey[:0], key...); isDropped {
+					return nil
+				}
+				return emit(key, value)
+			})
+		},
+	}
+}
+
+type garbageDigest struct {
+	isGarbage   func(previousKey, key []byte) bool
+	previousKey []byte
+	digest      kv.Digest
+}
+
+func (d *garbageDigest) AddEntry(key, value []byte) {
+	if d.isGarbage(d.previousKey, key) {
+		d.digest.AddEntry(key, value)
+	}
+	d.previousKey = append(d.previousKey[:0], key...)
+}
+
+func (d *garbageDigest) Finish() kv.Digest { return d.digest }
 
 // PartitionBytes is that of NewPartitionedTree.
 const PartitionBytes = 10_000

@@ -1,7 +1,6 @@
 package compaction
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -11,21 +10,21 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/table"
 )
 
-// An adoption compares a sample with one seek for each checkedBytesPerSeek of the replaced runs.
-const checkedBytesPerSeek = 4 << 20
-
-// Change is the effect of a compaction on the keys of Span.
+// Change is the effect of a merge or a collection on the keys of Span, as its builder has checked it.
 type Change struct {
 	kv.Span
-	// Removed is as in kv.Balance.
+	// Removed is the digest of the input minus that of the output.
 	Removed kv.Digest
+	// Timestamp is that of the Collector, or zero for a merge.
+	Timestamp uint64
 }
 
-// ListChanges returns the effects of Write on the entries.
+// ListChanges returns the effects of Write on the entries. It omits those of a pruning, whose
+// decisions only Adoption.Check examines.
 func (c *Compaction) ListChanges() (changes []Change) {
 	for _, t := range c.tasks {
-		if t.balance.Removed != 0 {
-			changes = append(changes, Change{t.inputs.GetSpan(), t.balance.Removed})
+		if t.removed != 0 && c.pruner == nil {
+			changes = append(changes, Change{t.inputs.GetSpan(), t.removed, c.collector.Timestamp})
 		}
 	}
 	return changes
@@ -37,15 +36,17 @@ type CheckOptions struct {
 	Changes []Change
 	// Filter has one result for all trees with the same entries apart from garbage.
 	Filter Filter
-	// IsExhaustive rules out a comparison of only a sample.
+	// Timestamp is the greatest at which this tree may be collected.
+	Timestamp uint64
+	// IsExhaustive has all entries compared, whatever the digests show.
 	IsExhaustive bool
 }
 
 // Check takes the partitions of Needed, which the caller retains until Close. It fails with
 // table.ErrWrongContent if they differ from the runs that they are to replace.
 //
-// If the digests show that they were built from the entries of those runs, their builder has checked
-// all but the decisions of its filter, and Check compares a sample. Otherwise it compares all entries.
+// If the digests show that they were built from the entries of those runs, at a valid timestamp, their
+// builder has checked each decision of its filter. Otherwise Check compares all entries.
 func (a *Adoption) Check(ctx context.Context, adopted lsm.Partitions, options CheckOptions) error {
 	below, rest, err := a.view.Partitions.Split(a.span.Lower)
 	if err != nil {
@@ -58,33 +59,39 @@ func (a *Adoption) Check(ctx context.Context, adopted lsm.Partitions, options Ch
 	a.next = below.Join(a.span.Lower, adopted).Join(a.span.Upper, above)
 	oldRuns, newRuns := replaced.ListRuns(), adopted.ListRuns()
 	inputs, outputs := removeCommonFiles(oldRuns, newRuns)
-	isDerived, err := a.isDerived(ctx, inputs, outputs, options.Changes)
-	if err != nil || len(inputs)+len(outputs) == 0 {
-		return err
+	if len(inputs)+len(outputs) == 0 {
+		return nil
 	}
-	spans, localIndexes := []table.Sample{{Span: a.span}}, table.NewLocalIndexes()
-	if inputBytes := inputs.Summarize().Total.ByteCount; isDerived && !options.IsExhaustive && inputBytes > int64(a.tree.Directory.Options.SectionBytes) {
-		sampleCount := min(max(int(inputBytes/checkedBytesPerSeek)/len(oldRuns), minSampleCount), maxSampleCount)
-		if spans, err = inputs.SampleRows(a.view.Schema, sampleCount, localIndexes); err != nil {
+	if !options.IsExhaustive {
+		retained := slices.DeleteFunc(slices.Clone(oldRuns), func(run *table.Run) bool { return slices.Contains(inputs, run) })
+		if isDerived, err := a.isDerived(ctx, inputs, outputs, options.selectValidChanges(retained)); err != nil || isDerived {
 			return err
 		}
 	}
-	for _, span := range spans {
-		var digests [2]kv.Digest
-		for index, runs := range []table.Runs{oldRuns, newRuns} {
-			err := options.Filter(lsm.NewRunView(a.view.Schema, runs, span.Span, localIndexes), func(key, value []byte) error {
-				digests[index].AddEntry(key, value)
-				return ctx.Err()
-			})
-			if err != nil {
-				return err
-			}
-		}
-		if digests[0] != digests[1] {
-			return fmt.Errorf("%w: its live keys in [%q, %q) differ from those that it is to replace", table.ErrWrongContent, span.Lower, span.Upper)
+	var digests [2]kv.Digest
+	for index, runs := range []table.Runs{oldRuns, newRuns} {
+		err := options.Filter(lsm.NewRunView(a.view.Schema, runs, a.span, table.NewLocalIndexes()), func(key, value []byte) error {
+			digests[index].AddEntry(key, value)
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
 		}
 	}
+	if digests[0] != digests[1] {
+		return fmt.Errorf("%w: its live keys in [%q, %q) differ from those that it is to replace", table.ErrWrongContent, a.span.Lower, a.span.Upper)
+	}
 	return nil
+}
+
+// selectValidChanges omits the collections whose timestamp is too great for this tree, or for one of
+// retained, which are the runs that they have not read.
+func (o *CheckOptions) selectValidChanges(retained table.Runs) []Change {
+	return slices.DeleteFunc(slices.Clone(o.Changes), func(change Change) bool {
+		return change.Timestamp > o.Timestamp || slices.ContainsFunc(retained, func(run *table.Run) bool {
+			return change.Overlaps(kv.Span{Lower: run.Lower, Upper: run.Upper}) && change.Timestamp > run.File.PrecedingSafePoint.Load()
+		})
+	})
 }
 
 // removeCommonFiles omits the files of which both lists use equally much, however their runs are cut.
@@ -110,7 +117,7 @@ func (a *Adoption) isDerived(ctx context.Context, inputs, outputs table.Runs, ch
 	}
 	actual, err := outputs.LoadDigest(ctx)
 	for _, change := range slices.Backward(changes) {
-		if actual != expected && bytes.Compare(change.Lower, a.span.Upper) < 0 && bytes.Compare(a.span.Lower, change.Upper) < 0 {
+		if actual != expected && change.Overlaps(a.span) {
 			actual += change.Removed
 		}
 	}

@@ -137,15 +137,29 @@ func TestDivergedReplicasKeepTheirKeysAndConverge(t *testing.T) {
 	})
 }
 
-// The builder's own check passes, since its filter has dropped the keys.
-func TestAdoptionRejectsCollectionWithWrongFilter(t *testing.T) {
+// The builder's own check passes, since it has the same timestamp as the filter.
+func TestAdoptionComparesAllKeysUnlessTimestampOfCollectionIsValid(t *testing.T) {
 	t.Parallel()
-	keys := slices.Concat(lsmtest.ListNumberedKeys(1000, liveTimestamp), lsmtest.ListNumberedKeys(1000, liveTimestamp+1))
-	leader, follower := newReplica(t, keys), newReplica(t, keys)
-	planned := compaction.PlanCollection(leader.tree, lsmtest.NewDroppingCollector(liveTimestamp), lsmtest.LowestKey)
-	leader.RunCompaction(planned)
-	_, err := follower.adoptFrom(leader, compaction.CheckOptions{Changes: planned.ListChanges()}, nil)
-	require.ErrorIs(t, err, table.ErrWrongContent)
+	for name, c := range map[string]struct {
+		safePoint, precedingSafePoint uint64
+		expected                      error
+	}{
+		"valid":                 {liveTimestamp, liveTimestamp, nil},
+		"above the safe point":  {garbageTimestamp, liveTimestamp, table.ErrWrongContent},
+		"ahead of an input run": {liveTimestamp, garbageTimestamp, table.ErrWrongContent},
+	} {
+		keys := append(lsmtest.ListNumberedKeys(1000, liveTimestamp+1), lsmtest.ListNumberedKeys(1000, liveTimestamp)[617])
+		leader, follower := newReplica(t, keys), newReplica(t, keys)
+		planned := compaction.PlanCollection(leader.tree, lsmtest.NewDroppingCollector(liveTimestamp), lsmtest.LowestKey)
+		leader.RunCompaction(planned)
+		for _, r := range []testReplica{leader, follower} {
+			r.flushKeys(lsmtest.ListNumberedKeys(10, liveTimestamp+2))
+		}
+		follower.tree.GetPartitions()[0].Runs[1].File.PrecedingSafePoint.Store(c.precedingSafePoint)
+		hasFound, err := follower.adoptFrom(leader, compaction.CheckOptions{Changes: planned.ListChanges(), Timestamp: c.safePoint}, func() {})
+		require.True(t, hasFound, name)
+		require.ErrorIs(t, err, c.expected, name)
+	}
 }
 
 func TestAdoptionRejectsCollectionOfInputThatLacksOneKey(t *testing.T) {
@@ -154,7 +168,7 @@ func TestAdoptionRejectsCollectionOfInputThatLacksOneKey(t *testing.T) {
 	leader, follower := newReplica(t, keys[1:], garbage), newReplica(t, keys, garbage)
 	planned := compaction.PlanCollection(leader.tree, garbageCollector, lsmtest.LowestKey)
 	leader.RunCompaction(planned)
-	_, err := follower.adoptFrom(leader, compaction.CheckOptions{Changes: planned.ListChanges()}, nil)
+	_, err := follower.adoptFrom(leader, compaction.CheckOptions{Changes: planned.ListChanges(), Timestamp: garbageTimestamp}, nil)
 	require.ErrorIs(t, err, table.ErrWrongContent)
 }
 

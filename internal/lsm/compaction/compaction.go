@@ -61,7 +61,8 @@ type task struct {
 
 	// boundaries are the ascending keys at which the partition is to be split.
 	boundaries [][]byte
-	balance    kv.Balance
+	// removed is the expected digest of the inputs minus that of the outputs.
+	removed kv.Digest
 }
 
 // KeepAll is the Filter of a merge.
@@ -110,7 +111,7 @@ func (c *Compaction) findSplitBoundaries(t *task) error {
 func (c *Compaction) rewriteInputs(t *task) error {
 	span := t.inputs.GetSpan()
 	view := lsm.NewRunView(&c.tree.Directory.Options.Schema, t.inputs, span, c.localIndexes)
-	view.Balance = &t.balance
+	view.SkippedDigest = &t.removed
 	if err := c.startRun(); err != nil {
 		return err
 	}
@@ -121,7 +122,7 @@ func (c *Compaction) rewriteInputs(t *task) error {
 	if c.pruner != nil {
 		filter = c.pruner.filterView
 	}
-	if err := filter(view, func(key, value []byte) error { return c.addOutput(t, key, value) }); err != nil {
+	if err := filter(view, func(key, value []byte) error { return c.writer.Add(key, value) }); err != nil {
 		return err
 	}
 	if c.writer.EndRun(span.Lower, span.Upper); len(c.writer.Descriptors) > runCount {
@@ -147,7 +148,7 @@ func (c *Compaction) collectView(t *task, view *lsm.View, span kv.Span) error {
 	// lastRow is nil until the open run is full.
 	var lastRow []byte
 	var runBytes int
-	err := c.collector.Filter(view, func(key, value []byte) error {
+	err := c.collector.runCheckedFilter(view, &t.removed, func(key, value []byte) error {
 		if lastRow != nil && !bytes.HasPrefix(key, lastRow) {
 			boundary := bytes.Clone(key[:options.Schema.GetRowLength(key)])
 			c.writer.EndRun(span.Lower, boundary)
@@ -159,7 +160,7 @@ func (c *Compaction) collectView(t *task, view *lsm.View, span kv.Span) error {
 		if runBytes += len(key) + len(value); runBytes >= partBytes && lastRow == nil && len(t.boundaries)+1 < partCount {
 			lastRow = bytes.Clone(key[:options.Schema.GetRowLength(key)])
 		}
-		return c.addOutput(t, key, value)
+		return c.writer.Add(key, value)
 	})
 	if err == nil {
 		c.writer.EndRun(span.Lower, span.Upper)

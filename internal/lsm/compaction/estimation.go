@@ -163,7 +163,7 @@ func (s *sampler) measureSpan(ctx context.Context, span kv.Span) (usage spanUsag
 	if usage.inputBytes, err = view.Partitions.ListRuns().MeasureBlockBytes(s.localIndexes); err != nil {
 		return usage, err
 	}
-	view.Visited = &usage.total
+	view.OnVisit = usage.total.Record
 	err = s.filter(view, func(key, value []byte) error {
 		usage.kept.Record(key, value)
 		s.output.Add(key, value)

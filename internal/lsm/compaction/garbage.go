@@ -27,6 +27,8 @@ type Collector struct {
 	// Filter examines the keys up to Timestamp. Nothing is garbage while that is zero.
 	Timestamp uint64
 	Filter    Filter
+	// NewGarbageDigest, given Timestamp, checks each collection. If it is nil, Filter must keep all entries.
+	NewGarbageDigest func(timestamp uint64) GarbageDigest
 	// PruningFilter is Filter for a pruning, which can drop entries but cannot add any.
 	PruningFilter Filter
 	// IsPrunable reports whether a key that PruningFilter drops may be removed while other such keys stay.

@@ -13,23 +13,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
-	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
 // newVersionCollector keeps the first key of each row.
 func newVersionCollector(timestamp uint64) compaction.Collector {
-	return compaction.Collector{Timestamp: timestamp, Filter: func(view *lsm.View, emit lsm.Visitor) error {
-		var row []byte
-		return compaction.KeepAll(view, func(key, value []byte) error {
-			if row != nil && bytes.HasPrefix(key, row) {
-				return nil
-			}
-			row = bytes.Clone(key[:lsmtest.Schema.GetRowLength(key)])
-			return emit(key, value)
-		})
-	}}
+	return lsmtest.NewCollector(timestamp, func(previousKey, key []byte) bool {
+		return bytes.HasPrefix(previousKey, key[:lsmtest.Schema.GetRowLength(key)])
+	})
 }
 
 func TestLargePartitionSplitsWithoutWritingAndFlushWritesOneFile(t *testing.T) {

@@ -41,7 +41,8 @@ type pruner struct {
 	keys       [][]byte
 }
 
-// filterView is a Filter for a view of some of the runs. Their garbage depends on all runs.
+// filterView is a Filter for a view of some of the runs. Their garbage depends on all runs, and is
+// added to view.SkippedDigest.
 func (p *pruner) filterView(view *lsm.View, emit lsm.Visitor) error {
 	inputs := view.Partitions.ListRuns()
 	if len(inputs) == 0 {
@@ -49,12 +50,18 @@ func (p *pruner) filterView(view *lsm.View, emit lsm.Visitor) error {
 	}
 	it := view.NewIterator(lsm.IteratorOptions{})
 	it.Seek(nil)
+	skipEntry := func(key, value []byte) error {
+		if view.SkippedDigest != nil {
+			view.SkippedDigest.AddEntry(key, value)
+		}
+		return nil
+	}
 	// advanceThrough passes the entries up to liveKey, or all of them if that is nil.
 	advanceThrough := func(liveKey []byte) error {
 		for ; it.IsValid() && (liveKey == nil || bytes.Compare(it.GetKey(), liveKey) <= 0); it.Next() {
 			visit := emit
 			if !bytes.Equal(it.GetKey(), liveKey) && p.collector.IsPrunable(it.GetKey()) {
-				visit = func(_, _ []byte) error { return nil }
+				visit = skipEntry
 			}
 			if err := view.VisitEntry(it, visit); err != nil {
 				return err

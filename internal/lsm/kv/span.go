@@ -8,6 +8,11 @@ import (
 // Span is the keys [Lower, Upper).
 type Span struct{ Lower, Upper []byte }
 
+// Overlaps reports whether the spans have a common key.
+func (s Span) Overlaps(other Span) bool {
+	return bytes.Compare(s.Lower, other.Upper) < 0 && bytes.Compare(other.Lower, s.Upper) < 0
+}
+
 // GetMinKey returns the least of keys.
 func GetMinKey(keys ...[]byte) []byte { return slices.MinFunc(keys, bytes.Compare) }
 

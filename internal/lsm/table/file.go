@@ -27,6 +27,9 @@ type File struct {
 	MaxTimestamp uint64
 	// LiveBytes is the part of Usage that is in the current runs of any tree.
 	LiveBytes atomic.Int64
+	// PrecedingSafePoint is the greatest timestamp of a collection that may ignore the file. It is zero
+	// unless this process has installed the file as a flush.
+	PrecedingSafePoint atomic.Uint64
 
 	directory *Directory
 	handle    vfs.File

@@ -79,9 +79,9 @@ func (s *Shard) AdoptPartitions(manifest *pb.ShardManifest, isExhaustive bool, f
 		return err
 	}
 	defer adopted.Release()
-	options := compaction.CheckOptions{Filter: NewComparisonFilter(stored.SafePoint), IsExhaustive: isExhaustive}
+	options := compaction.CheckOptions{Filter: NewComparisonFilter(stored.SafePoint), Timestamp: stored.SafePoint, IsExhaustive: isExhaustive}
 	for _, change := range manifest.Changes {
-		options.Changes = append(options.Changes, compaction.Change{Span: kv.Span{Lower: change.Lower, Upper: change.Upper}, Removed: kv.Digest(change.RemovedDigest)})
+		options.Changes = append(options.Changes, compaction.Change{Span: kv.Span{Lower: change.Lower, Upper: change.Upper}, Removed: kv.Digest(change.RemovedDigest), Timestamp: change.SafePoint})
 	}
 	if err := planned.Check(ctx, adopted, options); err != nil {
 		return err

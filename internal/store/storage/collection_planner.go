@@ -48,10 +48,7 @@ func isSafePointCaughtUp(state *pb.ShardState) bool {
 
 // newCollector returns the garbage of the runs that hold what was applied at stored.
 func newCollector(stored *pb.ShardState) compaction.Collector {
-	collector := compaction.Collector{
-		Timestamp: stored.SafePoint, StaleTimestamp: stored.SafePoint,
-		Filter: mvcc.NewGarbageFilter(stored.SafePoint), PruningFilter: mvcc.NewPruningFilter(stored.SafePoint), IsPrunable: mvcc.IsPrunable,
-	}
+	collector := mvcc.NewCollector(stored.SafePoint)
 	if !isSafePointCaughtUp(stored) {
 		// In a shard that is being written, the safe point is a retention period behind.
 		collector.StaleTimestamp -= min(max(stored.MaxTimestamp-stored.SafePoint, minSmallChangeDelay), coldDelay, stored.SafePoint)

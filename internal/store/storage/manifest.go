@@ -60,7 +60,7 @@ func (s *Shard) describeFlush(c Checkpoint, flushed table.Runs) *pb.Flush {
 func (s *Shard) recordChanges(changes []compaction.Change) {
 	var encoded []*pb.CompactionChange
 	for _, change := range changes {
-		encoded = append(encoded, &pb.CompactionChange{Lower: change.Lower, Upper: change.Upper, RemovedDigest: uint64(change.Removed)})
+		encoded = append(encoded, &pb.CompactionChange{Lower: change.Lower, Upper: change.Upper, RemovedDigest: uint64(change.Removed), SafePoint: change.Timestamp})
 	}
 	s.recentChanges = appendRecent(s.recentChanges, max(maxChangeCount, len(encoded)), encoded...)
 }

@@ -138,6 +138,9 @@ func (s *Shard) flushTree(c Checkpoint, getRuns flushSource, commit lsm.Commit) 
 		return err
 	}
 	s.engine.Events.Record(events.FlushedByte, int(flushed.CountDiskBytes()))
+	for _, run := range flushed {
+		run.File.PrecedingSafePoint.Store(s.storedState.Load().SafePoint)
+	}
 	description := s.describeFlush(c, flushed)
 	return s.Tree.InstallFlush(c.Mark, flushed, func(partitions lsm.Partitions) error {
 		if err := commit(partitions); err != nil {
