@@ -47,7 +47,9 @@ type Change struct {
 	// Revision orders the changes with one FetchedAt, so that a corrected parse of a fetch
 	// replaces the original. It is zero for KindNotModified.
 	Revision int64
-	Kind     Kind
+	// Revocation is zero unless a revert has restored this version.
+	Revocation Revocation
+	Kind       Kind
 	// DeletionReason is zero unless Kind is KindDeleted.
 	DeletionReason DeletionReason
 	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.

@@ -129,6 +129,8 @@ func TestCompareVersionsOrder(t *testing.T) {
 		{FetchedAt: second, Kind: KindLive, Links: []Link{{"a", "x", 0}}},
 		{FetchedAt: second, Kind: KindLive, Links: []Link{{"b", "", 0}}},
 		{FetchedAt: second, Kind: KindLive, ContentHash: "a"},
+		{FetchedAt: second.Add(-1), Revocation: Revocation{FetchedAt: second}, Kind: KindLive},
+		{FetchedAt: second.Add(-2), Revocation: Revocation{FetchedAt: second, Generation: 1}, Kind: KindDeleted},
 		{FetchedAt: second, Revision: 1, Kind: KindDeleted},
 		{FetchedAt: second.Add(1), Kind: KindDeleted},
 	}
@@ -143,7 +145,7 @@ func TestCompareVersionsOrder(t *testing.T) {
 
 // A field added to Change must be added to CompareVersions.
 func TestCompareVersionsCoversEveryField(t *testing.T) {
-	require.Equal(t, 14, reflect.TypeFor[Change]().NumField())
+	require.Equal(t, 15, reflect.TypeFor[Change]().NumField())
 	links := rapid.SliceOfN(rapid.Make[Link](), 1, 2)
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := Change{Links: links.Draw(t, "a")}, Change{Links: links.Draw(t, "b")}

@@ -8,8 +8,10 @@ type DeletionReason int8
 
 // The reasons for a deletion.
 const (
+	// DeletionReverted means that the page did not exist at the snapshot to which it was reverted.
+	DeletionReverted DeletionReason = iota - 3
 	// DeletionExpired means that the page was not fetched or seen for too long.
-	DeletionExpired DeletionReason = iota - 2
+	DeletionExpired
 	// DeletionNonHTML means that the URL has a document that is not HTML, such as a PDF.
 	DeletionNonHTML
 	// DeletionGone means that the URL has no document. A deletion that states no reason has this one.
@@ -18,15 +20,15 @@ const (
 	DeletionBlocked
 )
 
-var deletionReasonNames = []string{"expired", "non_html", "gone", "blocked"}
+var deletionReasonNames = []string{"reverted", "expired", "non_html", "gone", "blocked"}
 
 // IsValid reports whether r is one of the constants.
-func (r DeletionReason) IsValid() bool { return r >= DeletionExpired && r <= DeletionBlocked }
+func (r DeletionReason) IsValid() bool { return r >= DeletionReverted && r <= DeletionBlocked }
 
 // ParseDeletionReason inverts Change.GetDeletionReasonName.
 func ParseDeletionReason(name string) (_ DeletionReason, isValid bool) {
 	index := slices.Index(deletionReasonNames, name)
-	return DeletionExpired + DeletionReason(index), index >= 0
+	return DeletionReverted + DeletionReason(index), index >= 0
 }
 
 // GetDeletionReasonName returns the value of the field deletion_reason, which is empty
@@ -35,5 +37,5 @@ func (c *Change) GetDeletionReasonName() string {
 	if c.Kind != KindDeleted {
 		return ""
 	}
-	return deletionReasonNames[c.DeletionReason-DeletionExpired]
+	return deletionReasonNames[c.DeletionReason-DeletionReverted]
 }

@@ -10,13 +10,14 @@ import (
 // positive number if a wins over b, a negative one if b wins, and 0 only if the
 // two are identical. The order is part of the stored format.
 //
-// The first difference decides, and the greater value wins: FetchedAt at
+// The first difference decides, and the greater value wins: CompareRanks, FetchedAt at
 // nanosecond precision, Revision, Kind, DeletionReason, RedirectTo, ContentHash, !OmitsLinks,
 // the number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL,
 // Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 func CompareVersions(a, b *Change) int {
 	if order := cmp.Or(
+		CompareRanks(a, b),
 		cmp.Compare(a.FetchedAt.Unix(), b.FetchedAt.Unix()),
 		cmp.Compare(a.FetchedAt.Nanosecond(), b.FetchedAt.Nanosecond()),
 		cmp.Compare(a.Revision, b.Revision),

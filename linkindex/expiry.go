@@ -232,6 +232,7 @@ func (e Expiry) expireRange(ctx context.Context, transaction client.ReadWriter, 
 		if deletion.FetchedAt.After(e.NotSeenSince) {
 			deletion.FetchedAt = e.NotSeenSince
 		}
+		deletion.InheritRevocation(page)
 		transaction.Set(client.Key{Table: schema.PageTable, Row: row, Column: schema.SourceColumn}, schema.EncodePage(deletion))
 		transaction.LockForRead(client.Key{Table: schema.PageTable, Row: row, Column: schema.NotModifiedColumn})
 	}

@@ -29,6 +29,9 @@ func appendChange(buffer []byte, change *crawl.Change, hasDeletionReason bool) [
 		writer.RawStr(`,"revision":`)
 		writer.Int64(change.Revision)
 	}
+	if !change.Revocation.IsZero() {
+		writeRevocation(writer, change.Revocation)
+	}
 	if !change.LastSeenAt.IsZero() {
 		writeStringAfter(writer, `,"last_seen_at":`, change.LastSeenAt.UTC().Format(time.RFC3339Nano))
 	}

@@ -21,7 +21,7 @@ import (
 )
 
 // fieldSet is a set of the known fields of a line.
-type fieldSet uint16
+type fieldSet uint32
 
 const (
 	fieldURL fieldSet = 1 << iota
@@ -40,6 +40,9 @@ const (
 	fieldOmitsLinks
 	fieldRevision
 	fieldDeletionReason
+	fieldRevokedThrough
+	fieldRevokedRevision
+	fieldRevertGeneration
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
@@ -51,6 +54,7 @@ var fieldsByName = map[string]fieldSet{
 	"noindex": fieldNoindex, "declared_canonical_url": fieldDeclaredCanonicalURL, "metadata": fieldMetadata,
 	"not_modified": fieldNotModified, "last_seen_at": fieldLastSeenAt, "omits_links": fieldOmitsLinks,
 	"revision": fieldRevision, "deletion_reason": fieldDeletionReason,
+	"revoked_through": fieldRevokedThrough, "revoked_revision": fieldRevokedRevision, "revert_generation": fieldRevertGeneration,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -73,6 +77,9 @@ type lineFields struct {
 	canonical   string
 	metadata    string
 	revision    int64
+
+	revokedThrough                    timeValue
+	revokedRevision, revertGeneration int64
 
 	deletionReason string
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
@@ -237,6 +244,12 @@ func (p *Parser) decodeField() error {
 		isPresent, err = p.decodeBool("omits_links")
 	case fieldRevision:
 		p.revision, err = p.decodeInteger("revision", valueType)
+	case fieldRevokedThrough:
+		p.revokedThrough, err = p.decodeTime("revoked_through", valueType)
+	case fieldRevokedRevision:
+		p.revokedRevision, err = p.decodeInteger("revoked_revision", valueType)
+	case fieldRevertGeneration:
+		p.revertGeneration, err = p.decodeInteger("revert_generation", valueType)
 	case fieldDeletionReason:
 		p.deletionReason, err = p.decodeString("deletion_reason")
 	}
@@ -285,6 +298,11 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "last_seen_at" follows the rules of "fetched_at": %w`, err)
 		}
 	}
+	if p.fields&fieldRevokedThrough != 0 {
+		if err := p.setRevocation(&change, now); err != nil {
+			return crawl.Change{}, stats, err
+		}
+	}
 	switch p.fields & kindFields {
 	case fieldNotModified:
 		if change.LastSeenAt.After(change.FetchedAt) {
@@ -296,7 +314,7 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		reason, isValid := crawl.ParseDeletionReason(cmp.Or(p.deletionReason, "gone"))
 		if !isValid {
 			return crawl.Change{}, stats, crawl.NewRejection(crawl.ReasonInvalidField,
-				`field "deletion_reason" is %.40q, expected "gone", "non_html", "expired" or "blocked"`, p.deletionReason)
+				`field "deletion_reason" is %.40q, expected "gone", "non_html", "expired", "blocked" or "reverted"`, p.deletionReason)
 		}
 		change.Kind, change.DeletionReason = crawl.KindDeleted, reason
 		return change, stats, nil
@@ -333,7 +351,7 @@ func (p *Parser) resolveCanonicalURL() string {
 
 func (p *Parser) validateFields() error {
 	const kindNames = `"links", "html", "redirect_to", "deleted":true and "not_modified":true`
-	kindCount := bits.OnesCount16(uint16(p.fields & kindFields))
+	kindCount := bits.OnesCount32(uint32(p.fields & kindFields))
 	switch {
 	case p.fields&fieldURL == 0:
 		return crawl.NewRejection(crawl.ReasonMissingField, `required field "url" is missing`)

@@ -135,6 +135,9 @@ func addPageRows(rows table, page *api.PageResponse) {
 	if page.Revision != 0 {
 		rows.addRow("revision", strconv.FormatInt(page.Revision, 10))
 	}
+	if !page.RevokedThrough.IsZero() {
+		rows.addRow("revoked_through", page.RevokedThrough.UTC().Format(time.RFC3339Nano))
+	}
 	if !page.LastSeenAt.IsZero() {
 		rows.addRow("last_seen_at", page.LastSeenAt.UTC().Format(time.RFC3339Nano))
 	}

@@ -1395,7 +1395,10 @@ components:
         metadata: {description: "Opaque, up to 4,096 bytes. A value that is not a string is kept as its JSON text."}
         redirect_to: {type: string}
         deleted: {type: boolean}
-        deletion_reason: {type: string, enum: [gone, non_html, expired, blocked], description: "Why the page is deleted. The default is `gone`."}
+        deletion_reason: {type: string, enum: [gone, non_html, expired, blocked, reverted], description: "Why the page is deleted. The default is `gone`."}
+        revoked_through: {type: string, format: date-time, description: "A revert has restored this version, which wins over all up to this `fetched_at` and `revoked_revision`."}
+        revoked_revision: {type: integer, format: int64}
+        revert_generation: {type: integer, format: int64, description: Orders the reverts of a page that have revoked the same version.}
         revision: {type: integer, format: int64, description: "Of two changes with one `fetched_at`, the greater revision wins. The default is 0."}
         truncated: {type: boolean, description: Links past the limit per page were dropped.}
         omits_links: {type: boolean, description: "A block hid further links, so this line loses a tie against the complete one."}
@@ -1661,7 +1664,8 @@ components:
         noindex: {type: boolean}
         metadata: {type: string}
         revision: {type: integer, format: int64}
-        deletion_reason: {type: string, enum: [gone, non_html, expired, blocked]}
+        deletion_reason: {type: string, enum: [gone, non_html, expired, blocked, reverted]}
+        revoked_through: {type: string, format: date-time, description: A revert has revoked the versions up to this fetch time.}
         fetched_at: {type: string, format: date-time}
         redirect_to: {type: string}
         content_hash: {type: string}

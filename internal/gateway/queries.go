@@ -263,5 +263,6 @@ func summarizePage(page linkindex.Page) api.PageSummary {
 		Metadata:             page.Indexed.Metadata,
 		Revision:             page.Indexed.Revision,
 		DeletionReason:       page.Indexed.GetDeletionReasonName(),
+		RevokedThrough:       page.Indexed.Revocation.FetchedAt,
 	}
 }

@@ -220,6 +220,8 @@ type PageSummary struct {
 	Metadata             string `json:"metadata,omitempty"`
 	Revision             int64  `json:"revision,omitempty"`
 	DeletionReason       string `json:"deletion_reason,omitempty"`
+	// RevokedThrough is the fetch time up to which a revert has revoked the versions of the page.
+	RevokedThrough time.Time `json:"revoked_through,omitzero"`
 	// Pending reports that a newer version is committed and not yet indexed.
 	Pending bool `json:"pending"`
 }

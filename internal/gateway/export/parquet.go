@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/compress/zstd"
@@ -156,6 +157,9 @@ type pageRecord struct {
 	OmitsLinks           bool   `parquet:"omits_links"`
 	Revision             int64  `parquet:"revision"`
 	DeletionReason       string `parquet:"deletion_reason,optional"`
+	RevokedThrough       *int64 `parquet:"revoked_through,optional,timestamp(microsecond)"`
+	RevokedRevision      int64  `parquet:"revoked_revision"`
+	RevertGeneration     int64  `parquet:"revert_generation"`
 }
 
 type linkRecord struct {
@@ -173,6 +177,11 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 	}
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
+	}
+	if revocation := page.Revocation; !revocation.IsZero() {
+		// It is rounded up, so that the revoked version still loses.
+		record.RevokedThrough = new(revocation.FetchedAt.Add(time.Microsecond - 1).UnixMicro())
+		record.RevokedRevision, record.RevertGeneration = revocation.Revision, revocation.Generation
 	}
 	stringBytes := len(page.URL) + len(page.RedirectTo) + len(page.ContentHash) + len(page.DeclaredCanonicalURL) + len(page.Metadata)
 	for index, link := range page.Links {

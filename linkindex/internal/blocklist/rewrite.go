@@ -62,7 +62,8 @@ func (r *pageRewriter) rewritePage(version client.Cell) ([]byte, error) {
 	if r.MatchesURL(url) {
 		// The original wins the tie, so it can be ingested again once the block is removed.
 		return schema.EncodePage(&crawl.Change{
-			URL: url, FetchedAt: r.page.GetChange(url).FetchedAt, Revision: r.page.Revision, Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked,
+			URL: url, FetchedAt: r.page.GetChange(url).FetchedAt, Revision: r.page.Revision, Revocation: r.page.Revocation,
+			Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked,
 		}), nil
 	}
 	needsRewrite := r.page.HasHiddenLinks()

@@ -85,9 +85,9 @@ func (q Quantity) String() string {
 type PageState int64
 
 const (
-	// PageAbsent is a URL without an indexed version.
+	// PageAbsent is a URL without an indexed version, or whose page a revert has removed.
 	PageAbsent PageState = iota
-	// PageFetched is a live page, a redirect, or a deletion for any reason but crawl.DeletionGone.
+	// PageFetched is a live page, a redirect, or a deletion for any other reason but crawl.DeletionGone.
 	PageFetched
 	// PageGone is a deletion for the reason crawl.DeletionGone.
 	PageGone
@@ -96,7 +96,7 @@ const (
 // GetPageState returns the state of the version whose header page has read.
 func GetPageState(page *schema.PageDecoder) PageState {
 	switch {
-	case page.Kind == 0:
+	case page.Kind == 0 || page.DeletionReason == crawl.DeletionReverted:
 		return PageAbsent
 	case page.Kind == crawl.KindDeleted && page.DeletionReason == crawl.DeletionGone:
 		return PageGone

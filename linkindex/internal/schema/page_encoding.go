@@ -111,7 +111,7 @@ func appendPage(value []byte, change *crawl.Change) []byte {
 
 func appendHeader(value []byte, change *crawl.Change) []byte {
 	value = append(value, PageFormat, encodeFlags(change))
-	value = binary.BigEndian.AppendUint64(value, uint64(change.FetchedAt.UnixNano()))
+	value = binary.BigEndian.AppendUint64(value, uint64(getHeaderTime(change).UnixNano()))
 	if hasExtension(change) {
 		value = appendExtension(value, change)
 	}
@@ -170,6 +170,7 @@ type PageDecoder struct {
 	LinkCount   int
 
 	Revision       int64
+	Revocation     crawl.Revocation
 	DeletionReason crawl.DeletionReason
 
 	// The link that ReadLink decoded last.
@@ -233,7 +234,7 @@ func (d *PageDecoder) ReadSummary(url string, value []byte) error {
 	return d.Err
 }
 
-// DecodeFetchTime returns the fetch time of an encoded page in Unix nanoseconds.
+// DecodeFetchTime returns the fetch time of an encoded page, or that of its revocation, in Unix nanoseconds.
 func DecodeFetchTime(value []byte) (int64, error) {
 	if len(value) < FixedHeaderBytes {
 		return 0, fmt.Errorf("%w: %d bytes are fewer than a header", ErrInvalidPageEncoding, len(value))
@@ -327,6 +328,7 @@ func (d *PageDecoder) GetChange(url string) *crawl.Change {
 		Metadata:    string(d.metadata),
 
 		Revision:       d.Revision,
+		Revocation:     d.Revocation,
 		DeletionReason: d.DeletionReason,
 	}
 	if d.flags&canonicalFlag != 0 {

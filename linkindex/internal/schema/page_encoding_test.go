@@ -23,9 +23,12 @@ var anyChange = rapid.Custom(func(t *rapid.T) *crawl.Change {
 		Kind:      rapid.SampledFrom([]crawl.Kind{crawl.KindLive, crawl.KindLive, crawl.KindRedirect, crawl.KindDeleted}).Draw(t, "kind"),
 	}
 	change.Revision = rapid.OneOf(rapid.Int64Range(0, 1), rapid.Int64()).Draw(t, "revision")
+	for _, fetchedAt := range rapid.SliceOfN(rapid.OneOf(rapid.Int64Range(-1, 0), rapid.Int64()), 0, 2).Draw(t, "revokedFetchTimes") {
+		change.Revoke(&crawl.Change{FetchedAt: time.Unix(0, fetchedAt).UTC(), Revision: 1, Revocation: change.Revocation})
+	}
 	switch change.Kind {
 	case crawl.KindDeleted:
-		change.DeletionReason = crawl.DeletionReason(rapid.IntRange(int(crawl.DeletionExpired), int(crawl.DeletionBlocked)).Draw(t, "deletionReason"))
+		change.DeletionReason = crawl.DeletionReason(rapid.IntRange(int(crawl.DeletionReverted), int(crawl.DeletionBlocked)).Draw(t, "deletionReason"))
 	case crawl.KindRedirect:
 		change.RedirectTo = anyURL.Draw(t, "redirectTo")
 	case crawl.KindLive:
@@ -64,11 +67,14 @@ func TestDeletionEncodingFormat(t *testing.T) {
 		"\x01\x05" + fetchTime + "\x01":     {DeletionReason: crawl.DeletionNonHTML},
 		"\x01\x05" + fetchTime + "\x06\x01": {DeletionReason: crawl.DeletionExpired, Revision: -1},
 		"\x01\x0d" + fetchTime + "\x04\x06": {DeletionReason: crawl.DeletionBlocked, Revision: 3},
+		"\x01\x05" + fetchTime[:7] + "\x09\x0b\x0e\x04\x02": {
+			DeletionReason: crawl.DeletionReverted, Revocation: crawl.Revocation{FetchedAt: time.Unix(0, 9), Revision: 2, Generation: 1},
+		},
 	} {
 		change.URL, change.FetchedAt, change.Kind = pageURL, time.Unix(0, 7), crawl.KindDeleted
 		require.Equal(t, expected+"\x00\x00\x00", string(EncodePage(&change)))
 	}
-	for _, header := range []string{"\x01\x05" + fetchTime + "\x03", "\x01\x05" + fetchTime + "\x08", "\x01\x07" + fetchTime + "\x01"} {
+	for _, header := range []string{"\x01\x05" + fetchTime + "\x10", "\x01\x07" + fetchTime + "\x01"} {
 		_, err := decodePage(pageURL, []byte(header+"\x00\x00\x00"))
 		require.ErrorContains(t, err, "extension flags")
 	}

@@ -52,7 +52,7 @@ func validateHeader(change *crawl.Change) error {
 		return errors.New("URL is not normalized")
 	case change.Kind < crawl.KindDeleted || change.Kind > crawl.KindNotModified:
 		return fmt.Errorf("unknown kind %d", change.Kind)
-	case change.FetchedAt.Before(time.Unix(0, math.MinInt64)) || change.FetchedAt.After(time.Unix(0, math.MaxInt64)):
+	case change.FetchedAt.Before(time.Unix(0, math.MinInt64)) || getHeaderTime(change).After(time.Unix(0, math.MaxInt64)):
 		return fmt.Errorf("fetch time %s does not fit in int64 Unix nanoseconds", change.FetchedAt)
 	case change.Kind == crawl.KindNotModified && change.Revision != 0:
 		return fmt.Errorf("revision is %d, expected 0 in a not-modified record", change.Revision)
@@ -75,7 +75,7 @@ func validateHeader(change *crawl.Change) error {
 	case len(change.Links) > crawl.MaxLinksPerPage:
 		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
 	}
-	return nil
+	return change.ValidateRevocation()
 }
 
 // ReadValidatedHeader is ReadHeader, but also fails if a link is malformed.

@@ -1,0 +1,69 @@
+package crawl
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+)
+
+// Revocation is the greatest version of a page that a revert has revoked. The change that has it
+// wins over all versions up to that one. The zero value revokes nothing.
+type Revocation struct {
+	FetchedAt time.Time
+	Revision  int64
+	// Generation counts the page's earlier reverts with this bound, over which this one wins.
+	Generation int64
+}
+
+// IsZero reports whether r revokes nothing.
+func (r Revocation) IsZero() bool { return r.FetchedAt.IsZero() }
+
+func (r Revocation) compare(other Revocation) int {
+	return cmp.Or(r.FetchedAt.Round(0).Compare(other.FetchedAt), cmp.Compare(r.Revision, other.Revision), cmp.Compare(r.Generation, other.Generation))
+}
+
+// getFetchRank returns the position of the change's own fetch in the order of revocations.
+func (c *Change) getFetchRank() Revocation { return Revocation{c.FetchedAt, c.Revision, -1} }
+
+func (c *Change) getRank() Revocation {
+	if c.Revocation.IsZero() {
+		return c.getFetchRank()
+	}
+	return c.Revocation
+}
+
+// CompareRanks is CompareVersions without the content: it compares the revocation of each change,
+// or else its fetch time and revision.
+func CompareRanks(a, b *Change) int { return a.getRank().compare(b.getRank()) }
+
+// Revoke makes c win over revoked, and over all versions that revoked wins over or ties with.
+func (c *Change) Revoke(revoked *Change) {
+	if CompareRanks(c, revoked) <= 0 {
+		c.Revocation = revoked.getRank()
+		c.Revocation.Generation++
+	}
+}
+
+// InheritRevocation gives c the revocation of the version that it replaces, unless c is later than that.
+func (c *Change) InheritRevocation(replaced *Change) {
+	if CompareRanks(c, replaced) < 0 {
+		c.Revocation = replaced.Revocation
+	}
+}
+
+// ValidateRevocation checks that a revocation, if c has one, is not below c's own fetch.
+func (c *Change) ValidateRevocation() error {
+	const maxGeneration = 1 << 32
+	switch revocation := c.Revocation; {
+	case revocation.IsZero():
+		return nil
+	case c.Kind == KindNotModified:
+		return fmt.Errorf("a not-modified record cannot revoke the versions up to %s", revocation.FetchedAt.Format(time.RFC3339Nano))
+	case revocation.Generation < 0 || revocation.Generation > maxGeneration:
+		return fmt.Errorf("the revert generation is %d, expected 0 to %d", revocation.Generation, maxGeneration)
+	case revocation.compare(c.getFetchRank()) < 0:
+		return fmt.Errorf("the revoked fetch time %s and revision %d precede those of the page", revocation.FetchedAt.Format(time.RFC3339Nano), revocation.Revision)
+	default:
+		return nil
+	}
+}
