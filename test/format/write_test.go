@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
@@ -84,16 +85,17 @@ func TestWriteFixtures(t *testing.T) {
 	router, err := routing.New(s.cluster.Coordinators(), nil)
 	require.NoError(t, err)
 	defer router.Close()
-	disks := s.copyStoreDisksWithLocks(router)
-	if isMissing(currentBackupPath) {
-		s.runCommand("", "backup", "--output-dir", currentBackupPath)
-	}
+	s.killStoresWithLocks(router)
+	// With the stores down, the coordinators register no commit that the stores' copies lack.
+	s.clearStoreAddresses(router)
 	if isMissing(currentClusterPath) {
-		s.clearStoreAddresses(router)
-		for _, coordinator := range s.cluster.CoordinatorNodes {
-			disks[coordinator.Name] = coordinator.CopyDisk()
+		writeArchive(t, slices.Concat(s.cluster.CoordinatorNodes, s.cluster.StoreNodes))
+	}
+	if isMissing(currentBackupPath) {
+		for _, store := range s.cluster.StoreNodes {
+			store.Start()
 		}
-		writeArchive(t, disks)
+		s.runCommand("", "backup", "--output-dir", currentBackupPath)
 	}
 }
 
@@ -134,9 +136,9 @@ func (s *system) restartStores() {
 	s.runCommand("", "verify")
 }
 
-// copyStoreDisksWithLocks returns what a power loss would leave while committedKey has a lock
-// in a checkpoint, and abandonedKey has one in the log.
-func (s *system) copyStoreDisksWithLocks(router *routing.Router) map[string]*vfs.MemFS {
+// killStoresWithLocks kills the stores while committedKey has a lock in a checkpoint, and
+// abandonedKey has one in the log.
+func (s *system) killStoresWithLocks(router *routing.Router) {
 	t, ctx := s.t, s.t.Context()
 	allocateTimestamp := func() uint64 {
 		timestamp, err := router.AllocateTimestamp(ctx)
@@ -158,25 +160,20 @@ func (s *system) copyStoreDisksWithLocks(router *routing.Router) map[string]*vfs
 	require.NoError(t, s.client.Split(ctx, "app", "x"))
 	lockRow(allocateTimestamp(), abandonedKey.Row, abandonedKey.Row)
 
-	disks := map[string]*vfs.MemFS{}
-	for _, n := range s.cluster.StoreNodes {
-		disks[n.Name] = n.CopyDisk()
-	}
 	lockCount := 0
 	for _, err := range s.client.ScanLocks(ctx, client.Range{Table: "app"}) {
 		require.NoError(t, err)
 		lockCount++
 	}
-	require.Equal(t, 2, lockCount, "the locks expired before the disks were copied")
-	return disks
+	require.Equal(t, 2, lockCount, "the locks expired before the stores were killed")
+	for _, store := range s.cluster.StoreNodes {
+		store.Kill()
+	}
 }
 
-// clearStoreAddresses stops the stores, and records port 0 for each. A test that opens the
+// clearStoreAddresses records port 0 for each stopped store. A test that opens the
 // fixture would otherwise dial ports that are not its own, until the stores register.
 func (s *system) clearStoreAddresses(router *routing.Router) {
-	for _, store := range s.cluster.StoreNodes {
-		store.Stop()
-	}
 	for _, record := range router.GetDirectory().Stores {
 		record = record.CloneVT()
 		record.Address = "127.0.0.1:0"
@@ -185,8 +182,8 @@ func (s *system) clearStoreAddresses(router *routing.Router) {
 	}
 }
 
-// writeArchive stores each disk's data directory under the name of its node.
-func writeArchive(t *testing.T, disks map[string]*vfs.MemFS) {
+// writeArchive stores the synced part of each node's data directory under its name.
+func writeArchive(t *testing.T, nodes []*clustertest.Node) {
 	output, err := os.Create(currentClusterPath)
 	require.NoError(t, err)
 	archive := zip.NewWriter(output)
@@ -205,8 +202,8 @@ func writeArchive(t *testing.T, disks map[string]*vfs.MemFS) {
 		_, err = io.Copy(entry, file)
 		require.NoError(t, errors.Join(err, file.Close()))
 	}
-	for nodeName, disk := range disks {
-		addFiles(disk, dataDirectory, nodeName)
+	for _, node := range nodes {
+		addFiles(node.CopyDisk(), dataDirectory, node.Name)
 	}
 	require.NoError(t, errors.Join(archive.Close(), output.Close()))
 }
