@@ -16,8 +16,8 @@ import (
 type simulatedNode struct {
 	*clustertest.Node
 	syncLatency time.Duration
-	// syncStarted is signaled at the start of an fsync, if it has a receiver.
-	syncStarted chan struct{}
+	// syncStarted gets the path at the start of an fsync, if it has a receiver.
+	syncStarted chan string
 	// stallEnd, unless nil, blocks each fsync until the process has ended.
 	stallEnd chan struct{}
 	lazyDisk *lazySyncFS
@@ -25,7 +25,7 @@ type simulatedNode struct {
 
 // newSimulatedNode takes a node that is stopped.
 func newSimulatedNode(node *clustertest.Node, syncLatency time.Duration) *simulatedNode {
-	n := &simulatedNode{Node: node, syncLatency: syncLatency, syncStarted: make(chan struct{})}
+	n := &simulatedNode{Node: node, syncLatency: syncLatency, syncStarted: make(chan string)}
 	node.WrapDisk = func(disk vfs.FS) vfs.FS {
 		n.lazyDisk = &lazySyncFS{FS: disk}
 		return errorfs.Wrap(n.lazyDisk, errorfs.InjectorFunc(n.delaySync))
@@ -37,7 +37,7 @@ func newSimulatedNode(node *clustertest.Node, syncLatency time.Duration) *simula
 func (n *simulatedNode) delaySync(operation errorfs.Op) error {
 	if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
 		select {
-		case n.syncStarted <- struct{}{}:
+		case n.syncStarted <- operation.Path:
 		default:
 		}
 		if n.stallEnd != nil {

@@ -58,9 +58,8 @@ func (f *fault) waitForRestart(targets []*process) {
 	}
 }
 
-// cutPower drops unsynced writes, if possible during an fsync. Unlike after a kill, the
-// peers see no end of their connections until the machine returns.
-func (f *fault) cutPower(targets []*process) {
+// cutPowerDuringSync waits up to syncWaitTimeout for an fsync of one of targets.
+func (f *fault) cutPowerDuringSync(targets []*process) {
 	if node := operator.Choose(f.random, targets...).node; node != nil {
 		select {
 		case <-node.syncStarted:
@@ -68,6 +67,12 @@ func (f *fault) cutPower(targets []*process) {
 		case <-time.After(syncWaitTimeout):
 		}
 	}
+	f.cutPower(targets)
+}
+
+// cutPower drops unsynced writes. Unlike after a kill, the peers see no end of their
+// connections until the machine returns.
+func (f *fault) cutPower(targets []*process) {
 	f.forEachOwned(targets, func(p *process) {
 		unblock := f.network.Block([]string{p.name}, listNames(f.processes))
 		if p.node != nil {

@@ -46,7 +46,9 @@ type process struct {
 	goroutines simruntime.Process
 	// ownership is held by the fault that has stopped or paused the process.
 	ownership sync.Mutex
-	staller   network.Staller
+	// isExitAllowed is set by a fault that handles the exit of the process.
+	isExitAllowed bool
+	staller       network.Staller
 	// storage has the connection of the present run of a worker or a client.
 	storage *workload.Storage
 }

@@ -19,6 +19,7 @@ const (
 	sustainedStream
 	stalledWriteStream
 	scenarioStream
+	fileFaultStream
 )
 
 // faultType is a row of a table of faults.
@@ -93,6 +94,8 @@ func (s *simulation) injectFaults() {
 	// About a third of the seeds begin this fault within the phase.
 	random = rand.New(rand.NewPCG(s.seed, stalledWriteStream))
 	planFault(drawSeconds(random, 0.2, 30), []faultType{{"stalled_write", (*fault).stallWrites}})
+	random = rand.New(rand.NewPCG(s.seed, fileFaultStream))
+	planFault(drawSeconds(random, 1, 16), fileFaults)
 }
 
 func (s *simulation) countFault(name string) { s.counts["fault "+name]++ }
@@ -146,8 +149,8 @@ var clusterFaults = []faultType{
 	{"kill", func(f *fault) { f.restartProcesses(f.drawTargets(), (*process).Kill) }},
 	{"kill_all", func(f *fault) { f.restartProcesses(f.drawWholeRoles(), (*process).Kill) }},
 	{"terminate", func(f *fault) { f.restartProcesses(f.drawTargets(), (*process).Shutdown) }},
-	{"power_loss", func(f *fault) { f.cutPower(f.drawTargets()) }},
-	{"power_loss_all", func(f *fault) { f.cutPower(f.drawWholeRoles()) }},
+	{"power_loss", func(f *fault) { f.cutPowerDuringSync(f.drawTargets()) }},
+	{"power_loss_all", func(f *fault) { f.cutPowerDuringSync(f.drawWholeRoles()) }},
 	{"pause", (*fault).pauseProcesses},
 	{"deposed_leader", (*fault).deposeLeader},
 	{"slow_disk", (*fault).slowDisk},

@@ -127,7 +127,7 @@ func (s *simulation) superviseProcesses(ctx context.Context) {
 	startTime := time.Now()
 	rpc.Repeat(ctx, supervisionInterval, func() {
 		for _, p := range s.processes {
-			if p.HasExited() {
+			if p.HasExited() && !p.isExitAllowed {
 				s.abort(fmt.Errorf("%s exited by itself: %w", p.name, p.WaitForExit()))
 			}
 		}
