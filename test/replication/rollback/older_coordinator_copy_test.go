@@ -14,6 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -83,6 +84,41 @@ func TestTimelineStartsAboveLimitThatStoreHasNotReportedToCopy(t *testing.T) {
 		fixture.RestartWithDisk(store, storeDisk)
 		f.ConnectClients()
 		require.Equal(t, "new", f.GetCell(fixture.LeftRow))
+	})
+}
+
+// The first store holds timestamps above its own limit, which the store of another shard has raised.
+// Failure: while that store is down, the oracle allocates timestamps below the stored commits.
+func TestCopyOfCoordinatorHidesNoCommitOfStoreWithLateBarriers(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		clock := new(fixture.ManualClock)
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 1, StoreCount: 1, ReplicaCount: 1, Clock: clock.GetTime})
+		store, coordinator, otherStore := f.StoreNodes[0], f.CoordinatorNodes[0], f.AddStore()
+		fault := f.AttachDiskFault(store)
+		f.SplitShard(fixture.BoundaryRow)
+		f.MoveReplica(fixture.RightRow, store, otherStore)
+		f.SetCell(fixture.LeftRow, "old")
+		f.AdvanceTime(3 * time.Second)
+		_, unblock := fault.BlockOperations(func(operation errorfs.Op) bool {
+			return fixture.IsSync(operation) && strings.HasPrefix(operation.Path, fixture.BarriersPath)
+		})
+		coordinatorDisk := coordinator.CopyDisk()
+		clock.StepTime(time.Hour)
+		f.AdvanceTime(3 * time.Second)
+		f.SetCell(fixture.LeftRow, "new")
+		storeDisk := store.CopyDisk()
+		unblock()
+		fixture.StopNodes([]*clustertest.Node{store, otherStore, coordinator})
+		clock.StepTime(-time.Hour)
+		fixture.RestartWithDisk(coordinator, coordinatorDisk)
+		fixture.RestartWithDisk(store, storeDisk)
+		f.ConnectClients()
+		knownbug.ExpectFailure(t, "old-coordinator-copy-hides-late-commits", func(t require.TestingT) {
+			// A refusal is right too.
+			if f.ReadWithTimeout(fixture.LeftRow, fixture.ElectionDuration) == nil {
+				require.Equal(t, "new", f.GetCell(fixture.LeftRow))
+			}
+		})
 	})
 }
 
