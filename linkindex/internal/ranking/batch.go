@@ -3,6 +3,7 @@ package ranking
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,75 +20,157 @@ type batch struct {
 	resolver *domain.Resolver
 	caches   [bucketCount]*cellCache
 
-	// targets is keyed by URL, and domains by name.
-	targets, domains map[string]*summaryChange
-	pairs            map[domainPair]*summaryChange
-	clusters         map[string]clusterChange
+	// targets is keyed by URL, and the others by row.
+	targets, pairs, domains changeSet
+	clusters                map[string]clusterChange
+	// memberDeltas has a linked list for each summaryChange.
+	memberDeltas []memberDelta
+	arena        arena
+	scratch      summaryScratch
 }
 
-type domainPair struct{ target, source string }
+// changeSet has the changes of one table.
+type changeSet struct {
+	byName map[string]*summaryChange
+	// changes has unused ones beyond its length.
+	changes []*summaryChange
+}
+
+// changeChunkLength is the number of changes in one allocation.
+const changeChunkLength = 128
+
+func (s *changeSet) addChange(name string) *summaryChange {
+	length := len(s.changes)
+	if length == cap(s.changes) || s.changes[:length+1][length] == nil {
+		chunk := make([]summaryChange, changeChunkLength)
+		for index := range chunk {
+			s.changes = append(s.changes, &chunk[index])
+		}
+	}
+	s.changes = s.changes[:length+1]
+	s.byName[name] = s.changes[length]
+	return s.changes[length]
+}
+
+func (b *batch) listChangeSets() []*changeSet { return []*changeSet{&b.targets, &b.pairs, &b.domains} }
 
 func newBatch(reader client.Reader, resolver *domain.Resolver) *batch {
-	return &batch{
-		reader: reader, resolver: resolver, targets: map[string]*summaryChange{}, domains: map[string]*summaryChange{},
-		pairs: map[domainPair]*summaryChange{}, clusters: map[string]clusterChange{},
+	b := &batch{reader: reader, resolver: resolver, clusters: map[string]clusterChange{}}
+	for _, set := range b.listChangeSets() {
+		set.byName = map[string]*summaryChange{}
 	}
+	return b
+}
+
+// batchPool has the memory of finished batches. Runs are so rare that a sync.Pool would be empty.
+type batchPool struct {
+	idleBatches [bucketCount / maxRunBuckets]atomic.Pointer[batch]
+}
+
+func (p *batchPool) acquireBatch(reader client.Reader, resolver *domain.Resolver) *batch {
+	for index := range p.idleBatches {
+		if b := p.idleBatches[index].Swap(nil); b != nil {
+			b.reader, b.resolver = reader, resolver
+			return b
+		}
+	}
+	return newBatch(reader, resolver)
+}
+
+// releaseBatch ends the use of b, and of its writes and errors. The pool keeps about maxPoolBytes at most.
+func (p *batchPool) releaseBatch(b *batch, maxPoolBytes int) {
+	const bytesPerItem = 160
+	itemCount := len(b.writes) + len(b.memberDeltas) + len(b.clusters)
+	if cap(b.arena.chunk)+bytesPerItem*itemCount > maxPoolBytes/len(p.idleBatches) {
+		return
+	}
+	b.reset()
+	for index := range p.idleBatches {
+		if p.idleBatches[index].CompareAndSwap(nil, b) {
+			return
+		}
+	}
+}
+
+func (b *batch) reset() {
+	for _, set := range b.listChangeSets() {
+		for _, change := range set.changes {
+			*change = summaryChange{}
+		}
+		clear(set.byName)
+		set.changes = set.changes[:0]
+	}
+	clear(b.clusters)
+	clear(b.caches[:])
+	b.scratch.summaries.reset()
+	b.reader, b.writeSet, b.memberDeltas = nil, writeSet{writes: clearItems(b.writes)}, clearItems(b.memberDeltas)
+	b.arena.chunk, b.scratch = b.arena.chunk[:0], summaryScratch{summaries: b.scratch.summaries}
 }
 
 func (b *batch) getTargetChange(url string) *summaryChange {
-	change := b.targets[url]
+	change := b.targets.byName[url]
 	if change == nil {
-		change = &summaryChange{row: schema.EncodeURLKey(url), domain: getURLDomain(b.resolver, url)}
-		b.targets[url] = change
+		change = b.targets.addChange(url)
+		change.url, change.row, change.domain = url, schema.EncodeURLKey(url), getURLDomain(b.resolver, url)
+		change.cache = b.caches[getBucket(change.domain)]
 	}
 	return change
 }
 
-func (b *batch) getPairChange(pair domainPair) *summaryChange {
-	change := b.pairs[pair]
+func (b *batch) getChange(set *changeSet, row, targetDomain string) *summaryChange {
+	change := set.byName[row]
 	if change == nil {
-		change = &summaryChange{row: joinParts(pair.target, pair.source), domain: pair.target}
-		b.pairs[pair] = change
+		change = set.addChange(row)
+		change.row, change.domain, change.cache = row, targetDomain, b.caches[getBucket(targetDomain)]
 	}
 	return change
+}
+
+func (b *batch) getPairChange(targetDomain, sourceDomain string) *summaryChange {
+	return b.getChange(&b.pairs, b.arena.joinParts(targetDomain, sourceDomain), targetDomain)
 }
 
 func (b *batch) getDomainChange(name string) *summaryChange {
-	change := b.domains[name]
-	if change == nil {
-		change = &summaryChange{row: name, domain: name}
-		b.domains[name] = change
-	}
-	return change
+	return b.getChange(&b.domains, name, name)
+}
+
+func (b *batch) addMemberDelta(change *summaryChange, delta memberDelta) {
+	delta.previous, change.lastDelta = change.lastDelta, int32(len(b.memberDeltas)+1)
+	b.memberDeltas = append(b.memberDeltas, delta)
+}
+
+// addSourceLinks adds amount to the links from sourceDomain to target, and returns their pair.
+func (b *batch) addSourceLinks(target *summaryChange, sourceDomain string, amount int64) (pair *summaryChange) {
+	pair = b.getPairChange(target.domain, sourceDomain)
+	b.addMemberDelta(pair, memberDelta{name: b.arena.removeDomain(target.url, target.domain), amount: amount, target: target})
+	return pair
 }
 
 func (b *batch) addLink(added link, amount int64) {
 	target := b.getTargetChange(added.target)
-	pair := b.getPairChange(domainPair{target.domain, added.sourceDomain})
-	for _, change := range []*summaryChange{target, pair} {
+	for _, change := range []*summaryChange{target, b.addSourceLinks(target, added.sourceDomain, amount)} {
 		if change.fields[linkField] += amount; added.isFollowed {
 			change.fields[followedField] += amount
 		}
 	}
-	if pair.addMemberDelta(removeDomain(added.target, target.domain), amount); added.anchor != "" {
-		target.addMemberDelta(added.anchor, amount)
+	if added.anchor != "" {
+		b.addMemberDelta(target, memberDelta{name: added.anchor, amount: amount})
 	}
 	b.addsData = b.addsData || amount > 0
 }
 
 func (b *batch) addAmount(quantity Quantity, amount int64) {
-	switch key, pair := quantity.Key, (domainPair{quantity.Key, quantity.Subkey}); quantity.Kind {
+	switch key, subkey := quantity.Key, quantity.Subkey; quantity.Kind {
 	case KindAnchorLinks:
-		b.getTargetChange(key).addMemberDelta(quantity.Subkey, amount)
+		b.addMemberDelta(b.getTargetChange(key), memberDelta{name: subkey, amount: amount})
 	case KindSourceLinks:
-		pair.target = getURLDomain(b.resolver, key)
-		b.getPairChange(pair).addMemberDelta(removeDomain(key, pair.target), amount)
+		b.addSourceLinks(b.getTargetChange(key), subkey, amount)
 	case KindPairLinks, KindPairFollowedLinks, kindOverflowTargets:
-		b.getPairChange(pair).fields[fieldByKind[quantity.Kind]] += amount
+		b.getPairChange(key, subkey).fields[fieldByKind[quantity.Kind]] += amount
 	case kindDomainReferrers:
 		b.getDomainChange(key).fields[referrerField] += amount
 	case kindRankedURLs:
-		b.getDomainChange(key).addMemberDelta(quantity.Subkey, amount)
+		b.addMemberDelta(b.getDomainChange(key), memberDelta{name: subkey, amount: amount})
 	default:
 		b.getTargetChange(key).fields[fieldByKind[quantity.Kind]] += amount
 	}
@@ -126,20 +209,11 @@ func countPresenceChange(oldCount, newCount int64) int64 {
 }
 
 func (b *batch) applyPairs(ctx context.Context) error {
-	err := b.applySummaries(ctx, &pairLayout, listChanges(b.pairs), func(pair *summaryChange, name string, delta int64) error {
-		target, isValid := insertDomain(name, pair.domain)
-		if !isValid {
-			return &schema.MalformedRowError{Key: buildKey(PairTable, pair.row)}
-		}
-		b.getTargetChange(target).fields[referrerField] += delta
-		return nil
-	})
-	for _, pair := range b.pairs {
+	return b.applySummaries(ctx, &pairLayout, b.pairs.changes, func(pair *summaryEdit) {
 		if delta := countPresenceChange(pair.oldFields[linkField], pair.fields[linkField]); delta != 0 {
 			b.getDomainChange(pair.domain).fields[referrerField] += delta
 		}
-	}
-	return err
+	})
 }
 
 func getTargetPosition(fields [fieldCount]int64) string {
@@ -151,38 +225,26 @@ func getDomainPosition(fields [fieldCount]int64) string {
 }
 
 func (b *batch) applyTargets(ctx context.Context) error {
-	if err := b.applySummaries(ctx, &targetLayout, listChanges(b.targets), nil); err != nil {
-		return err
-	}
-	for url, target := range b.targets {
+	return b.applySummaries(ctx, &targetLayout, b.targets.changes, func(target *summaryEdit) {
 		oldPosition, newPosition := getTargetPosition(target.oldFields), getTargetPosition(target.fields)
 		if oldPosition == newPosition {
-			continue
+			return
 		}
-		name, owner := target.domain+domainSeparator+url, b.getDomainChange(target.domain)
-		b.moveIndexRow(rankTable, buildRankRow(oldPosition, name), buildRankRow(newPosition, name))
+		b.moveIndexRow(rankTable, b.arena.buildURLRankRow(oldPosition, target.domain, target.url), b.arena.buildURLRankRow(newPosition, target.domain, target.url))
+		owner := b.getDomainChange(target.domain)
 		if oldPosition != "" {
-			owner.addMemberDelta(oldPosition, -1)
+			b.addMemberDelta(owner, memberDelta{name: oldPosition, amount: -1})
 		}
 		if newPosition != "" {
-			owner.addMemberDelta(newPosition, 1)
+			b.addMemberDelta(owner, memberDelta{name: newPosition, amount: 1})
 		}
-	}
-	return nil
+	})
 }
 
 func (b *batch) applyDomains(ctx context.Context) error {
-	err := b.applySummaries(ctx, &domainLayout, listChanges(b.domains), nil)
-	for name, change := range b.domains {
-		b.moveIndexRow(rankTable, buildRankRow(getDomainPosition(change.oldFields), name), buildRankRow(getDomainPosition(change.fields), name))
-	}
-	return err
-}
-
-func listChanges[Key comparable](changes map[Key]*summaryChange) []*summaryChange {
-	list := make([]*summaryChange, 0, len(changes))
-	for _, change := range changes {
-		list = append(list, change)
-	}
-	return list
+	return b.applySummaries(ctx, &domainLayout, b.domains.changes, func(edit *summaryEdit) {
+		if oldPosition, newPosition := getDomainPosition(edit.oldFields), getDomainPosition(edit.fields); oldPosition != newPosition {
+			b.moveIndexRow(rankTable, buildRankRow(oldPosition, edit.row), buildRankRow(newPosition, edit.row))
+		}
+	})
 }

@@ -105,6 +105,11 @@ func (*countingStore) Add(client.Key, ...int64)            {}
 func (*countingStore) Notify(client.Key)                   {}
 func (*countingStore) StartTimestamp() client.Timestamp    { return 1 }
 
+type discardingWriter struct{ client.ReadWriter }
+
+func (discardingWriter) Set(client.Key, []byte) {}
+func (discardingWriter) Delete(client.Key)      {}
+
 // queueChange does the part of the first stage that the second depends on.
 func (s *countingStore) queueChange(updates *Updates, domains *domain.Resolver, previous, next *crawl.Change) {
 	sourceDomain, states := getURLDomain(domains, next.URL), [...]PageState{crawl.KindDeleted: PageGone, crawl.KindRedirect: PageFetched, crawl.KindLive: PageFetched}
@@ -129,6 +134,7 @@ func BenchmarkSecondStage(b *testing.B) {
 	require.NoError(b, err)
 	store := &countingStore{cells: map[client.Key]map[string][]byte{}, counters: map[client.Key]int64{}, totals: map[string]int{}}
 	generator, indexByURL, changeCount := synthetic.New(1), map[string]int64{}, int64(0)
+	var batches batchPool
 	var caches [bucketCount]*cellCache
 	for bucket := range caches {
 		caches[bucket] = &cellCache{capacityBytes: 4 << 20}
@@ -145,14 +151,19 @@ func BenchmarkSecondStage(b *testing.B) {
 		}
 		updates.Flush()
 		startTime := time.Now()
-		changes := newBatch(store, domains)
+		changes := batches.acquireBatch(store, domains)
 		changes.caches, store.readTime = caches, 0
 		for _, cell := range store.queued {
 			require.NoError(b, decodeUpdates(cell, changes))
 		}
 		require.NoError(b, changes.computeWrites(b.Context()))
+		changes.writeTo(discardingWriter{})
 		elapsed := time.Since(startTime) - store.readTime
+		for index := range changes.writes {
+			changes.writes[index].cache = nil
+		}
 		changes.writeTo(store)
+		batches.releaseBatch(changes, 1<<30)
 		store.queued = nil
 		return elapsed
 	}

@@ -2,6 +2,7 @@ package ranking
 
 import (
 	"context"
+	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
 
@@ -9,8 +10,16 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
-// cacheEntryOverheadBytes is the size of an entry of cacheGeneration.offsets, with its share of free slots.
-const cacheEntryOverheadBytes = 32
+const (
+	// A cache has a slot for each cacheBytesPerSlot of its capacity, which is about half an entry.
+	cacheBytesPerSlot = 64
+	slotBytes         = 8
+	minCacheBytes     = 16 << 10
+	// batchPoolDivisor gives the share of SetCacheBytes that idle batches have.
+	batchPoolDivisor = 4
+	// The low bits of a slot are a position, and the others are those of the hash.
+	slotPositionMask = 1<<48 - 1
+)
 
 // cacheVersion identifies one state of the cells of a bucket. Only a run, a repair and a recovery change them.
 type cacheVersion struct {
@@ -26,68 +35,103 @@ type cacheVersion struct {
 type cellCache struct {
 	version       cacheVersion
 	capacityBytes int
-	// young replaces old once it has half of the capacity.
-	young, old cacheGeneration
+	// slots locates the last entry of each remainder of a hash, so no outdated entry is reachable.
+	slots []uint64
+	// ring has a table, a row and a value for each write. An empty value is an absent cell.
+	ring []byte
+	// end is the position of the next entry. A position is an index of ring plus a multiple of its length.
+	end uint64
 }
 
-// cacheGeneration has no pointer for each entry, and so costs the garbage collector nothing.
-type cacheGeneration struct {
-	// offsets has the start in entries of the last entry with each hash.
-	offsets map[uint64]int
-	// entries has a table, a row and a value for each write. An empty value is an absent cell.
-	entries []byte
+func hashKey(key client.Key) uint64 { return xxh3.HashString(key.Row) + xxh3.HashString(key.Table) }
+
+func (c *cellCache) getSlot(hash uint64) *uint64 {
+	return &c.slots[uint64(uint32(hash))*uint64(len(c.slots))>>32]
 }
 
-func hashKey(key client.Key) uint64 { return xxh3.HashStringSeed(key.Row, xxh3.HashString(key.Table)) }
-
-func (c *cellCache) storeCell(cell client.Cell) {
-	if c == nil {
+func (c *cellCache) storeCell(key client.Key, value []byte) {
+	if c == nil || c.capacityBytes < cacheBytesPerSlot {
 		return
 	}
-	if c.young.offsets == nil || 2*(len(c.young.entries)+cacheEntryOverheadBytes*len(c.young.offsets)) > c.capacityBytes {
-		c.old, c.young = c.young, cacheGeneration{make(map[uint64]int, len(c.young.offsets)), make([]byte, 0, len(c.young.entries))}
+	// The cache starts small, and is replaced by a larger one each time that it is full.
+	if byteCount := len(c.ring) + slotBytes*len(c.slots); (byteCount < c.capacityBytes && c.end >= 3*uint64(len(c.ring))) || c.end > slotPositionMask/2 {
+		byteCount = min(max(4*byteCount, minCacheBytes), c.capacityBytes)
+		c.slots = make([]uint64, byteCount/cacheBytesPerSlot)
+		c.ring = make([]byte, byteCount-slotBytes*len(c.slots))
+		// An unused slot then has an overwritten position.
+		c.end = 2 * uint64(len(c.ring))
 	}
-	c.young.offsets[hashKey(cell.Key)] = len(c.young.entries)
-	c.young.entries = appendString(appendString(appendString(c.young.entries, cell.Table), cell.Row), schema.AliasString(cell.Value))
+	hash, ringBytes := hashKey(key), uint64(len(c.ring))
+	offset, maxEntryBytes := c.end%ringBytes, uint64(len(key.Table)+len(key.Row)+len(value)+3*binary.MaxVarintLen32)
+	if maxEntryBytes > ringBytes {
+		*c.getSlot(hash) = 0
+		return
+	} else if offset+maxEntryBytes > ringBytes {
+		c.end, offset = c.end+ringBytes-offset, 0
+	}
+	*c.getSlot(hash) = hash&^slotPositionMask | c.end
+	c.end += uint64(len(appendString(appendString(appendString(c.ring[offset:offset], key.Table), key.Row), schema.AliasString(value))))
 }
 
-func (c *cellCache) findCell(key client.Key) (_ client.Cell, isCached bool) {
-	if c == nil {
-		return client.Cell{}, false
+// findValue returns a value that the next storeCell may overwrite.
+func (c *cellCache) findValue(key client.Key) (value []byte, isCached bool) {
+	if c == nil || c.slots == nil {
+		return nil, false
 	}
 	hash := hashKey(key)
-	for _, generation := range []*cacheGeneration{&c.young, &c.old} {
-		if offset, isFound := generation.offsets[hash]; isFound {
-			// After a collision, an older entry of key may be outdated.
-			reader := valueReader{unread: generation.entries[offset:]}
-			table, row, value := reader.readString(), reader.readString(), reader.readBytes()
-			return client.Cell{Key: key, Value: value, Exists: len(value) > 0}, table == key.Table && row == key.Row
-		}
+	position := *c.getSlot(hash) ^ hash&^slotPositionMask
+	if position > slotPositionMask || c.end-position > uint64(len(c.ring)) {
+		return nil, false
 	}
-	return client.Cell{}, false
+	reader := valueReader{unread: c.ring[position%uint64(len(c.ring)):]}
+	table, row, value := reader.readString(), reader.readString(), reader.readBytes()
+	return value, table == key.Table && row == key.Row
 }
 
 // cachedRead is a BatchGet in which each key has the cache of its bucket.
 type cachedRead struct {
-	cells          []client.Cell
+	// values has nil for an absent cell. A cached one is valid until the next write to its cache.
+	values         [][]byte
 	missingKeys    []client.Key
 	missingIndexes []int
 }
 
-func (r *cachedRead) addKey(key client.Key, cache *cellCache) {
-	cell, isCached := cache.findCell(key)
-	if !isCached {
-		r.missingKeys, r.missingIndexes = append(r.missingKeys, key), append(r.missingIndexes, len(r.cells))
-	}
-	r.cells = append(r.cells, cell)
+func (r *cachedRead) reset() {
+	*r = cachedRead{clearItems(r.values), clearItems(r.missingKeys), r.missingIndexes[:0]}
 }
 
-func (r *cachedRead) readCells(ctx context.Context, reader client.Reader) ([]client.Cell, error) {
-	missingCells, err := reader.BatchGet(ctx, r.missingKeys)
-	for position, cell := range missingCells {
-		r.cells[r.missingIndexes[position]] = cell
+// clearItems returns items without its elements, which it clears for the garbage collector.
+func clearItems[Item any](items []Item) []Item {
+	clear(items)
+	return items[:0]
+}
+
+func (r *cachedRead) addKey(key client.Key, cache *cellCache) {
+	value, isCached := cache.findValue(key)
+	if !isCached {
+		r.missingKeys, r.missingIndexes = append(r.missingKeys, key), append(r.missingIndexes, len(r.values))
 	}
-	return r.cells, err
+	if !isCached || len(value) == 0 {
+		value = nil
+	}
+	r.values = append(r.values, value)
+}
+
+func (r *cachedRead) readMissingValues(ctx context.Context, reader client.Reader) error {
+	cells, err := reader.BatchGet(ctx, r.missingKeys)
+	for position, cell := range cells {
+		if cell.Exists && len(cell.Value) == 0 {
+			return &schema.MalformedRowError{Key: cell.Key}
+		} else if cell.Exists {
+			r.values[r.missingIndexes[position]] = cell.Value
+		}
+	}
+	return err
+}
+
+// getCell returns the cell of key, which was that of the call of addKey at index.
+func (r *cachedRead) getCell(index int, key client.Key) client.Cell {
+	return client.Cell{Key: key, Value: r.values[index], Exists: r.values[index] != nil}
 }
 
 // SetCacheBytes sets the memory in which the observer keeps what it has written. The default is none.
@@ -98,7 +142,7 @@ func (v *Views) takeCache(bucket int, version cacheVersion) *cellCache {
 	if cache := v.caches[bucket].Swap(nil); cache != nil && cache.version == version {
 		return cache
 	}
-	return &cellCache{version: version, capacityBytes: int(v.cacheBytes.Load() / bucketCount)}
+	return &cellCache{version: version, capacityBytes: int(v.cacheBytes.Load() / batchPoolDivisor * (batchPoolDivisor - 1) / bucketCount)}
 }
 
 // repairKey is written by each repair of the ranking views, which invalidates all caches.

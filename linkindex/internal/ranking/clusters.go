@@ -22,7 +22,7 @@ func (b *batch) addClusterChange(contentHash string, isRemoval bool) {
 // applyClusters reads one value for most changes: a cluster that has grown matters only if it now
 // has minRankedClusterSize members, and one that has shrunk only if it is ranked.
 func (b *batch) applyClusters(ctx context.Context, output *writeSet) error {
-	var grownHashes, shrunkHashes []string
+	grownHashes, shrunkHashes := make([]string, 0, len(b.clusters)), make([]string, 0, len(b.clusters))
 	for contentHash, change := range b.clusters {
 		if change.hasGrown {
 			grownHashes = append(grownHashes, contentHash)
@@ -54,7 +54,7 @@ func (b *batch) applyClusters(ctx context.Context, output *writeSet) error {
 	err = readRankedSizes(ctx, b.reader, unreadHashes, oldSizes)
 	for contentHash, newSize := range newSizes {
 		if newSize != oldSizes[contentHash] {
-			output.addWrite(encodeCount(buildKey(clusterTable, contentHash), newSize))
+			output.addWrite(encodeCount(buildKey(clusterTable, contentHash), newSize), nil)
 		}
 		output.moveIndexRow(rankTable, buildClusterRankRow(contentHash, oldSizes[contentHash]), buildClusterRankRow(contentHash, newSize))
 	}

@@ -149,3 +149,12 @@ func TestTopClustersFollowTheirSizes(t *testing.T) {
 		}
 	})
 }
+
+func TestTiersAscendWithScoresWithoutAGap(t *testing.T) {
+	previous := uint16(0)
+	for score := int64(1); score > 0; score += 1 + score>>8 {
+		tier := getTier(buildPosition(domainList, score))
+		require.True(t, tier == previous+1 || (tier == previous && tier >= minInexactTier), "score %d", score)
+		previous = tier
+	}
+}

@@ -29,10 +29,12 @@ const (
 	maxRunBuckets = 16
 	// maxRunBytes of updates are about 45,000 link changes.
 	maxRunBytes = 4 << 20
-	// After a run of busyRunBytes, the next waits for maxRoundInterval, so that a popular target is
+	// After a run of busyRunBytes, the next waits for busyRoundInterval, so that a popular target is
 	// read and written once for many links. A small run, as before a wait, delays nothing.
-	busyRunBytes     = 64 << 10
-	maxRoundInterval = 850 * time.Millisecond
+	busyRunBytes      = 64 << 10
+	busyRoundInterval = 850 * time.Millisecond
+	// The first stage of a small cluster leaves more of the permitted lag of 3 s to that interval.
+	maxRoundInterval, roundIntervalPerStore = 1500 * time.Millisecond, 20 * time.Millisecond
 	// firstLookback is how far before its cursor the scan of a bucket starts: 256 ms, in which
 	// most transactions of the first stage commit.
 	firstLookback client.Timestamp = 256 << 18
@@ -75,7 +77,12 @@ func (v *Views) Observer() observer.Observer {
 }
 
 func (v *Views) getRoundInterval() time.Duration {
-	return maxRoundInterval * time.Duration(min(v.lastRunBytes.Load(), busyRunBytes)) / busyRunBytes
+	interval, runBytes := busyRoundInterval, v.lastRunBytes.Load()
+	// Each step of a fill waits for a run, and a larger run could leave updates for the next.
+	if v.finalState.Load() != nil && runBytes < maxRunBytes/3 {
+		interval = max(interval, maxRoundInterval-time.Duration(v.cluster.CountStores())*roundIntervalPerStore)
+	}
+	return interval * time.Duration(min(runBytes, busyRunBytes)) / busyRunBytes
 }
 
 func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter, rows []string) error {
@@ -103,7 +110,7 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 	if err != nil {
 		return err
 	}
-	changes, byteCount := newBatch(snapshot, v.metadata.GetDomains()), 0
+	changes, byteCount := v.batches.acquireBatch(snapshot, v.metadata.GetDomains()), 0
 	for _, b := range buckets {
 		changes.caches[b.number] = v.takeCache(b.number, cacheVersion{timeline, repairTimestamp, string(b.cursor.Value)})
 		for _, cell := range b.cells {
@@ -116,6 +123,7 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 	if err := changes.computeWrites(ctx); err != nil {
 		return err
 	}
+	defer v.batches.releaseBatch(changes, int(v.cacheBytes.Load()/batchPoolDivisor))
 	changes.writeTo(transaction)
 	for _, b := range buckets {
 		changes.caches[b.number].version.cursor = b.deleteCells(transaction)

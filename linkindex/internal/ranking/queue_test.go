@@ -125,7 +125,7 @@ func TestRemovalsSetNoValue(t *testing.T) {
 func FuzzAudit(f *testing.F) {
 	domains, err := domain.NewResolver([]byte("com\n"))
 	require.NoError(f, err)
-	pairRow, shortTarget := joinParts("target.com", "source.org"), removeDomain(targetURL, "target.com")
+	pairRow, shortTarget := joinParts("target.com", "source.org"), new(arena).removeDomain(targetURL, "target.com")
 	values := [][]byte{
 		{2}, (&summary{[fieldCount]int64{1, 1, 1, 1, 1}, []member{{name: shortTarget, count: 2}}}).appendEncoded(nil),
 		appendString(appendString(appendString([]byte{linkRecord}, targetURL), "source.org"), "anchor"),

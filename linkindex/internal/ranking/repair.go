@@ -37,11 +37,11 @@ func FindDefects(ctx context.Context, snapshot *client.Snapshot, domains *domain
 			}
 		}
 		for _, write := range rebuild.writes {
-			switch write.Table {
+			switch write.table {
 			case TargetTable, PairTable:
-				defects = append(defects, write.Key)
+				defects = append(defects, buildKey(write.table, write.row))
 			case clusterTable:
-				staleClusters.isRankable[write.Row] = write.Exists
+				staleClusters.isRankable[write.row] = write.exists
 			}
 		}
 	}
@@ -64,7 +64,7 @@ func newRebuild(reader client.Reader, domains *domain.Resolver, keys []client.Ke
 			rebuild.getTargetChange(url).isRebuild = true
 		case PairTable:
 			targetDomain, sourceDomain, _ := splitParts(key.Row)
-			rebuild.getPairChange(domainPair{targetDomain, sourceDomain}).isRebuild = true
+			rebuild.getPairChange(targetDomain, sourceDomain).isRebuild = true
 		case clusterTable:
 			rebuild.addClusterChange(key.Row, true)
 			rebuild.addClusterChange(key.Row, false)

@@ -56,6 +56,7 @@ type Views struct {
 	// lastRunBytes is the size of the updates in the last run, or zero if that has left some.
 	lastRunBytes atomic.Int64
 	cacheBytes   atomic.Int64
+	batches      batchPool
 	caches       [bucketCount]atomic.Pointer[cellCache]
 }
 

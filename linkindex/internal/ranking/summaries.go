@@ -44,172 +44,213 @@ func compareMembers(first, second member) int {
 	return strings.Compare(first.name, second.name)
 }
 
+// sortMembers sorts members, of which about movedCount are out of order.
+func sortMembers(members []member, movedCount int) {
+	const maxInsertionCount = 8
+	if movedCount > maxInsertionCount {
+		slices.SortFunc(members, compareMembers)
+		return
+	}
+	for end := 1; end < len(members); end++ {
+		for index := end; index > 0 && compareMembers(members[index], members[index-1]) < 0; index-- {
+			members[index], members[index-1] = members[index-1], members[index]
+		}
+	}
+}
+
 // summaryChange is the change of one summary in a batch.
 type summaryChange struct {
-	// summary has the deltas of the fields until applySummaries, and then the new value.
-	summary
-	row string
-	// domain is the target domain.
-	domain       string
-	memberDeltas []memberDelta
+	// fields has deltas until startEdit, and then the new values.
+	fields [fieldCount]int64
+	// domain is the target domain. Only a target has a url.
+	row, domain, url string
+	cache            *cellCache
+	// lastDelta is zero, or one more than an index of batch.memberDeltas.
+	lastDelta int32
 	// isRebuild makes the change rely on no invariant between the summary and its overflow rows.
 	isRebuild bool
-
-	cache     *cellCache
-	oldFields [fieldCount]int64
-	// boundary, unless its count is zero, precedes every member that had an overflow row.
-	boundary member
 }
 
 type memberDelta struct {
 	name   string
 	amount int64
+	// target is set for a member of a pair.
+	target *summaryChange
+	// previous was the lastDelta of the change.
+	previous int32
 	// memberIndex is that of the member, until the members are sorted.
-	memberIndex int
+	memberIndex int32
 }
 
-func (c *summaryChange) addMemberDelta(name string, amount int64) {
-	c.memberDeltas = append(c.memberDeltas, memberDelta{name: name, amount: amount})
+// summaryEdit is a change whose summary has been read.
+type summaryEdit struct {
+	*summaryChange
+	oldValue  []byte
+	oldFields [fieldCount]int64
+	members   []member
+	deltas    []memberDelta
+	// The members from firstUnread on may have an overflow row.
+	firstUnread int
+	// boundary, unless its count is zero, precedes every member that had an overflow row.
+	boundary member
 }
 
-// applySummaries reads the summaries of changes, and adds their writes. handlePresence, unless it
-// is nil, gets each result of countPresenceChange for a member that is not zero.
-func (b *batch) applySummaries(ctx context.Context, l *layout, changes []*summaryChange, handlePresence func(change *summaryChange, name string, delta int64) error) error {
-	// Both the reads and the writes are sorted later, which is then cheap.
-	slices.SortFunc(changes, func(first, second *summaryChange) int { return strings.Compare(first.row, second.row) })
-	read := cachedRead{cells: make([]client.Cell, 0, len(changes))}
+// summaryScratch is reused from one summary to the next, and so stays in the processor's cache.
+type summaryScratch struct {
+	summaries cachedRead
+	edit      summaryEdit
+	value     []byte
+}
+
+// applySummaries reads the summaries of changes, adds their writes, and passes each to handleEdit.
+func (b *batch) applySummaries(ctx context.Context, l *layout, changes []*summaryChange, handleEdit func(*summaryEdit)) error {
+	read, edit := &b.scratch.summaries, &b.scratch.edit
+	read.reset()
 	for _, change := range changes {
-		change.cache = b.caches[getBucket(change.domain)]
 		read.addKey(buildKey(l.table, change.row), change.cache)
 	}
-	cells, err := read.readCells(ctx, b.reader)
-	if err != nil {
+	if err := read.readMissingValues(ctx, b.reader); err != nil {
 		return err
 	}
-	var overflow overflowRead
-	var stored summary
+	var overflowing []summaryEdit
 	for index, change := range changes {
-		if stored, err = decodeSummary(cells[index], stored.members); err != nil {
+		if err := b.startEdit(l, edit, change, read.getCell(index, buildKey(l.table, change.row))); err != nil {
 			return err
 		}
-		change.addStored(l, stored, &overflow)
+		if edit.firstUnread < len(edit.members) || (l.isOrdered && edit.fields[overflowField] != 0) {
+			deferred := *edit
+			deferred.members, deferred.deltas = slices.Clone(edit.members), slices.Clone(edit.deltas)
+			overflowing = append(overflowing, deferred)
+			continue
+		}
+		edit.finishCounts()
+		b.writeSummary(l, edit)
+		handleEdit(edit)
 	}
-	if err := overflow.readCounts(ctx, b.reader); err != nil {
+	if err := b.readOverflowRows(ctx, l, overflowing); err != nil {
 		return err
 	}
-	for index := 0; handlePresence != nil && index < len(changes); index++ {
-		if err := changes[index].reportPresence(handlePresence); err != nil {
-			return err
-		}
-	}
-	if err := b.orderMembers(ctx, l, changes); err != nil {
-		return err
-	}
-	var value []byte
-	for index, change := range changes {
-		b.placeMembers(l, change)
-		if value = change.appendEncoded(value[:0]); !bytes.Equal(value, cells[index].Value) {
-			b.writeCell(change, client.Cell{Key: cells[index].Key, Value: bytes.Clone(value), Exists: len(value) > 0})
-		}
+	for index := range overflowing {
+		b.writeSummary(l, &overflowing[index])
+		handleEdit(&overflowing[index])
 	}
 	return nil
 }
 
-func (b *batch) writeCell(change *summaryChange, cell client.Cell) {
-	b.addWrite(cell)
-	change.cache.storeCell(cell)
-}
-
-// addStored adds stored to the deltas, and lists in overflow the members that may have a row.
-func (c *summaryChange) addStored(l *layout, stored summary, overflow *overflowRead) {
-	c.oldFields = stored.fields
-	for index, field := range stored.fields {
-		c.fields[index] += field
+// startEdit makes edit the sum of cell and change.
+func (b *batch) startEdit(l *layout, edit *summaryEdit, change *summaryChange, cell client.Cell) error {
+	stored, err := decodeSummary(cell, edit.members)
+	if err != nil {
+		return err
 	}
-	if len(stored.members) == l.memberLimit && !c.isRebuild {
-		c.boundary = stored.members[l.memberLimit-1]
+	members, deltas := stored.members, b.sumMemberDeltas(edit.deltas[:0], change)
+	*edit = summaryEdit{summaryChange: change, oldValue: cell.Value, oldFields: stored.fields, deltas: deltas}
+	if len(members) == l.memberLimit && !change.isRebuild {
+		edit.boundary = members[l.memberLimit-1]
 	}
-	c.sumMemberDeltas()
-	c.members = append(make([]member, 0, len(stored.members)+len(c.memberDeltas)), stored.members...)
-	for deltaIndex, delta := range c.memberDeltas {
+	for deltaIndex := range deltas {
+		delta := &deltas[deltaIndex]
 		index := slices.IndexFunc(stored.members, func(m member) bool { return m.name == delta.name })
 		if index < 0 {
-			index, c.members = len(c.members), append(c.members, member{name: delta.name})
+			index, members = len(members), append(members, member{name: delta.name})
 		}
-		c.members[index].count += delta.amount
-		c.memberDeltas[deltaIndex].memberIndex = index
+		members[index].count += delta.amount
+		delta.memberIndex = int32(index)
 	}
-	for index := range c.members {
-		if c.isRebuild || (index >= len(stored.members) && (stored.fields[overflowField] != 0 || c.fields[overflowField] != 0)) {
-			overflow.addKey(buildKey(l.overflowTable, joinParts(c.row, c.members[index].name)), c.cache)
-			overflow.members = append(overflow.members, &c.members[index])
-		}
+	switch edit.members = members; {
+	case change.isRebuild:
+	case stored.fields[overflowField] != 0 || change.fields[overflowField] != 0:
+		edit.firstUnread = len(stored.members)
+	default:
+		edit.firstUnread = len(members)
 	}
+	for index, field := range stored.fields {
+		change.fields[index] += field
+	}
+	return nil
 }
 
-// sumMemberDeltas leaves one delta for each member whose count changes.
-func (c *summaryChange) sumMemberDeltas() {
-	slices.SortFunc(c.memberDeltas, func(first, second memberDelta) int { return strings.Compare(first.name, second.name) })
-	sums := c.memberDeltas[:0]
-	for _, delta := range c.memberDeltas {
+// sumMemberDeltas appends to deltas, which is empty, one delta for each member whose count changes.
+func (b *batch) sumMemberDeltas(deltas []memberDelta, change *summaryChange) []memberDelta {
+	for position := change.lastDelta; position > 0; position = b.memberDeltas[position-1].previous {
+		if delta, last := b.memberDeltas[position-1], len(deltas)-1; last >= 0 && deltas[last].name == delta.name {
+			deltas[last].amount += delta.amount
+		} else {
+			deltas = append(deltas, delta)
+		}
+	}
+	slices.SortFunc(deltas, func(first, second memberDelta) int { return strings.Compare(first.name, second.name) })
+	sums := deltas[:0]
+	for _, delta := range deltas {
 		if last := len(sums) - 1; last >= 0 && sums[last].name == delta.name {
 			sums[last].amount += delta.amount
 		} else {
 			sums = append(sums, delta)
 		}
 	}
-	c.memberDeltas = slices.DeleteFunc(sums, func(delta memberDelta) bool { return delta.amount == 0 })
+	return slices.DeleteFunc(sums, func(delta memberDelta) bool { return delta.amount == 0 })
 }
 
-// overflowRead has the overflow row of each of members.
-type overflowRead struct {
-	cachedRead
-	members []*member
-}
-
-func (r *overflowRead) readCounts(ctx context.Context, reader client.Reader) error {
-	cells, err := r.readCells(ctx, reader)
-	for index := 0; index < len(cells) && err == nil; index++ {
-		r.members[index].overflowCount, err = decodeCount(cells[index])
-		r.members[index].count += r.members[index].overflowCount
-	}
-	return err
-}
-
-func (c *summaryChange) reportPresence(handlePresence func(*summaryChange, string, int64) error) error {
-	for _, delta := range c.memberDeltas {
-		newCount := c.members[delta.memberIndex].count
-		if presenceDelta := countPresenceChange(newCount-delta.amount, newCount); presenceDelta != 0 {
-			if err := handlePresence(c, delta.name, presenceDelta); err != nil {
-				return err
-			}
+// readOverflowRows completes the counts of edits, and sorts their members. In an ordered layout, it
+// also adds the overflow rows that may precede a member whose count has fallen.
+func (b *batch) readOverflowRows(ctx context.Context, l *layout, edits []summaryEdit) error {
+	var read cachedRead
+	var rows []string
+	for _, edit := range edits {
+		for _, m := range edit.members[edit.firstUnread:] {
+			rows = append(rows, b.arena.joinParts(edit.row, m.name))
+			read.addKey(buildKey(l.overflowTable, rows[len(rows)-1]), edit.cache)
 		}
 	}
-	return nil
-}
-
-// orderMembers sorts the members of each change. In an ordered layout, it first adds the overflow
-// rows that may precede a member whose count has fallen.
-func (b *batch) orderMembers(ctx context.Context, l *layout, changes []*summaryChange) error {
+	err, rowIndex := read.readMissingValues(ctx, b.reader), 0
+	for _, edit := range edits {
+		for index := edit.firstUnread; index < len(edit.members) && err == nil; index, rowIndex = index+1, rowIndex+1 {
+			m := &edit.members[index]
+			m.overflowCount, err = decodeCount(read.getCell(rowIndex, buildKey(l.overflowTable, rows[rowIndex])))
+			m.count += m.overflowCount
+		}
+	}
+	if err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(scanParallelism)
-	for _, change := range changes {
-		if slices.SortFunc(change.members, compareMembers); !l.isOrdered || change.fields[overflowField] == 0 {
+	for index := range edits {
+		edit := &edits[index]
+		if edit.finishCounts(); !l.isOrdered || edit.fields[overflowField] == 0 {
 			continue
 		}
 		certainCount := 0
-		for change.boundary.count != 0 && certainCount < l.memberLimit && compareMembers(change.members[certainCount], change.boundary) <= 0 {
+		for edit.boundary.count != 0 && certainCount < l.memberLimit && compareMembers(edit.members[certainCount], edit.boundary) <= 0 {
 			certainCount++
 		}
 		if certainCount < l.memberLimit {
-			group.Go(func() error { return change.readFirstAnchors(ctx, b.reader, l.memberLimit-certainCount) })
+			group.Go(func() error { return edit.readFirstAnchors(ctx, b.reader, l.memberLimit-certainCount) })
 		}
 	}
 	return group.Wait()
 }
 
+// finishCounts updates the referring domains of the targets among the members, and then sorts those.
+func (c *summaryEdit) finishCounts() {
+	for _, delta := range c.deltas {
+		if newCount := c.members[delta.memberIndex].count; delta.target != nil {
+			delta.target.fields[referrerField] += countPresenceChange(newCount-delta.amount, newCount)
+		}
+	}
+	sortMembers(c.members, max(len(c.deltas), len(c.members)-c.firstUnread))
+}
+
+func (b *batch) writeSummary(l *layout, edit *summaryEdit) {
+	b.placeMembers(l, edit)
+	value := (&summary{edit.fields, edit.members}).appendEncoded(b.scratch.value[:0])
+	if b.scratch.value = value; !bytes.Equal(value, edit.oldValue) {
+		b.addWrite(client.Cell{Key: buildKey(l.table, edit.row), Value: b.arena.copyBytes(value), Exists: len(value) > 0}, edit.cache)
+	}
+}
+
 // readFirstAnchors adds the first anchorCount overflow rows of a target that are not among its members.
-func (c *summaryChange) readFirstAnchors(ctx context.Context, reader client.Reader, anchorCount int) error {
+func (c *summaryEdit) readFirstAnchors(ctx context.Context, reader client.Reader, anchorCount int) error {
 	isKnown, memberLimit := make(map[string]bool, len(c.members)), len(c.members)+anchorCount
 	rowLimit := anchorCount
 	for _, m := range c.members {
@@ -255,7 +296,7 @@ func decodeAnchorCell(cell client.Cell) (anchor member, err error) {
 }
 
 // placeMembers keeps the first of the sorted members in the summary, and writes the overflow rows that change.
-func (b *batch) placeMembers(l *layout, change *summaryChange) {
+func (b *batch) placeMembers(l *layout, change *summaryEdit) {
 	keptCount := 0
 	for _, m := range change.members {
 		overflowCount := m.count
@@ -270,7 +311,7 @@ func (b *batch) placeMembers(l *layout, change *summaryChange) {
 		case overflowCount == 0:
 			change.fields[overflowField]--
 		}
-		if b.writeCell(change, encodeCount(buildKey(l.overflowTable, joinParts(change.row, m.name)), overflowCount)); l.isOrdered {
+		if b.addWrite(encodeCount(buildKey(l.overflowTable, b.arena.joinParts(change.row, m.name)), overflowCount), change.cache); l.isOrdered {
 			b.moveIndexRow(anchorOrderTable, buildAnchorOrderRow(change.row, m.name, m.overflowCount), buildAnchorOrderRow(change.row, m.name, overflowCount))
 		}
 	}

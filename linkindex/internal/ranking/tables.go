@@ -52,7 +52,13 @@ func buildKeys(table string, rows []string) []client.Key {
 // byte 0 or 1 would make all rows with one first part share a Bloom filter entry, and the read
 // of a new row of a popular target would then decode a block of every file.
 func joinParts(first, second string) string {
-	return string([]byte{0x80 | byte(len(first)>>7), 0x80 | byte(len(first))}) + first + second
+	return schema.AliasString(appendParts(make([]byte, 0, partLengthBytes+len(first)+len(second)), first, second))
+}
+
+const partLengthBytes = 2
+
+func appendParts(row []byte, first, second string) []byte {
+	return append(append(append(row, 0x80|byte(len(first)>>7), 0x80|byte(len(first))), first...), second...)
 }
 
 // splitParts inverts joinParts.
@@ -67,13 +73,7 @@ func splitParts(joined string) (first, second string, isValid bool) {
 	return joined[2:end], joined[end:], true
 }
 
-// removeDomain returns a short form of url, whose domain is domainName.
-func removeDomain(url, domainName string) string {
-	before, after, _ := strings.Cut(url, domainName)
-	return joinParts(before, after)
-}
-
-// insertDomain inverts removeDomain.
+// insertDomain inverts arena.removeDomain.
 func insertDomain(shortened, domainName string) (url string, isValid bool) {
 	before, after, isValid := splitParts(shortened)
 	url = before + domainName + after
@@ -114,12 +114,13 @@ const (
 	positionBytes = 3
 )
 
-// A tier is a score with tierBits significant bits. If rows had exact scores, each of the first
-// of a list would move in every run, and a query would step over all their tombstones.
+// Below minInexactTier, a tier is a score. From there on it is a score with tierBits significant bits.
+// If all rows had exact scores, each of the first of a list would move in every run, and a query would
+// step over all their tombstones.
 const (
-	tierBits = 6
-	// minInexactTier is the first tier that has several scores.
-	minInexactTier = 1 << tierBits
+	exactScoreBits = 6
+	minInexactTier = 1 << exactScoreBits
+	tierBits       = 4
 )
 
 // buildPosition returns the start of the rows of list that have the tier of score, or "" if score is not positive.
@@ -127,8 +128,12 @@ func buildPosition(list rankedList, score int64) string {
 	if score <= 0 {
 		return ""
 	}
-	shift := max(bits.Len64(uint64(score))-tierBits, 0)
-	inverted := ^uint16(shift<<(tierBits-1) + int(score>>shift))
+	tier := int(score)
+	if bitCount := bits.Len64(uint64(score)); bitCount > exactScoreBits {
+		const tiersPerDoubling = 1 << (tierBits - 1)
+		tier = minInexactTier + (bitCount-exactScoreBits-1)*tiersPerDoubling + int(score>>(bitCount-tierBits)) - tiersPerDoubling
+	}
+	inverted := ^uint16(tier)
 	return string([]byte{byte(list), byte(inverted >> 8), byte(inverted)})
 }
 

@@ -180,7 +180,7 @@ func countCandidates(rows []string, limit int) int {
 // scanCandidates returns the first rows with prefix, up to one that is no candidate.
 func scanCandidates(ctx context.Context, reader client.Reader, prefix string, limit int) (found []string, _ error) {
 	rows := client.NewPrefixRange(rankTable, prefix)
-	for rows.Column, rows.Limit = schema.ValueColumn, limit+limit/8+4; ; rows.Limit *= 2 {
+	for rows.Column, rows.Limit = schema.ValueColumn, limit+limit/4+4; ; rows.Limit *= 2 {
 		expectedCount := len(found) + rows.Limit
 		for cell, err := range reader.Scan(ctx, rows) {
 			if err == nil && len(cell.Row) < positionBytes {
