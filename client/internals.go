@@ -18,6 +18,8 @@ func (internals) ConvertError(err error) error { return convertError(err) }
 
 func (internals) ValidateTable(table string) error { return validateTable(table) }
 
+func (internals) GetSpan(rows Range) (start, end []byte, err error) { return rows.getSpan() }
+
 func (internals) ValidateSubscription(subscription Subscription) error {
 	_, _, err := subscription.getSpan()
 	return err

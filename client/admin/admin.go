@@ -35,6 +35,8 @@ type transactionClient interface {
 type clientInternals interface {
 	ConvertError(error) error
 	ValidateTable(string) error
+	GetSpan(client.Range) (start, end []byte, err error)
+	ImportWrites(ctx context.Context, command *pb.ImportCommand, write func(client.ReadWriter) error) error
 	ValidateSubscription(client.Subscription) error
 	BuildObservedColumn(subscription client.Subscription, registrationTimestamp, now client.Timestamp) *pb.ObservedColumn
 }

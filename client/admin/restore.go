@@ -29,6 +29,7 @@ var ErrRestoreRefused = errors.New("restore is refused")
 type RestoreOptions struct {
 	// BackupID is unique to the backup.
 	BackupID string
+	// Snapshot is zero for an initial load, which has no backup and uses ImportBatch.
 	Snapshot client.Timestamp
 	// MetadataTable may have cells already, which the backup's replace. Gets from it
 	// succeed during the restore, so that nodes can start.
@@ -58,9 +59,7 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 		return errors.Join(err, c.abortRestore(abortContext, options.BackupID))
 	}
 	if err == nil && timestamp == 0 {
-		if _, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AdvanceOracle, &pb.AdvanceOracleRequest{Timestamp: uint64(options.Snapshot)}); err == nil {
-			timestamp, err = c.router.AllocateTimestamp(ctx)
-		}
+		timestamp, err = c.allocateImportTimestamp(ctx, options.Snapshot)
 	}
 	if err == nil {
 		err = c.checkImportHistory(ctx, timestamp)
@@ -69,6 +68,21 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 		return err
 	}
 	return c.sendRestoreStep(ctx, &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp})
+}
+
+// allocateImportTimestamp must follow the last commit of the closed shards.
+func (c *Client) allocateImportTimestamp(ctx context.Context, snapshot client.Timestamp) (uint64, error) {
+	if snapshot == 0 {
+		now, err := c.cluster.AllocateTimestamp(ctx)
+		if err != nil {
+			return 0, err
+		}
+		snapshot = now + rowcodec.MaxImportBatchCount
+	}
+	if _, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AdvanceOracle, &pb.AdvanceOracleRequest{Timestamp: uint64(snapshot)}); err != nil {
+		return 0, err
+	}
+	return c.router.AllocateTimestamp(ctx)
 }
 
 // CheckRestore changes nothing, and fails with ErrRestoreRefused if BeginRestore would.
@@ -121,7 +135,7 @@ func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (impo
 	err = c.router.CallSpan(ctx, nil, rowcodec.MaxRow, request, func(response *pb.Response) {
 		switch restore, row := response.Occupancy.Restore, response.Occupancy.OccupiedRow; {
 		case restore != nil && restore.Phase != pb.RestoreState_FINISHED && restore.BackupId != step.BackupId:
-			refusal = fmt.Errorf("%w: the cluster has an incomplete restore of backup %q; finish that, or start from empty data directories", ErrRestoreRefused, restore.BackupId)
+			refusal = fmt.Errorf("%w: the cluster has an incomplete %s; finish that, or start from empty data directories", ErrRestoreRefused, pb.DescribeImport(restore.BackupId))
 		case restore.GetPhase() == pb.RestoreState_IMPORTING:
 			// Concurrent calls of BeginRestore give the shards different timestamps.
 			importTimestamp = max(importTimestamp, restore.Timestamp)

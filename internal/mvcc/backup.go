@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -141,34 +140,4 @@ func (b *chunkBuilder) addNotifications() {
 			}
 		}
 	}
-}
-
-// Import writes the cells and counters of chunk at timestamp, and returns those of its
-// notifications that are new. A repeated call writes the same keys and values. A
-// counter becomes a rollup, so that no earlier delta adds to it.
-func (w *Writer) Import(chunk *pb.BackupChunk, timestamp uint64) (added []Notification) {
-	var reference rowcodec.Reference
-	for _, batch := range []rowcodec.Batch{chunk.GetCells(), chunk.GetCounters()} {
-		for row, mutations := range batch.All() {
-			w.key = KeyspaceData.appendRow(w.key[:0], row)
-			rowPrefixLength := len(w.key)
-			for mutation := range mutations.All() {
-				switch w.key = w.key[:rowPrefixLength]; mutation.Operation {
-				case rowcodec.OperationSet:
-					w.setVersion(rowcodec.FamilyCell, mutation, timestamp, kindValue)
-				case rowcodec.OperationCopy:
-					reference = append(binary.BigEndian.AppendUint64(reference[:0], timestamp), rowcodec.Reference(mutation.Value).GetColumn()...)
-					w.setVersion(rowcodec.FamilyCell, rowcodec.Mutation{Column: mutation.Column, Value: reference}, timestamp, kindReference)
-				case rowcodec.OperationAdd:
-					w.setVersion(rowcodec.FamilyCounter, mutation, timestamp, kindRollup)
-				}
-			}
-		}
-	}
-	for _, stored := range chunk.GetNotifications() {
-		if notification := (Notification{Observer: strings.Clone(stored.Observer), Row: stored.Row, Timestamp: stored.Timestamp}); w.AddNotification(notification) {
-			added = append(added, notification)
-		}
-	}
-	return added
 }

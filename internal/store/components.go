@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
+	"github.com/cutwater/cutwater/internal/store/importing"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/reshard"
@@ -57,6 +58,10 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		RequestHeartbeat:    func() { queue.Signal(s.heartbeatSignal) },
 		MayBeLastCopy:       s.mayBeLastCopy,
 		CheckTransferTarget: s.checkTransferTarget,
+		FetchStoredReplica: func(ctx context.Context, nodeID uint64, shard *pb.ShardDescriptor) (*pb.StoredReplica, error) {
+			response, err := router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_ReadCheckpoint{ReadCheckpoint: shard}})
+			return response.GetStoredReplica(), err
+		},
 	})
 	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers})
 	s.leaders = leader.NewSet(ctx, leader.Config{
@@ -78,10 +83,12 @@ func (s *store) openEngine() error {
 
 // startServer follows the first heartbeat, which tells a new store its cluster ID.
 func (s *store) startServer() {
+	importer := importing.New(s.ctx, importing.Config{NodeID: s.node.GetID(), Engine: s.engine, Replicas: s.replicas, Admission: s.admission, Router: s.router})
+	s.tasks.Go(importer.RunCleanup)
 	service := server.New(server.Config{
 		StoreName: s.node.Name, ClusterID: s.node.GetClusterID(), Router: s.router, Relay: s.router.StartRelayServer(s.node.GetID()),
 		Admission: s.admission, Replicas: s.replicas, Leaders: s.leaders, Pipeline: s.pipeline, Dispatcher: s.dispatcher, Resharder: s.resharder,
-		DescribeStore: s.describeStore, CheckLeadershipOffer: s.checkLeadershipOffer,
+		Importer: importer, DescribeStore: s.describeStore, CheckLeadershipOffer: s.checkLeadershipOffer,
 	})
 	service.PublishMetrics(s.node.Monitor)
 	pb.RegisterStoreServer(s.node.Server, service)

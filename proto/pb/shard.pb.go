@@ -1629,6 +1629,7 @@ type Command struct {
 	//	*Command_Backfill
 	//	*Command_Restore
 	//	*Command_Import
+	//	*Command_ImportGroup
 	//	*Command_Spill
 	Effect        isCommand_Effect `protobuf_oneof:"effect"`
 	unknownFields protoimpl.UnknownFields
@@ -1778,6 +1779,15 @@ func (x *Command) GetImport() *ImportCommand {
 	return nil
 }
 
+func (x *Command) GetImportGroup() *ImportGroupCommand {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_ImportGroup); ok {
+			return x.ImportGroup
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSpill() *SpillCommand {
 	if x != nil {
 		if x, ok := x.Effect.(*Command_Spill); ok {
@@ -1832,7 +1842,12 @@ type Command_Restore struct {
 }
 
 type Command_Import struct {
+	// Only in the log of data directory version 6 and earlier.
 	Import *ImportCommand `protobuf:"bytes,21,opt,name=import,proto3,oneof"`
+}
+
+type Command_ImportGroup struct {
+	ImportGroup *ImportGroupCommand `protobuf:"bytes,500,opt,name=import_group,json=importGroup,proto3,oneof"`
 }
 
 type Command_Spill struct {
@@ -1860,6 +1875,8 @@ func (*Command_Backfill) isCommand_Effect() {}
 func (*Command_Restore) isCommand_Effect() {}
 
 func (*Command_Import) isCommand_Effect() {}
+
+func (*Command_ImportGroup) isCommand_Effect() {}
 
 func (*Command_Spill) isCommand_Effect() {}
 
@@ -2764,8 +2781,10 @@ type RestoreState struct {
 	MetadataPrefix []byte `protobuf:"bytes,4,opt,name=metadata_prefix,json=metadataPrefix,proto3" json:"metadata_prefix,omitempty"`
 	// Only in a command with the phase FINISHED: the backup's observers.
 	ObservedColumns []*ObservedColumn `protobuf:"bytes,5,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Only with IMPORTING: the shard rejects further candidates, and serves those that it has.
+	IsSealed      bool `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreState) Reset() {
@@ -2831,6 +2850,13 @@ func (x *RestoreState) GetObservedColumns() []*ObservedColumn {
 		return x.ObservedColumns
 	}
 	return nil
+}
+
+func (x *RestoreState) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
 }
 
 // BackupChunk is a part of a cluster's content at one snapshot. It is stored in
@@ -2959,10 +2985,18 @@ func (x *BackupNotification) GetTimestamp() uint64 {
 	return 0
 }
 
+// ImportCommand has a chunk or rows.
 type ImportCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BackupId      string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
-	Chunk         *BackupChunk           `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	Chunk    *BackupChunk           `protobuf:"bytes,2,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	// An encoded rowcodec.Batch of sets, copies and adds, or a rowcodec.CompressedBatch.
+	Rows           []byte `protobuf:"bytes,3,opt,name=rows,proto3" json:"rows,omitempty"`
+	CompressedRows []byte `protobuf:"bytes,4,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
+	// Each set of rows is a candidate: see rowcodec.GetCandidateTimestamp.
+	HasCandidates bool `protobuf:"varint,5,opt,name=has_candidates,json=hasCandidates,proto3" json:"has_candidates,omitempty"`
+	// The adds of rows are deltas. Those of one counter with the same batch_number count once.
+	BatchNumber   uint64 `protobuf:"varint,6,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3009,6 +3043,177 @@ func (x *ImportCommand) GetChunk() *BackupChunk {
 		return x.Chunk
 	}
 	return nil
+}
+
+func (x *ImportCommand) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ImportCommand) GetCompressedRows() []byte {
+	if x != nil {
+		return x.CompressedRows
+	}
+	return nil
+}
+
+func (x *ImportCommand) GetHasCandidates() bool {
+	if x != nil {
+		return x.HasCandidates
+	}
+	return false
+}
+
+func (x *ImportCommand) GetBatchNumber() uint64 {
+	if x != nil {
+		return x.BatchNumber
+	}
+	return 0
+}
+
+// ImportGroupCommand applies concurrent imports: all of them, or none.
+type ImportGroupCommand struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Imports []*ImportCommand       `protobuf:"bytes,1,rep,name=imports,proto3" json:"imports,omitempty"`
+	// If set, it has the cells and counters of imports, which keep only their notifications.
+	Runs *RunList `protobuf:"bytes,2,opt,name=runs,proto3" json:"runs,omitempty"`
+	// A quorum of this membership has staged the files of runs. They have no effect under another.
+	MembershipVersion uint64 `protobuf:"varint,3,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ImportGroupCommand) Reset() {
+	*x = ImportGroupCommand{}
+	mi := &file_cutwater_shard_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportGroupCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportGroupCommand) ProtoMessage() {}
+
+func (x *ImportGroupCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportGroupCommand.ProtoReflect.Descriptor instead.
+func (*ImportGroupCommand) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ImportGroupCommand) GetImports() []*ImportCommand {
+	if x != nil {
+		return x.Imports
+	}
+	return nil
+}
+
+func (x *ImportGroupCommand) GetRuns() *RunList {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *ImportGroupCommand) GetMembershipVersion() uint64 {
+	if x != nil {
+		return x.MembershipVersion
+	}
+	return 0
+}
+
+// StagedImport describes files that a store keeps for an ImportGroupCommand. That is
+// proposed only in this term and epoch of the shard.
+type StagedImport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard *ShardDescriptor       `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// Each command of files with a lower previous_index is at or below this log index, or never commits.
+	PreviousIndex uint64 `protobuf:"varint,3,opt,name=previous_index,json=previousIndex,proto3" json:"previous_index,omitempty"`
+	// Only in a request: the files, and the store that has built them.
+	Runs          *RunList `protobuf:"bytes,4,opt,name=runs,proto3" json:"runs,omitempty"`
+	LeaderNodeId  uint64   `protobuf:"fixed64,5,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedImport) Reset() {
+	*x = StagedImport{}
+	mi := &file_cutwater_shard_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedImport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedImport) ProtoMessage() {}
+
+func (x *StagedImport) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_shard_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedImport.ProtoReflect.Descriptor instead.
+func (*StagedImport) Descriptor() ([]byte, []int) {
+	return file_cutwater_shard_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *StagedImport) GetShard() *ShardDescriptor {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
+func (x *StagedImport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StagedImport) GetPreviousIndex() uint64 {
+	if x != nil {
+		return x.PreviousIndex
+	}
+	return 0
+}
+
+func (x *StagedImport) GetRuns() *RunList {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
+func (x *StagedImport) GetLeaderNodeId() uint64 {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
 }
 
 var File_cutwater_shard_proto protoreflect.FileDescriptor
@@ -3152,7 +3357,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0edeletion_count\x18\a \x01(\x03R\rdeletionCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\b \x01(\x03R\tbyteCount\x12%\n" +
-	"\x0epartial_digest\x18\t \x01(\x06R\rpartialDigest\"\xce\x05\n" +
+	"\x0epartial_digest\x18\t \x01(\x06R\rpartialDigest\"\x92\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -3166,7 +3371,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0fremove_observer\x18\f \x01(\v2\x1f.cutwater.RemoveObserverCommandH\x00R\x0eremoveObserver\x127\n" +
 	"\bbackfill\x18\r \x01(\v2\x19.cutwater.BackfillCommandH\x00R\bbackfill\x122\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
-	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12.\n" +
+	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12B\n" +
+	"\fimport_group\x18\xf4\x03 \x01(\v2\x1c.cutwater.ImportGroupCommandH\x00R\vimportGroup\x12.\n" +
 	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
 	"\x06effectJ\x06\b\xff\x0f\x10\x80\x10\"\xdf\x01\n" +
 	"\vLockCommand\x12*\n" +
@@ -3246,13 +3452,14 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\bUNFREEZE\x10\x05\"2\n" +
 	"\x0fChecksumCommand\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x06R\n" +
-	"checksumId\"\xaa\x02\n" +
+	"checksumId\"\xc7\x02\n" +
 	"\fRestoreState\x122\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1c.cutwater.RestoreState.PhaseR\x05phase\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fmetadata_prefix\x18\x04 \x01(\fR\x0emetadataPrefix\x12C\n" +
-	"\x10observed_columns\x18\x05 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\"=\n" +
+	"\x10observed_columns\x18\x05 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x1b\n" +
+	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\"=\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x00\x12\r\n" +
@@ -3266,10 +3473,24 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x12BackupNotification\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"Y\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xe0\x01\n" +
 	"\rImportCommand\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12+\n" +
-	"\x05chunk\x18\x02 \x01(\v2\x15.cutwater.BackupChunkR\x05chunkB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\x05chunk\x18\x02 \x01(\v2\x15.cutwater.BackupChunkR\x05chunk\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\fR\x04rows\x12'\n" +
+	"\x0fcompressed_rows\x18\x04 \x01(\fR\x0ecompressedRows\x12%\n" +
+	"\x0ehas_candidates\x18\x05 \x01(\bR\rhasCandidates\x12!\n" +
+	"\fbatch_number\x18\x06 \x01(\x04R\vbatchNumber\"\x9d\x01\n" +
+	"\x12ImportGroupCommand\x121\n" +
+	"\aimports\x18\x01 \x03(\v2\x17.cutwater.ImportCommandR\aimports\x12%\n" +
+	"\x04runs\x18\x02 \x01(\v2\x11.cutwater.RunListR\x04runs\x12-\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\xc7\x01\n" +
+	"\fStagedImport\x12/\n" +
+	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12%\n" +
+	"\x0eprevious_index\x18\x03 \x01(\x04R\rpreviousIndex\x12%\n" +
+	"\x04runs\x18\x04 \x01(\v2\x11.cutwater.RunListR\x04runs\x12$\n" +
+	"\x0eleader_node_id\x18\x05 \x01(\x06R\fleaderNodeIdB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_shard_proto_rawDescOnce sync.Once
@@ -3284,7 +3505,7 @@ func file_cutwater_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cutwater_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_cutwater_shard_proto_goTypes = []any{
 	(MergeCommand_Step)(0),        // 0: cutwater.MergeCommand.Step
 	(RestoreState_Phase)(0),       // 1: cutwater.RestoreState.Phase
@@ -3323,12 +3544,14 @@ var file_cutwater_shard_proto_goTypes = []any{
 	(*BackupChunk)(nil),           // 34: cutwater.BackupChunk
 	(*BackupNotification)(nil),    // 35: cutwater.BackupNotification
 	(*ImportCommand)(nil),         // 36: cutwater.ImportCommand
-	nil,                           // 37: cutwater.SpillState.ByObserverEntry
-	(*Membership)(nil),            // 38: cutwater.Membership
+	(*ImportGroupCommand)(nil),    // 37: cutwater.ImportGroupCommand
+	(*StagedImport)(nil),          // 38: cutwater.StagedImport
+	nil,                           // 39: cutwater.SpillState.ByObserverEntry
+	(*Membership)(nil),            // 40: cutwater.Membership
 }
 var file_cutwater_shard_proto_depIdxs = []int32{
-	38, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
-	37, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
+	40, // 0: cutwater.ShardDescriptor.membership:type_name -> cutwater.Membership
+	39, // 1: cutwater.SpillState.by_observer:type_name -> cutwater.SpillState.ByObserverEntry
 	6,  // 2: cutwater.Spill.current_pass:type_name -> cutwater.SpillSpan
 	6,  // 3: cutwater.Spill.next_pass:type_name -> cutwater.SpillSpan
 	2,  // 4: cutwater.ShardState.shard:type_name -> cutwater.ShardDescriptor
@@ -3345,7 +3568,7 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	13, // 15: cutwater.RunList.runs:type_name -> cutwater.Run
 	12, // 16: cutwater.RunList.files:type_name -> cutwater.RunFile
 	14, // 17: cutwater.Run.estimate:type_name -> cutwater.GarbageEstimate
-	38, // 18: cutwater.Tombstone.removal:type_name -> cutwater.Membership
+	40, // 18: cutwater.Tombstone.removal:type_name -> cutwater.Membership
 	2,  // 19: cutwater.MergeIntent.left:type_name -> cutwater.ShardDescriptor
 	2,  // 20: cutwater.MergeIntent.right:type_name -> cutwater.ShardDescriptor
 	18, // 21: cutwater.LockRecord.summary:type_name -> cutwater.VersionSummary
@@ -3360,27 +3583,32 @@ var file_cutwater_shard_proto_depIdxs = []int32{
 	25, // 30: cutwater.Command.backfill:type_name -> cutwater.BackfillCommand
 	33, // 31: cutwater.Command.restore:type_name -> cutwater.RestoreState
 	36, // 32: cutwater.Command.import:type_name -> cutwater.ImportCommand
-	26, // 33: cutwater.Command.spill:type_name -> cutwater.SpillCommand
-	17, // 34: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
-	22, // 35: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
-	21, // 36: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
-	23, // 37: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
-	28, // 38: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
-	9,  // 39: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
-	3,  // 40: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
-	27, // 41: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
-	0,  // 42: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
-	16, // 43: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
-	1,  // 44: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
-	3,  // 45: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
-	35, // 46: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
-	34, // 47: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
-	5,  // 48: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	37, // 33: cutwater.Command.import_group:type_name -> cutwater.ImportGroupCommand
+	26, // 34: cutwater.Command.spill:type_name -> cutwater.SpillCommand
+	17, // 35: cutwater.LockCommand.locks:type_name -> cutwater.LockRecord
+	22, // 36: cutwater.LockCommand.releases:type_name -> cutwater.ReleaseCommand
+	21, // 37: cutwater.LockCommand.writes:type_name -> cutwater.WriteCommand
+	23, // 38: cutwater.LockCommand.maintenance:type_name -> cutwater.MaintenanceCommand
+	28, // 39: cutwater.MaintenanceCommand.rollups:type_name -> cutwater.KeyValue
+	9,  // 40: cutwater.MaintenanceCommand.gaps:type_name -> cutwater.Gap
+	3,  // 41: cutwater.BackfillCommand.column:type_name -> cutwater.ObservedColumn
+	27, // 42: cutwater.SpillCommand.rows:type_name -> cutwater.SpilledRow
+	0,  // 43: cutwater.MergeCommand.step:type_name -> cutwater.MergeCommand.Step
+	16, // 44: cutwater.MergeCommand.intent:type_name -> cutwater.MergeIntent
+	1,  // 45: cutwater.RestoreState.phase:type_name -> cutwater.RestoreState.Phase
+	3,  // 46: cutwater.RestoreState.observed_columns:type_name -> cutwater.ObservedColumn
+	35, // 47: cutwater.BackupChunk.notifications:type_name -> cutwater.BackupNotification
+	34, // 48: cutwater.ImportCommand.chunk:type_name -> cutwater.BackupChunk
+	36, // 49: cutwater.ImportGroupCommand.imports:type_name -> cutwater.ImportCommand
+	11, // 50: cutwater.ImportGroupCommand.runs:type_name -> cutwater.RunList
+	2,  // 51: cutwater.StagedImport.shard:type_name -> cutwater.ShardDescriptor
+	11, // 52: cutwater.StagedImport.runs:type_name -> cutwater.RunList
+	5,  // 53: cutwater.SpillState.ByObserverEntry.value:type_name -> cutwater.Spill
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_shard_proto_init() }
@@ -3401,6 +3629,7 @@ func file_cutwater_shard_proto_init() {
 		(*Command_Backfill)(nil),
 		(*Command_Restore)(nil),
 		(*Command_Import)(nil),
+		(*Command_ImportGroup)(nil),
 		(*Command_Spill)(nil),
 	}
 	type x struct{}
@@ -3409,7 +3638,7 @@ func file_cutwater_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_shard_proto_rawDesc), len(file_cutwater_shard_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

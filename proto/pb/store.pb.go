@@ -86,7 +86,7 @@ func (x Failure_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Code.Descriptor instead.
 func (Failure_Code) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{4, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type ConditionalWriteResponse_Outcome int32
@@ -145,7 +145,7 @@ func (x ConditionalWriteResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConditionalWriteResponse_Outcome.Descriptor instead.
 func (ConditionalWriteResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type DecideRequest_Action int32
@@ -202,7 +202,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -255,7 +255,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type InspectRequest_Subject int32
@@ -304,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type RequestBatch struct {
@@ -472,6 +472,7 @@ type Request struct {
 	//	*Request_Occupancy
 	//	*Request_Restore
 	//	*Request_Import
+	//	*Request_ReadCandidates
 	//	*Request_BulkScan
 	//	*Request_CutRange
 	//	*Request_Sample
@@ -484,6 +485,8 @@ type Request struct {
 	//	*Request_Describe
 	//	*Request_CommitLog
 	//	*Request_Salvage
+	//	*Request_StageImport
+	//	*Request_ReadCheckpoint
 	//	*Request_FetchResponse
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -753,6 +756,15 @@ func (x *Request) GetImport() *ImportCommand {
 	return nil
 }
 
+func (x *Request) GetReadCandidates() *CandidatesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReadCandidates); ok {
+			return x.ReadCandidates
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetBulkScan() *BulkScanRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_BulkScan); ok {
@@ -861,6 +873,24 @@ func (x *Request) GetSalvage() *SalvageRequest {
 	return nil
 }
 
+func (x *Request) GetStageImport() *StagedImport {
+	if x != nil {
+		if x, ok := x.Body.(*Request_StageImport); ok {
+			return x.StageImport
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadCheckpoint() *ShardDescriptor {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReadCheckpoint); ok {
+			return x.ReadCheckpoint
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetFetchResponse() uint64 {
 	if x != nil {
 		if x, ok := x.Body.(*Request_FetchResponse); ok {
@@ -963,6 +993,10 @@ type Request_Import struct {
 	Import *ImportCommand `protobuf:"bytes,73,opt,name=import,proto3,oneof"`
 }
 
+type Request_ReadCandidates struct {
+	ReadCandidates *CandidatesRequest `protobuf:"bytes,500,opt,name=read_candidates,json=readCandidates,proto3,oneof"`
+}
+
 type Request_BulkScan struct {
 	BulkScan *BulkScanRequest `protobuf:"bytes,80,opt,name=bulk_scan,json=bulkScan,proto3,oneof"`
 }
@@ -1011,6 +1045,15 @@ type Request_CommitLog struct {
 
 type Request_Salvage struct {
 	Salvage *SalvageRequest `protobuf:"bytes,52,opt,name=salvage,proto3,oneof"`
+}
+
+type Request_StageImport struct {
+	StageImport *StagedImport `protobuf:"bytes,501,opt,name=stage_import,json=stageImport,proto3,oneof"`
+}
+
+type Request_ReadCheckpoint struct {
+	// Returns the stored checkpoint and runs of the store's replica.
+	ReadCheckpoint *ShardDescriptor `protobuf:"bytes,502,opt,name=read_checkpoint,json=readCheckpoint,proto3,oneof"`
 }
 
 type Request_FetchResponse struct {
@@ -1062,6 +1105,8 @@ func (*Request_Restore) isRequest_Body() {}
 
 func (*Request_Import) isRequest_Body() {}
 
+func (*Request_ReadCandidates) isRequest_Body() {}
+
 func (*Request_BulkScan) isRequest_Body() {}
 
 func (*Request_CutRange) isRequest_Body() {}
@@ -1086,6 +1131,10 @@ func (*Request_CommitLog) isRequest_Body() {}
 
 func (*Request_Salvage) isRequest_Body() {}
 
+func (*Request_StageImport) isRequest_Body() {}
+
+func (*Request_ReadCheckpoint) isRequest_Body() {}
+
 func (*Request_FetchResponse) isRequest_Body() {}
 
 type Response struct {
@@ -1102,14 +1151,16 @@ type Response struct {
 	Checksum []byte           `protobuf:"bytes,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// The log index at which the checksum was computed. A repeated start_checksum
 	// can make it differ between replicas.
-	ChecksumIndex uint64             `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
-	Inspect       *InspectResponse   `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
-	Backup        *BackupResponse    `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
-	Occupancy     *OccupancyResponse `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
-	BulkScan      *BulkScanResponse  `protobuf:"bytes,80,opt,name=bulk_scan,json=bulkScan,proto3" json:"bulk_scan,omitempty"`
-	CutRange      *CutRangeResponse  `protobuf:"bytes,81,opt,name=cut_range,json=cutRange,proto3" json:"cut_range,omitempty"`
-	Description   *StoreDescription  `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
-	Sample        *SampleResponse    `protobuf:"bytes,100,opt,name=sample,proto3" json:"sample,omitempty"`
+	ChecksumIndex uint64              `protobuf:"varint,9,opt,name=checksum_index,json=checksumIndex,proto3" json:"checksum_index,omitempty"`
+	Inspect       *InspectResponse    `protobuf:"bytes,60,opt,name=inspect,proto3" json:"inspect,omitempty"`
+	Backup        *BackupResponse     `protobuf:"bytes,70,opt,name=backup,proto3" json:"backup,omitempty"`
+	Occupancy     *OccupancyResponse  `protobuf:"bytes,71,opt,name=occupancy,proto3" json:"occupancy,omitempty"`
+	Candidates    *CandidatesResponse `protobuf:"bytes,500,opt,name=candidates,proto3" json:"candidates,omitempty"`
+	StoredReplica *StoredReplica      `protobuf:"bytes,502,opt,name=stored_replica,json=storedReplica,proto3" json:"stored_replica,omitempty"`
+	BulkScan      *BulkScanResponse   `protobuf:"bytes,80,opt,name=bulk_scan,json=bulkScan,proto3" json:"bulk_scan,omitempty"`
+	CutRange      *CutRangeResponse   `protobuf:"bytes,81,opt,name=cut_range,json=cutRange,proto3" json:"cut_range,omitempty"`
+	Description   *StoreDescription   `protobuf:"bytes,50,opt,name=description,proto3" json:"description,omitempty"`
+	Sample        *SampleResponse     `protobuf:"bytes,100,opt,name=sample,proto3" json:"sample,omitempty"`
 	// If not zero, the store holds the large response to a read until fetch_response names it.
 	HeldResponseId uint64 `protobuf:"fixed64,130,opt,name=held_response_id,json=heldResponseId,proto3" json:"held_response_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1237,6 +1288,20 @@ func (x *Response) GetOccupancy() *OccupancyResponse {
 	return nil
 }
 
+func (x *Response) GetCandidates() *CandidatesResponse {
+	if x != nil {
+		return x.Candidates
+	}
+	return nil
+}
+
+func (x *Response) GetStoredReplica() *StoredReplica {
+	if x != nil {
+		return x.StoredReplica
+	}
+	return nil
+}
+
 func (x *Response) GetBulkScan() *BulkScanResponse {
 	if x != nil {
 		return x.BulkScan
@@ -1272,6 +1337,175 @@ func (x *Response) GetHeldResponseId() uint64 {
 	return 0
 }
 
+// CandidatesRequest reads from the start of the request's range, in a sealed import.
+type CandidatesRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Empty, or that of the cursor whose start is the request's.
+	ColumnKey     []byte `protobuf:"bytes,2,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CandidatesRequest) Reset() {
+	*x = CandidatesRequest{}
+	mi := &file_cutwater_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidatesRequest) ProtoMessage() {}
+
+func (x *CandidatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidatesRequest.ProtoReflect.Descriptor instead.
+func (*CandidatesRequest) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CandidatesRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *CandidatesRequest) GetColumnKey() []byte {
+	if x != nil {
+		return x.ColumnKey
+	}
+	return nil
+}
+
+type CandidatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A rowcodec.Batch with one set for each candidate, by column and then by descending timestamp.
+	Rows           []byte `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	CompressedRows []byte `protobuf:"bytes,2,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
+	// Set unless the whole range was read. It may be inside a row.
+	Resume        *BackupCursor `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CandidatesResponse) Reset() {
+	*x = CandidatesResponse{}
+	mi := &file_cutwater_store_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CandidatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CandidatesResponse) ProtoMessage() {}
+
+func (x *CandidatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CandidatesResponse.ProtoReflect.Descriptor instead.
+func (*CandidatesResponse) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CandidatesResponse) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *CandidatesResponse) GetCompressedRows() []byte {
+	if x != nil {
+		return x.CompressedRows
+	}
+	return nil
+}
+
+func (x *CandidatesResponse) GetResume() *BackupCursor {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
+// StoredReplica is what the catalog has of a replica.
+type StoredReplica struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    *Checkpoint            `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Runs          *RunList               `protobuf:"bytes,2,opt,name=runs,proto3" json:"runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredReplica) Reset() {
+	*x = StoredReplica{}
+	mi := &file_cutwater_store_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredReplica) ProtoMessage() {}
+
+func (x *StoredReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
+func (*StoredReplica) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *StoredReplica) GetCheckpoint() *Checkpoint {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
+func (x *StoredReplica) GetRuns() *RunList {
+	if x != nil {
+		return x.Runs
+	}
+	return nil
+}
+
 type Failure struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Failure_Code           `protobuf:"varint,1,opt,name=code,proto3,enum=cutwater.Failure_Code" json:"code,omitempty"`
@@ -1290,7 +1524,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_cutwater_store_proto_msgTypes[4]
+	mi := &file_cutwater_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1536,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[4]
+	mi := &file_cutwater_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1549,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Failure) GetCode() Failure_Code {
@@ -1371,7 +1605,7 @@ type ShardLocation struct {
 
 func (x *ShardLocation) Reset() {
 	*x = ShardLocation{}
-	mi := &file_cutwater_store_proto_msgTypes[5]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1617,7 @@ func (x *ShardLocation) String() string {
 func (*ShardLocation) ProtoMessage() {}
 
 func (x *ShardLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[5]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1630,7 @@ func (x *ShardLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLocation.ProtoReflect.Descriptor instead.
 func (*ShardLocation) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardLocation) GetShard() *ShardDescriptor {
@@ -1432,7 +1666,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_cutwater_store_proto_msgTypes[6]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1678,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[6]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1691,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Cell) GetRow() []byte {
@@ -1513,7 +1747,7 @@ type ColumnAddress struct {
 
 func (x *ColumnAddress) Reset() {
 	*x = ColumnAddress{}
-	mi := &file_cutwater_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1759,7 @@ func (x *ColumnAddress) String() string {
 func (*ColumnAddress) ProtoMessage() {}
 
 func (x *ColumnAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1772,7 @@ func (x *ColumnAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnAddress.ProtoReflect.Descriptor instead.
 func (*ColumnAddress) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ColumnAddress) GetIsCounter() bool {
@@ -1592,7 +1826,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1838,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1851,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadRequest) GetTimestamp() uint64 {
@@ -1743,7 +1977,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1989,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +2002,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetTimestamp() uint64 {
@@ -1851,7 +2085,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2097,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2110,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -1965,7 +2199,7 @@ type ConditionalWriteRequest struct {
 
 func (x *ConditionalWriteRequest) Reset() {
 	*x = ConditionalWriteRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2211,7 @@ func (x *ConditionalWriteRequest) String() string {
 func (*ConditionalWriteRequest) ProtoMessage() {}
 
 func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2224,7 @@ func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalWriteRequest.ProtoReflect.Descriptor instead.
 func (*ConditionalWriteRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConditionalWriteRequest) GetRows() []byte {
@@ -2049,7 +2283,7 @@ type ConditionalWriteResponse struct {
 
 func (x *ConditionalWriteResponse) Reset() {
 	*x = ConditionalWriteResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2295,7 @@ func (x *ConditionalWriteResponse) String() string {
 func (*ConditionalWriteResponse) ProtoMessage() {}
 
 func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2308,7 @@ func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalWriteResponse.ProtoReflect.Descriptor instead.
 func (*ConditionalWriteResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConditionalWriteResponse) GetOutcomes() []ConditionalWriteResponse_Outcome {
@@ -2110,7 +2344,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2356,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2369,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -2174,7 +2408,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2420,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2433,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -2242,7 +2476,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2488,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2501,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -2299,7 +2533,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2311,7 +2545,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2324,7 +2558,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -2371,7 +2605,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2617,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2630,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -2452,7 +2686,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2464,7 +2698,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2477,7 +2711,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -2524,7 +2758,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2770,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2783,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -2570,7 +2804,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2582,7 +2816,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2595,7 +2829,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -2630,7 +2864,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2642,7 +2876,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2655,7 +2889,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DescribeRequest) GetListsReplicas() bool {
@@ -2687,7 +2921,7 @@ type CoordinatorGroup struct {
 
 func (x *CoordinatorGroup) Reset() {
 	*x = CoordinatorGroup{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2933,7 @@ func (x *CoordinatorGroup) String() string {
 func (*CoordinatorGroup) ProtoMessage() {}
 
 func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2946,7 @@ func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorGroup.ProtoReflect.Descriptor instead.
 func (*CoordinatorGroup) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CoordinatorGroup) GetClusterId() uint64 {
@@ -2769,7 +3003,7 @@ type StoreDescription struct {
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +3015,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +3028,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StoreDescription) GetCoordinatorPosition() *CoordinatorPosition {
@@ -2888,7 +3122,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3134,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3147,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -2963,7 +3197,7 @@ type SalvageRequest struct {
 
 func (x *SalvageRequest) Reset() {
 	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3209,7 @@ func (x *SalvageRequest) String() string {
 func (*SalvageRequest) ProtoMessage() {}
 
 func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3222,7 @@ func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
 func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SalvageRequest) GetSource() *ShardDescriptor {
@@ -3049,7 +3283,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3295,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3308,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -3115,7 +3349,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3361,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3374,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -3181,7 +3415,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3427,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3440,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -3240,7 +3474,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3252,7 +3486,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3265,7 +3499,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -3354,7 +3588,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3600,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3613,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -3425,7 +3659,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3671,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3684,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -3501,7 +3735,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3513,7 +3747,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3526,7 +3760,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -3598,7 +3832,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3610,7 +3844,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3623,7 +3857,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -3666,7 +3900,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3912,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3925,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SampleRequest) GetEpoch() uint64 {
@@ -3721,7 +3955,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3967,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3980,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SampleResponse) GetLoadRows() [][]byte {
@@ -3780,7 +4014,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +4026,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +4039,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -3825,7 +4059,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +4071,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +4084,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -3875,7 +4109,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +4121,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +4134,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -3941,7 +4175,7 @@ type AwaitMovesRequest struct {
 
 func (x *AwaitMovesRequest) Reset() {
 	*x = AwaitMovesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4187,7 @@ func (x *AwaitMovesRequest) String() string {
 func (*AwaitMovesRequest) ProtoMessage() {}
 
 func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4200,7 @@ func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 type TransferLeaderRequest struct {
@@ -3978,7 +4212,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3990,7 +4224,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4003,7 +4237,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -4027,7 +4261,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4273,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4286,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -4092,7 +4326,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4104,7 +4338,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4117,7 +4351,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -4152,7 +4386,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4164,7 +4398,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4177,7 +4411,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -4205,7 +4439,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4217,7 +4451,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4230,7 +4464,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -4251,7 +4485,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4263,7 +4497,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4276,7 +4510,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -4308,7 +4542,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +
 	"\x17history_start_timestamp\x18\x02 \x01(\x04R\x15historyStartTimestamp\x12\x1f\n" +
 	"\vtimeline_id\x18\r \x01(\fR\n" +
-	"timelineId\"\xd4\x10\n" +
+	"timelineId\"\xa2\x12\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -4338,7 +4572,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06backup\x18F \x01(\v2\x17.cutwater.BackupRequestH\x00R\x06backup\x12:\n" +
 	"\toccupancy\x18G \x01(\v2\x1a.cutwater.OccupancyRequestH\x00R\toccupancy\x122\n" +
 	"\arestore\x18H \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
-	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x128\n" +
+	"\x06import\x18I \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12G\n" +
+	"\x0fread_candidates\x18\xf4\x03 \x01(\v2\x1b.cutwater.CandidatesRequestH\x00R\x0ereadCandidates\x128\n" +
 	"\tbulk_scan\x18P \x01(\v2\x19.cutwater.BulkScanRequestH\x00R\bbulkScan\x128\n" +
 	"\tcut_range\x18Q \x01(\v2\x19.cutwater.CutRangeRequestH\x00R\bcutRange\x121\n" +
 	"\x06sample\x18d \x01(\v2\x17.cutwater.SampleRequestH\x00R\x06sample\x12>\n" +
@@ -4353,9 +4588,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\bdescribe\x182 \x01(\v2\x19.cutwater.DescribeRequestH\x00R\bdescribe\x12:\n" +
 	"\n" +
 	"commit_log\x183 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\tcommitLog\x124\n" +
-	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvage\x12(\n" +
+	"\asalvage\x184 \x01(\v2\x18.cutwater.SalvageRequestH\x00R\asalvage\x12<\n" +
+	"\fstage_import\x18\xf5\x03 \x01(\v2\x16.cutwater.StagedImportH\x00R\vstageImport\x12E\n" +
+	"\x0fread_checkpoint\x18\xf6\x03 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\x0ereadCheckpoint\x12(\n" +
 	"\x0efetch_response\x18\x82\x01 \x01(\x06H\x00R\rfetchResponseB\x06\n" +
-	"\x04body\"\x80\a\n" +
+	"\x04body\"\x80\b\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
@@ -4369,12 +4606,29 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0echecksum_index\x18\t \x01(\x04R\rchecksumIndex\x123\n" +
 	"\ainspect\x18< \x01(\v2\x19.cutwater.InspectResponseR\ainspect\x120\n" +
 	"\x06backup\x18F \x01(\v2\x18.cutwater.BackupResponseR\x06backup\x129\n" +
-	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x127\n" +
+	"\toccupancy\x18G \x01(\v2\x1b.cutwater.OccupancyResponseR\toccupancy\x12=\n" +
+	"\n" +
+	"candidates\x18\xf4\x03 \x01(\v2\x1c.cutwater.CandidatesResponseR\n" +
+	"candidates\x12?\n" +
+	"\x0estored_replica\x18\xf6\x03 \x01(\v2\x17.cutwater.StoredReplicaR\rstoredReplica\x127\n" +
 	"\tbulk_scan\x18P \x01(\v2\x1a.cutwater.BulkScanResponseR\bbulkScan\x127\n" +
 	"\tcut_range\x18Q \x01(\v2\x1a.cutwater.CutRangeResponseR\bcutRange\x12<\n" +
 	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\x120\n" +
 	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\x12)\n" +
-	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"\xf3\x02\n" +
+	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"O\n" +
+	"\x11CandidatesRequest\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1d\n" +
+	"\n" +
+	"column_key\x18\x02 \x01(\fR\tcolumnKey\"\x81\x01\n" +
+	"\x12CandidatesResponse\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\fR\x04rows\x12'\n" +
+	"\x0fcompressed_rows\x18\x02 \x01(\fR\x0ecompressedRows\x12.\n" +
+	"\x06resume\x18\x03 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\"l\n" +
+	"\rStoredReplica\x124\n" +
+	"\n" +
+	"checkpoint\x18\x01 \x01(\v2\x14.cutwater.CheckpointR\n" +
+	"checkpoint\x12%\n" +
+	"\x04runs\x18\x02 \x01(\v2\x11.cutwater.RunListR\x04runs\"\xf3\x02\n" +
 	"\aFailure\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.cutwater.Failure.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x125\n" +
@@ -4672,7 +4926,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -4683,163 +4937,177 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*ResponseBatch)(nil),                 // 6: cutwater.ResponseBatch
 	(*Request)(nil),                       // 7: cutwater.Request
 	(*Response)(nil),                      // 8: cutwater.Response
-	(*Failure)(nil),                       // 9: cutwater.Failure
-	(*ShardLocation)(nil),                 // 10: cutwater.ShardLocation
-	(*Cell)(nil),                          // 11: cutwater.Cell
-	(*ColumnAddress)(nil),                 // 12: cutwater.ColumnAddress
-	(*ReadRequest)(nil),                   // 13: cutwater.ReadRequest
-	(*ReadResponse)(nil),                  // 14: cutwater.ReadResponse
-	(*PrewriteRequest)(nil),               // 15: cutwater.PrewriteRequest
-	(*ConditionalWriteRequest)(nil),       // 16: cutwater.ConditionalWriteRequest
-	(*ConditionalWriteResponse)(nil),      // 17: cutwater.ConditionalWriteResponse
-	(*DecideRequest)(nil),                 // 18: cutwater.DecideRequest
-	(*DecideResponse)(nil),                // 19: cutwater.DecideResponse
-	(*ResolveRequest)(nil),                // 20: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),                  // 21: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),                 // 22: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),                   // 23: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),             // 24: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),            // 25: cutwater.FinishClaimRequest
-	(*DescribeRequest)(nil),               // 26: cutwater.DescribeRequest
-	(*CoordinatorGroup)(nil),              // 27: cutwater.CoordinatorGroup
-	(*StoreDescription)(nil),              // 28: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),            // 29: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),                // 30: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil),         // 31: cutwater.HandOverClaimsRequest
-	(*AwaitRetryRequest)(nil),             // 32: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),               // 33: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),              // 34: cutwater.ProgressResponse
-	(*InspectRequest)(nil),                // 35: cutwater.InspectRequest
-	(*InspectResponse)(nil),               // 36: cutwater.InspectResponse
-	(*InspectedEntry)(nil),                // 37: cutwater.InspectedEntry
-	(*BlockedRow)(nil),                    // 38: cutwater.BlockedRow
-	(*SampleRequest)(nil),                 // 39: cutwater.SampleRequest
-	(*SampleResponse)(nil),                // 40: cutwater.SampleResponse
-	(*SplitRequest)(nil),                  // 41: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 42: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 43: cutwater.MoveRequest
-	(*AwaitMovesRequest)(nil),             // 44: cutwater.AwaitMovesRequest
-	(*TransferLeaderRequest)(nil),         // 45: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 46: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 47: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 48: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 49: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 50: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 51: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 52: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 53: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 54: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 55: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 56: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 57: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 58: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 59: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 60: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 61: cutwater.ShardDescriptor
-	(*BulkScanResponse)(nil),              // 62: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 63: cutwater.CutRangeResponse
-	(*CoordinatorPosition)(nil),           // 64: cutwater.CoordinatorPosition
-	(*ShardState)(nil),                    // 65: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 66: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 67: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 68: cutwater.TimestampResponse
+	(*CandidatesRequest)(nil),             // 9: cutwater.CandidatesRequest
+	(*CandidatesResponse)(nil),            // 10: cutwater.CandidatesResponse
+	(*StoredReplica)(nil),                 // 11: cutwater.StoredReplica
+	(*Failure)(nil),                       // 12: cutwater.Failure
+	(*ShardLocation)(nil),                 // 13: cutwater.ShardLocation
+	(*Cell)(nil),                          // 14: cutwater.Cell
+	(*ColumnAddress)(nil),                 // 15: cutwater.ColumnAddress
+	(*ReadRequest)(nil),                   // 16: cutwater.ReadRequest
+	(*ReadResponse)(nil),                  // 17: cutwater.ReadResponse
+	(*PrewriteRequest)(nil),               // 18: cutwater.PrewriteRequest
+	(*ConditionalWriteRequest)(nil),       // 19: cutwater.ConditionalWriteRequest
+	(*ConditionalWriteResponse)(nil),      // 20: cutwater.ConditionalWriteResponse
+	(*DecideRequest)(nil),                 // 21: cutwater.DecideRequest
+	(*DecideResponse)(nil),                // 22: cutwater.DecideResponse
+	(*ResolveRequest)(nil),                // 23: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),                  // 24: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),                 // 25: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),                   // 26: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),             // 27: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),            // 28: cutwater.FinishClaimRequest
+	(*DescribeRequest)(nil),               // 29: cutwater.DescribeRequest
+	(*CoordinatorGroup)(nil),              // 30: cutwater.CoordinatorGroup
+	(*StoreDescription)(nil),              // 31: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),            // 32: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),                // 33: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil),         // 34: cutwater.HandOverClaimsRequest
+	(*AwaitRetryRequest)(nil),             // 35: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 36: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 37: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 38: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 39: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 40: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 41: cutwater.BlockedRow
+	(*SampleRequest)(nil),                 // 42: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 43: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 44: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 45: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 46: cutwater.MoveRequest
+	(*AwaitMovesRequest)(nil),             // 47: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 48: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 49: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 50: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 51: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 52: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 53: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 54: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 55: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 56: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 57: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 58: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 59: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 60: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 61: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 62: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 63: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 64: cutwater.ShardDescriptor
+	(*StagedImport)(nil),                  // 65: cutwater.StagedImport
+	(*BulkScanResponse)(nil),              // 66: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 67: cutwater.CutRangeResponse
+	(*Checkpoint)(nil),                    // 68: cutwater.Checkpoint
+	(*RunList)(nil),                       // 69: cutwater.RunList
+	(*CoordinatorPosition)(nil),           // 70: cutwater.CoordinatorPosition
+	(*ShardState)(nil),                    // 71: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 72: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 74: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
 	8,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
-	13, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
-	15, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	16, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
-	18, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	20, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	25, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	33, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	51, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	52, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	41, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	42, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	53, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	43, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	45, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	54, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	32, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	55, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	35, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	47, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	49, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	56, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	57, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	58, // 24: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	59, // 25: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	39, // 26: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	44, // 27: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
-	21, // 28: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	24, // 29: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	60, // 30: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	54, // 31: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	31, // 32: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	26, // 33: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	61, // 34: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	30, // 35: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	9,  // 36: cutwater.Response.failure:type_name -> cutwater.Failure
-	14, // 37: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	17, // 38: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	19, // 39: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	34, // 40: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	22, // 41: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	61, // 42: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	36, // 43: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	48, // 44: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	50, // 45: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	62, // 46: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	63, // 47: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	28, // 48: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	40, // 49: cutwater.Response.sample:type_name -> cutwater.SampleResponse
-	0,  // 50: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	10, // 51: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	11, // 52: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	61, // 53: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	11, // 54: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	12, // 55: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	11, // 56: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	12, // 57: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	11, // 58: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 59: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 60: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 61: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	23, // 62: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	11, // 63: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	23, // 64: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	27, // 65: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	64, // 66: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	29, // 67: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	27, // 68: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	65, // 69: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	61, // 70: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	61, // 71: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	51, // 72: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	55, // 73: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	25, // 74: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	38, // 75: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 76: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	37, // 77: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	51, // 78: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	37, // 79: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	37, // 80: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	55, // 81: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	61, // 82: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	66, // 83: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	46, // 84: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	56, // 85: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 86: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	67, // 87: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 88: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	68, // 89: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	88, // [88:90] is the sub-list for method output_type
-	86, // [86:88] is the sub-list for method input_type
-	86, // [86:86] is the sub-list for extension type_name
-	86, // [86:86] is the sub-list for extension extendee
-	0,  // [0:86] is the sub-list for field type_name
+	16, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
+	18, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
+	19, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
+	21, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	23, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	28, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	36, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	54, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	55, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	44, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	45, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	56, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	46, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	48, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	57, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	35, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	58, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	38, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	50, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	52, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	59, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	60, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	9,  // 24: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
+	61, // 25: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	62, // 26: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	42, // 27: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	47, // 28: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	24, // 29: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	27, // 30: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	63, // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	57, // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	34, // 33: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	29, // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	64, // 35: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	33, // 36: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	65, // 37: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
+	64, // 38: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
+	12, // 39: cutwater.Response.failure:type_name -> cutwater.Failure
+	17, // 40: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	20, // 41: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	22, // 42: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	37, // 43: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	25, // 44: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	64, // 45: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	39, // 46: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	51, // 47: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	53, // 48: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	10, // 49: cutwater.Response.candidates:type_name -> cutwater.CandidatesResponse
+	11, // 50: cutwater.Response.stored_replica:type_name -> cutwater.StoredReplica
+	66, // 51: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	67, // 52: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	31, // 53: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	43, // 54: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	49, // 55: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
+	68, // 56: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
+	69, // 57: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
+	0,  // 58: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	13, // 59: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	14, // 60: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	64, // 61: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	14, // 62: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	15, // 63: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	14, // 64: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	15, // 65: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	14, // 66: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 67: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 68: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 69: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	26, // 70: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	14, // 71: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	26, // 72: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	30, // 73: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	70, // 74: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	32, // 75: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	30, // 76: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	71, // 77: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	64, // 78: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	64, // 79: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	54, // 80: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	58, // 81: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	28, // 82: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	41, // 83: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 84: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	40, // 85: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	54, // 86: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	40, // 87: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	40, // 88: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	58, // 89: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	64, // 90: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	72, // 91: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	49, // 92: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	59, // 93: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 94: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	73, // 95: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 96: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	74, // 97: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	96, // [96:98] is the sub-list for method output_type
+	94, // [94:96] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -4874,6 +5142,7 @@ func file_cutwater_store_proto_init() {
 		(*Request_Occupancy)(nil),
 		(*Request_Restore)(nil),
 		(*Request_Import)(nil),
+		(*Request_ReadCandidates)(nil),
 		(*Request_BulkScan)(nil),
 		(*Request_CutRange)(nil),
 		(*Request_Sample)(nil),
@@ -4886,6 +5155,8 @@ func file_cutwater_store_proto_init() {
 		(*Request_Describe)(nil),
 		(*Request_CommitLog)(nil),
 		(*Request_Salvage)(nil),
+		(*Request_StageImport)(nil),
+		(*Request_ReadCheckpoint)(nil),
 		(*Request_FetchResponse)(nil),
 	}
 	type x struct{}
@@ -4894,7 +5165,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   46,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

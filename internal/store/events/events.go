@@ -37,6 +37,7 @@ const (
 	ShippedByte
 	RejectedFile
 	RepairedFile
+	ImportedByte
 	kindCount
 )
 
@@ -62,6 +63,7 @@ var descriptions = [kindCount]struct{ name, help string }{
 	Snapshot:           {"snapshots_installed", "Raft snapshots installed."},
 	CatchUpByte:        {"catch_up_bytes", "Size of the files and entries received for snapshots."},
 	ShippedByte:        {"shipped_bytes", "Size of the flushes and compactions received from leaders."},
+	ImportedByte:       {"imported_bytes", "Size of the files that restores and initial loads have installed past the log."},
 	RejectedFile:       {"rejected_files", "Files of leaders whose entries differed from those of the store's replica."},
 	RepairedFile:       {"repaired_files", "Damaged run files that were repaired from another store."},
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 
-	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
@@ -18,7 +17,7 @@ func admitDuringRestore(c Call, state *pb.ShardState) error {
 		return nil
 	}
 	switch body := c.Body.(type) {
-	case *pb.Request_Occupancy, *pb.Request_Restore, *pb.Request_Import:
+	case *pb.Request_Occupancy, *pb.Request_Restore, *pb.Request_Import, *pb.Request_ReadCandidates:
 		return nil
 	case *pb.Request_Split, *pb.Request_Merge, *pb.Request_Move, *pb.Request_AwaitMoves, *pb.Request_TransferLeader, *pb.Request_Sample, *pb.Request_SafePoint:
 		// Placement continues. A pending split sends an empty SafePoint request.
@@ -70,19 +69,6 @@ func (l *Leader) CheckOccupancy(c Call, request *pb.OccupancyRequest) (*pb.Occup
 		}
 	}
 	return response, nil
-}
-
-// ImportChunk replicates a chunk of a backup.
-func (l *Leader) ImportChunk(c Call, command *pb.ImportCommand) error {
-	if err := rowcodec.ValidateChunk(command.Chunk, c.Start, c.End); err != nil {
-		return pb.NewFailure(pb.Failure_INVALID, "import: %v", err)
-	}
-	reservation, err := l.set.Admission.Admit(admission.Request{Class: admission.Bulk, ByteCount: int64(command.Chunk.SizeVT())})
-	if err != nil {
-		return err
-	}
-	defer reservation.Release()
-	return l.Propose(&pb.Command{Effect: &pb.Command_Import{Import: command}})
 }
 
 // CheckRestoreUnchanged fails if a restore has advanced since l admitted the call, and so may have

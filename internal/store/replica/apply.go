@@ -166,7 +166,9 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 	case *pb.Command_Restore:
 		entry.Result = a.applyRestoreStep(effect.Restore.CloneVT())
 	case *pb.Command_Import:
-		entry.Result = a.applyImport(effect.Import)
+		return a.applyImports(&pb.ImportGroupCommand{Imports: []*pb.ImportCommand{effect.Import}}, entry)
+	case *pb.Command_ImportGroup:
+		return a.applyImports(effect.ImportGroup, entry)
 	case *pb.Command_Checksum:
 		a.publishState()
 		a.copyState()

@@ -76,18 +76,23 @@ func (a *applier) changeRange(change func() error) error {
 	a.copyState()
 	setPosition(a.state, position, checksum)
 
+	if err := a.runFlush(func() error { return a.Storage.StoreCheckpoint(c) }); err != nil {
+		return err
+	}
+	return a.set.WithLifecycle(a.Group.Stopping(), change)
+}
+
+// runFlush cancels flush, which may wait for disk space, if the group stops.
+func (a *applier) runFlush(flush func() error) error {
 	flushed := make(chan error, 1)
-	go func() { flushed <- a.Storage.StoreCheckpoint(c) }()
+	go func() { flushed <- flush() }()
 	select {
 	case err := <-flushed:
-		if err != nil {
-			return err
-		}
+		return err
 	case <-a.Group.Stopping():
 		a.Storage.CancelJobs()
 		return errors.Join(multiraft.ErrStopped, <-flushed)
 	}
-	return a.set.WithLifecycle(a.Group.Stopping(), change)
 }
 
 // storeNewRange writes the checkpoint of a split or a merge, whose state the applier has published.

@@ -22,7 +22,7 @@ func IsRestoring(state *pb.ShardState) bool {
 // CheckNotRestoring returns a RESTORING failure if IsRestoring holds.
 func CheckNotRestoring(state *pb.ShardState) error {
 	if IsRestoring(state) {
-		return pb.NewFailure(pb.Failure_RESTORING, "the restore of backup %q is incomplete; if it is not running, run it again", state.Restore.BackupId)
+		return pb.NewFailure(pb.Failure_RESTORING, "the %s is incomplete; if it is not running, run it again", pb.DescribeImport(state.Restore.BackupId))
 	}
 	return nil
 }
@@ -47,15 +47,18 @@ func (a *applier) applyRestoreStep(step *pb.RestoreState) error {
 	case isSameBackup && step.Phase == pb.RestoreState_CLOSED && current.Phase == step.Phase && step.Timestamp > current.Timestamp:
 		// The abort of an earlier attempt must not open the shard during this one.
 		a.state.Restore = step
+	case isSameBackup && step.IsSealed && current.Phase == pb.RestoreState_IMPORTING:
+		a.state.Restore = current.CloneVT()
+		a.state.Restore.IsSealed = true
 	case isSameBackup && step.Phase <= current.Phase:
-	case isSameBackup && step.Phase == pb.RestoreState_IMPORTING:
+	case isSameBackup && step.Phase == pb.RestoreState_IMPORTING && !step.IsSealed:
 		a.state.Restore = step
 	case isSameBackup && step.Phase == pb.RestoreState_FINISHED && current.Phase == pb.RestoreState_IMPORTING:
 		a.hasFinishedRestore = true
 		a.setRegistrations(finishImport(a.state, step.ObservedColumns))
 		a.dropImportedUnregisteredNotifications()
 	default:
-		return a.newRestoreFailure(step.BackupId)
+		return NewRestoreFailure(a.state, step.BackupId)
 	}
 	return nil
 }
@@ -82,22 +85,9 @@ func finishImport(state *pb.ShardState, observedColumns []*pb.ObservedColumn) re
 	return registration.RestoreRegistrations(state, observedColumns, timestamp)
 }
 
-func (a *applier) newRestoreFailure(backupID string) error {
-	return pb.NewFailure(pb.Failure_INVALID, "shard %d is not restoring backup %q", a.ID.Group, backupID)
-}
-
-// applyImport has no effect on a shard that has finished, since that has every chunk.
-func (a *applier) applyImport(command *pb.ImportCommand) error {
-	restore := a.state.Restore
-	if restore.GetPhase() == pb.RestoreState_CLOSED || restore.BackupId != command.BackupId {
-		return a.newRestoreFailure(command.BackupId)
-	}
-	if restore.Phase == pb.RestoreState_IMPORTING {
-		notifications := a.writer.Import(command.Chunk, restore.Timestamp)
-		a.state.MaxTimestamp = max(a.state.MaxTimestamp, restore.Timestamp)
-		a.addEffect(func(leader *Indexes) { leader.addNotifications(notifications) })
-	}
-	return nil
+// NewRestoreFailure rejects a request for a restore that the shard is not in.
+func NewRestoreFailure(state *pb.ShardState, backupID string) error {
+	return pb.NewFailure(pb.Failure_INVALID, "shard %d is not restoring backup %q", state.Shard.Id, backupID)
 }
 
 // endSalvagedRestore opens a recovered copy that missed the end or the abort of a restore. No

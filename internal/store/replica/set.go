@@ -40,6 +40,8 @@ type Config struct {
 	MayBeLastCopy func(stale *Replica, replacement *pb.ShardDescriptor) bool
 	// CheckTransferTarget implements multiraft.GroupConfig.CheckTransferTarget for r.
 	CheckTransferTarget func(ctx context.Context, r *Replica, nodeID, commitIndex uint64) error
+	// FetchStoredReplica returns the result of ReadStoredReplica on the store nodeID.
+	FetchStoredReplica func(ctx context.Context, nodeID uint64, shard *pb.ShardDescriptor) (*pb.StoredReplica, error)
 }
 
 // Set has the replicas of one store, and creates and destroys them.

@@ -94,6 +94,11 @@ func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, checkpoint *pb
 			return s.startReplica(id.Group, false)
 		}
 	}
+	return s.storeReplacement(replaced, id, checkpoint, runs)
+}
+
+// storeReplacement starts the replica id from checkpoint. If that replica is in replaced, it must have stopped.
+func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
 	edit := &storage.CatalogEdit{}
 	var removedLogs []raftlog.ID
 	for _, r := range replaced {

@@ -111,7 +111,18 @@ var handlers = map[reflect.Type]handler{
 		return c.leader.Propose(&pb.Command{Effect: &pb.Command_Restore{Restore: c.GetRestore()}})
 	}},
 	reflect.TypeFor[*pb.Request_Import](): {scopeShard, func(c call, _ *pb.Response) error {
-		return c.leader.ImportChunk(c.Call, c.GetImport())
+		return c.server.Importer.ImportRows(c.leader, c.Call, c.GetImport())
+	}},
+	reflect.TypeFor[*pb.Request_ReadCandidates](): {scopeScan, func(c call, response *pb.Response) (err error) {
+		response.Candidates, err = c.server.scanner.ReadCandidates(c.leader, c.Call, c.GetReadCandidates())
+		return err
+	}},
+	reflect.TypeFor[*pb.Request_StageImport](): {scopeStore, func(c call, _ *pb.Response) error {
+		return c.server.Importer.StageFiles(c.Context, c.GetStageImport())
+	}},
+	reflect.TypeFor[*pb.Request_ReadCheckpoint](): {scopeStore, func(c call, response *pb.Response) (err error) {
+		response.StoredReplica, err = c.server.Replicas.ReadStoredReplica(c.GetReadCheckpoint())
+		return err
 	}},
 
 	reflect.TypeFor[*pb.Request_StartChecksum](): {scopeShard, func(c call, response *pb.Response) (err error) {

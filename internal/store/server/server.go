@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/dispatch"
+	"github.com/cutwater/cutwater/internal/store/importing"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/reshard"
@@ -31,6 +32,7 @@ type Config struct {
 	Pipeline   *commit.Pipeline
 	Dispatcher *dispatch.Dispatcher
 	Resharder  *reshard.Resharder
+	Importer   *importing.Importer
 	// DescribeStore serves a pb.DescribeRequest.
 	DescribeStore func(*pb.DescribeRequest) (*pb.StoreDescription, error)
 	// CheckLeadershipOffer fails if the store cannot lead the shard of row, or has not applied commitIndex.

@@ -19,11 +19,12 @@ import (
 // RecordKind tells the records of one shard apart. The values are stored.
 type RecordKind uint64
 
-// The records hold a pb.Checkpoint, a pb.RunList and a pb.Tombstone.
+// The records hold a pb.Checkpoint, a pb.RunList, a pb.Tombstone and a pb.StagedImport.
 const (
 	RecordCheckpoint RecordKind = 1 + iota
 	RecordRuns
 	RecordTombstone
+	recordStagedImport
 )
 
 // Catalog is the durable state of a store's replicas: for each its checkpoint and

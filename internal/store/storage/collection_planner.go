@@ -48,6 +48,10 @@ func isSafePointCaughtUp(state *pb.ShardState) bool {
 
 // newCollector returns the garbage of the runs that hold what was applied at stored.
 func newCollector(stored *pb.ShardState) compaction.Collector {
+	if stored.Restore.GetPhase() == pb.RestoreState_IMPORTING {
+		// Candidates are below the safe point, and none is garbage before the import has chosen among them.
+		return mvcc.NewCollector(0)
+	}
 	collector := mvcc.NewCollector(stored.SafePoint)
 	if !isSafePointCaughtUp(stored) {
 		// In a shard that is being written, the safe point is a retention period behind.

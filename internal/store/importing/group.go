@@ -1,0 +1,165 @@
+package importing
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
+	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/mvcc"
+	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/storage"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// A file costs each replica about six fsyncs. Below minFileBytes, the log and the memtable are cheaper.
+	minFileBytes = 512 << 10
+	// A group with maxGroupBytes takes no more requests, and is built beside the earlier ones.
+	maxGroupBytes = 32 << 20
+	// A group collects requests for delayPerPartition for each partition of the shard, up to
+	// maxGroupDelay, since its file may add a run to each.
+	delayPerPartition = 25 * time.Millisecond
+	maxGroupDelay     = time.Second
+	// While a partition has maxRunCount runs, a group waits for merges, but for mergeTimeout at
+	// most. With a few more runs, the followers would repeat those merges.
+	maxRunCount       = compaction.MaxUnreadRunCount - 8
+	mergeTimeout      = 10 * time.Second
+	mergePollInterval = 20 * time.Millisecond
+)
+
+// request is a validated import. rows is its decoded batch.
+type request struct {
+	command *pb.ImportCommand
+	rows    rowcodec.Batch
+}
+
+func (r request) countBytes() int64 { return int64(r.command.Chunk.SizeVT() + len(r.rows)) }
+
+// group is the requests that one log entry commits.
+type group struct {
+	requests  []request
+	byteCount int64
+	// full is closed at maxGroupBytes, built once the group needs no more CPU, and done once err is set.
+	full, built, done chan struct{}
+	err               error
+}
+
+// shardImporter forms the groups of one leader.Leader.
+type shardImporter struct {
+	leader     *leader.Leader
+	engine     *storage.Engine
+	buildSlots chan struct{}
+	replicator *replicator
+
+	mutex sync.Mutex
+	// open is the group that takes requests, or nil.
+	open *group
+	// lastBuilt is the channel built of the latest group, or nil.
+	lastBuilt chan struct{}
+}
+
+// commitRequest adds a request to the open group. The first request of a group commits it.
+func (s *shardImporter) commitRequest(added request) error {
+	s.mutex.Lock()
+	isFirst, previousBuilt := s.open == nil, s.lastBuilt
+	if isFirst {
+		s.open = &group{full: make(chan struct{}), built: make(chan struct{}), done: make(chan struct{})}
+		s.lastBuilt = s.open.built
+	}
+	g := s.open
+	if g.requests, g.byteCount = append(g.requests, added), g.byteCount+added.countBytes(); g.byteCount >= maxGroupBytes {
+		s.open = nil
+		close(g.full)
+	}
+	s.mutex.Unlock()
+	if isFirst {
+		s.collectRequests(g, previousBuilt)
+		g.err = s.commitGroup(g)
+		close(g.done)
+	}
+	<-g.done
+	return g.err
+}
+
+// collectRequests closes g once it is full, or once the delay has passed and the shard is ready for a file.
+func (s *shardImporter) collectRequests(g *group, previousBuilt <-chan struct{}) {
+	tree := s.leader.Replica.Storage.Tree
+	select {
+	case <-time.After(min(delayPerPartition*time.Duration(max(tree.GetStatus().PartitionCount, 1)), maxGroupDelay)):
+	case <-g.full:
+	}
+	if previousBuilt != nil {
+		select {
+		case <-previousBuilt:
+		case <-g.full:
+		}
+	}
+	for deadline := time.Now().Add(mergeTimeout); tree.GetStatus().RunCount >= maxRunCount && time.Now().Before(deadline); {
+		if rpc.Sleep(s.leader.Context, mergePollInterval) != nil {
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.open == g {
+		s.open = nil
+	}
+}
+
+func (s *shardImporter) commitGroup(g *group) error {
+	runs, err := s.buildFiles(g)
+	if close(g.built); err != nil {
+		return err
+	}
+	defer runs.Release()
+	if len(runs) > 0 {
+		return s.replicator.commitFiles(listCommandsWithoutRows(g.requests), runs)
+	}
+	command := &pb.ImportGroupCommand{}
+	for _, r := range g.requests {
+		command.Imports = append(command.Imports, r.command)
+	}
+	return s.leader.Propose(&pb.Command{Effect: &pb.Command_ImportGroup{ImportGroup: command}})
+}
+
+// buildFiles returns no runs for a small group. The caller must release them.
+func (s *shardImporter) buildFiles(g *group) (table.Runs, error) {
+	if g.byteCount < minFileBytes {
+		return nil, nil
+	}
+	l := s.leader
+	if !queue.AcquireSlot(s.buildSlots, l.Context.Done()) {
+		return nil, pb.ErrWrongStore
+	}
+	defer func() { <-s.buildSlots }()
+	lower, upper := storage.GetDataSpan(l.Shard)
+	timestamp := l.Replica.GetState().Restore.GetTimestamp()
+	runs, err := l.Replica.Storage.Tree.BuildRuns(l.Context, kv.Span{Lower: lower, Upper: upper}, func(tree *lsm.Tree) {
+		for _, r := range g.requests {
+			mvcc.ImportVersions(tree, r.command, r.rows, timestamp)
+		}
+	})
+	return runs, s.engine.CheckError(err)
+}
+
+// listCommandsWithoutRows returns what a replica needs of requests beside their files: the
+// notifications, and each distinct precondition.
+func listCommandsWithoutRows(requests []request) (commands []*pb.ImportCommand) {
+	for _, r := range requests {
+		command := &pb.ImportCommand{BackupId: r.command.BackupId, HasCandidates: r.command.HasCandidates}
+		if notifications := r.command.Chunk.GetNotifications(); len(notifications) > 0 {
+			command.Chunk = &pb.BackupChunk{Notifications: notifications}
+		}
+		if !slices.ContainsFunc(commands, command.EqualVT) {
+			commands = append(commands, command)
+		}
+	}
+	return commands
+}
