@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -75,6 +76,8 @@ type Config struct {
 	Disk         *diskspace.Budget
 	MemoryBudget memory.Budget
 	Engine       Engine
+	// Scheduler, which may be nil, divides the CPU between the admitted reads and other work.
+	Scheduler *timeslice.Scheduler
 	// FindShardID returns zero if the shard of row, on any store, is unknown. It must not block.
 	FindShardID func(row []byte) uint64
 	// ListLockingTransactions returns the start timestamps of the locks in the led shards.

@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/internal/store"
+	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -83,7 +84,7 @@ it is the only coordinator.`,
 }
 
 func newStoreCommand() *cobra.Command {
-	config := store.Config{Node: node.Config{ListenAddress: defaultStoreAddress}}
+	config := store.Config{Node: node.Config{ListenAddress: defaultStoreAddress, Scheduler: timeslice.NewScheduler()}}
 	command := newNodeCommand(&cobra.Command{
 		Use:     "store --data-dir D --coordinators ADDRESSES",
 		Short:   "Run a store: replicas of shards",

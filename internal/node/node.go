@@ -25,6 +25,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -52,6 +53,8 @@ type Config struct {
 	MemoryBudget memory.Budget
 	// Monitor, if not nil, receives the metrics and the readiness check.
 	Monitor *monitor.Monitor
+	// Scheduler, if not nil, lets commits go before long reads and builds of files.
+	Scheduler *timeslice.Scheduler
 	// DefersRaftLog leaves the call of OpenRaftLog to the role.
 	DefersRaftLog bool
 

@@ -36,14 +36,14 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
 	}
 	s.engine = storage.NewEngine(ctx, storage.Config{
-		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, IOBudget: n.IOBudget, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
+		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, IOBudget: n.IOBudget, CPUScheduler: n.Scheduler, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
 		Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, OpenLog: n.OpenLog, SyncDirectory: n.SyncDirectory, Fail: n.Fail,
 		RepairFromPeer: func(file table.FileDescriptor) error {
 			return peers.RepairFile(ctx, s.engine.Directory, file, s.listRepairSources())
 		},
 	})
 	s.admission = admission.NewController(admission.Config{
-		StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine, FindShardID: router.FindCachedShardID,
+		Scheduler: n.Scheduler, StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine, FindShardID: router.FindCachedShardID,
 		ListLockingTransactions: func() map[uint64]bool { return s.leaders.ListLockingTransactions() },
 	})
 	s.pipeline = commit.NewPipeline(ctx, commit.Config{

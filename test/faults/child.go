@@ -22,6 +22,7 @@ import (
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store"
+	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
@@ -157,7 +158,7 @@ func (c *child) runNode(ctx context.Context) error {
 		return err
 	}
 	config := node.Config{
-		Name: c.Name, DataDirectory: c.DataDirectory, FS: c.disk.getFS(), LogRetentionBytes: logRetentionBytes, Logger: c.logger,
+		Scheduler: timeslice.NewScheduler(), Name: c.Name, DataDirectory: c.DataDirectory, FS: c.disk.getFS(), LogRetentionBytes: logRetentionBytes, Logger: c.logger,
 		// The gateway of takeBackup is the one peer without a name.
 		Listener: c.injector.WrapListener(listener, gatewayName), ServerOptions: c.injector.GetServerOptions(),
 		DialOptions: []grpc.DialOption{c.injector.GetDialOption(), grpc.WithChainUnaryInterceptor(c.saveEventCounts)},

@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/timeslice"
 )
 
 const fileSuffix = ".run"
@@ -36,6 +37,8 @@ type Options struct {
 	Disk *diskspace.Budget
 	// IOBudget, if not nil, paces the writers whose policy has IsThrottled.
 	IOBudget *iobudget.Budget
+	// Scheduler, if not nil, makes all writers yield, and those writers pause.
+	Scheduler *timeslice.Scheduler
 	// CacheBytes bounds the indexes, Bloom filters and decoded entries in memory.
 	CacheBytes int64
 	// BlockBytes is about what a point read decompresses in one run, or half of that in a

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
+	"github.com/cutwater/cutwater/internal/timeslice"
 )
 
 // maxUnsyncedBytes makes a writer wait for the disk. An fsync of the Raft log can
@@ -44,6 +45,7 @@ type Writer struct {
 	countedBytes int64
 
 	policy     WritePolicy
+	task       timeslice.Task
 	blockBytes int
 	// Keys at or below collectedTimestamp do not count as uncollected.
 	collectedTimestamp uint64
@@ -111,6 +113,8 @@ func (w *Writer) Add(key, value []byte) error {
 }
 
 func (w *Writer) endBlock() {
+	w.task.Scheduler, w.task.IsBackground = w.directory.Options.Scheduler, w.policy.IsThrottled
+	w.task.Yield()
 	w.data = w.block.appendBlock(w.data)
 	w.ends = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.ends, uint32(len(w.data))), uint32(len(w.separators)))
 	if len(w.data) >= w.directory.Options.SectionBytes {

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -102,7 +103,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	}
 	var isLongSum atomic.Bool
 	var valueBytes atomic.Int64
-	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots}
+	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots, task: timeslice.Task{Scheduler: l.set.Admission.Scheduler, IsBackground: !c.IsClaim}}
 	if c.IsClaim {
 		read.slots = l.set.Admission.IndexingReadSlots
 	}

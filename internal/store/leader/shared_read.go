@@ -10,11 +10,13 @@ import (
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
+	"github.com/cutwater/cutwater/internal/timeslice"
 )
 
 const (
-	// An item that takes minDiskReadTime has probably waited for the disk. Its reader then starts
-	// addedReaderCount more, so three slow reads in a row give a queue depth of 64.
+	// An item that takes minDiskReadTime has probably waited for the disk, unless the CPU is
+	// saturated. Its reader then starts addedReaderCount more, so three slow reads in a row
+	// give a queue depth of 64.
 	minDiskReadTime  = 250 * time.Microsecond
 	addedReaderCount = 3
 )
@@ -25,6 +27,8 @@ type sharedRead struct {
 	itemCount int
 	// slots bounds the added readers.
 	slots admission.ReadSlots
+	// task is copied by each reader.
+	task timeslice.Task
 	// readItems is called once by each reader.
 	readItems func(concurrency.ClaimItem) error
 
@@ -39,16 +43,17 @@ func (r *sharedRead) run() error {
 
 func (r *sharedRead) runReader() error {
 	var lastClaimTime time.Time
+	task := r.task
 	return r.readItems(func(index int) bool {
 		if r.nextIndex.Load() != int64(index) || !r.nextIndex.CompareAndSwap(int64(index), int64(index+1)) {
 			return false
 		}
 		if remainingCount := r.itemCount - index - 1; remainingCount > 0 {
-			now := time.Now()
-			if !lastClaimTime.IsZero() && now.Sub(lastClaimTime) >= minDiskReadTime {
+			if !lastClaimTime.IsZero() && time.Since(lastClaimTime) >= minDiskReadTime && !task.Scheduler.IsSaturated() {
 				r.addReaders(min(addedReaderCount, remainingCount))
 			}
-			lastClaimTime = now
+			task.Yield()
+			lastClaimTime = time.Now()
 		}
 		return true
 	})
@@ -69,6 +74,7 @@ func (l *Leader) readForStep(step concurrency.Step, timestamp uint64) error {
 	read := sharedRead{itemCount: step.ItemCount, slots: l.set.Admission.IndexingReadSlots, readItems: func(claim concurrency.ClaimItem) error {
 		return l.ReadEngine(step.Start, step.End, timestamp, func(reader *mvcc.Reader) { step.Read(reader, claim) })
 	}}
+	read.task.Scheduler = l.set.Admission.Scheduler
 	err := read.run()
 	if err == nil && step.FinishRead != nil {
 		step.FinishRead()

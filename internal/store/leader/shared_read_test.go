@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
+	"github.com/cutwater/cutwater/internal/timeslice"
 )
 
 func TestSharedReadAddsReadersOnlyForSlowItems(t *testing.T) {
@@ -18,10 +19,12 @@ func TestSharedReadAddsReadersOnlyForSlowItems(t *testing.T) {
 	for name, test := range map[string]struct {
 		itemTime, minTime, maxTime time.Duration
 		slotCount                  int
+		runnableCount              uint64
 	}{
-		"fast items":    {time.Microsecond, itemCount * time.Microsecond, itemCount * time.Microsecond, 19},
-		"slow items":    {time.Millisecond, 20 * time.Millisecond, 24 * time.Millisecond, 19},
-		"no free slots": {time.Millisecond, itemCount * time.Millisecond, itemCount * time.Millisecond, 0},
+		"fast items":    {time.Microsecond, itemCount * time.Microsecond, itemCount * time.Microsecond, 19, 0},
+		"slow items":    {time.Millisecond, 20 * time.Millisecond, 24 * time.Millisecond, 19, 0},
+		"no free slots": {time.Millisecond, itemCount * time.Millisecond, itemCount * time.Millisecond, 0, 0},
+		"saturated CPU": {time.Millisecond, itemCount * time.Millisecond, itemCount * time.Millisecond, 19, 10_000},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			readCounts, startTime := make([]int, itemCount), time.Now()
@@ -34,6 +37,7 @@ func TestSharedReadAddsReadersOnlyForSlowItems(t *testing.T) {
 				}
 				return nil
 			}}
+			read.task.Scheduler = &timeslice.Scheduler{CountRunnable: func() uint64 { return test.runnableCount }}
 			require.NoError(t, read.run())
 			require.WithinRange(t, time.Now(), startTime.Add(test.minTime), startTime.Add(test.maxTime), name)
 			require.Equal(t, slices.Repeat([]int{1}, itemCount), readCounts, name)

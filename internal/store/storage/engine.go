@@ -27,6 +27,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -55,6 +56,7 @@ type Config struct {
 	DataDirectory string
 	Disk          *diskspace.Budget
 	IOBudget      *iobudget.Budget
+	CPUScheduler  *timeslice.Scheduler
 	// MemoryBytes is for memtables, indexes and filters.
 	MemoryBytes int64
 	// SplitBytes is the uncompressed size at which a partition splits.
@@ -106,7 +108,7 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 		}
 	}()
 	options := table.Options{
-		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk, IOBudget: e.IOBudget,
+		FS: e.FS, Path: e.FS.PathJoin(path, runDirectoryName), Schema: mvcc.Schema, Disk: e.Disk, IOBudget: e.IOBudget, Scheduler: e.CPUScheduler,
 		CacheBytes: e.MemoryBytes/4 - min(e.MemoryBytes/8, maxReadBufferBytes), PartitionBytes: e.SplitBytes,
 	}
 	if e.Directory, err = lsm.OpenDirectory(options); err != nil {
