@@ -142,11 +142,18 @@ func getAll[T any](ctx context.Context, r *reader, keys []Key, family rowcodec.F
 	}
 	// order has the indexes of the keys to request.
 	order := make([]int, 0, len(keys))
-	for index, key := range keys {
+	byteCount := 0
+	for _, key := range keys {
 		if err := key.validate(); err != nil {
 			return nil, err
 		}
-		addresses[index].Row, addresses[index].Column = rowcodec.EncodeRowKey(key.Table, key.Row), []byte(key.Column)
+		byteCount += len(key.Table) + 1 + len(key.Row) + len(key.Column)
+	}
+	unused := make([]byte, 0, byteCount)
+	for index, key := range keys {
+		row := rowcodec.AppendRowKey(unused, key.Table, key.Row)
+		unused = append(row[len(row):], key.Column...)
+		addresses[index].Row, addresses[index].Column, unused = slices.Clip(row), slices.Clip(unused), unused[len(unused):]
 		if stored[index] == nil {
 			order = append(order, index)
 		}

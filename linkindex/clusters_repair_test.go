@@ -23,7 +23,7 @@ func TestScanClustersSucceedsBetweenCommitsOfRepair(t *testing.T) {
 		f.indexChanges(pages...)
 		f.writeCells(func(transaction client.ReadWriter) {
 			for _, page := range pages {
-				schema.MoveClusterMember(transaction, page.URL, page.ContentHash, "")
+				(&schema.ClusterWriter{Transaction: transaction}).MoveMember(page.URL, page.ContentHash, "")
 			}
 		})
 		require.Empty(t, requireRows(t, ScanClusters(t.Context(), f.takeSnapshot())))
@@ -50,7 +50,7 @@ func TestEveryCommitOfRepairLeavesEachSizeWithMember(t *testing.T) {
 		f.indexChanges(pages...)
 		f.writeCells(func(transaction client.ReadWriter) {
 			for index, page := range pages {
-				schema.MoveClusterMember(transaction, page.URL, page.ContentHash, []string{"", "extra " + page.ContentHash}[index%2])
+				(&schema.ClusterWriter{Transaction: transaction}).MoveMember(page.URL, page.ContentHash, []string{"", "extra " + page.ContentHash}[index%2])
 			}
 		})
 		report, err := f.index.verifier.RepairWithLimit(t.Context(), verify.PartitionBatchRows)

@@ -50,7 +50,7 @@ func (c *Client) ClaimRows(ctx context.Context, storeID StoreID, subscription cl
 }
 
 // requestClaim calls keepCells for each row that comes with cells.
-func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription client.Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell)) (*Claim, error) {
+func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription client.Subscription, request *pb.ClaimRequest, keepCells func(row string, cells []*pb.Cell, rowCount int)) (*Claim, error) {
 	request.Observer = subscription.Observer
 	response, err := c.router.CallStore(ctx, uint64(storeID), &pb.Request{Body: &pb.Request_Claim{Claim: request}})
 	if err != nil || len(response.Claim.GetRows()) == 0 {
@@ -58,7 +58,7 @@ func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription
 	}
 	claim := &Claim{
 		RemainingRowCount: int(response.Claim.RemainingRowCount), IsRetry: response.Claim.IsRetry, WaitingObservers: response.Claim.WaitingObservers,
-		client: c, subscription: subscription, id: response.Claim.ClaimId,
+		Rows: make([]NotifiedRow, 0, len(response.Claim.Rows)), client: c, subscription: subscription, id: response.Claim.ClaimId,
 	}
 	tablePrefix := rowcodec.EncodeRowKey(subscription.Table, "")
 	for _, row := range response.Claim.Rows {
@@ -67,7 +67,7 @@ func (c *Client) requestClaim(ctx context.Context, storeID StoreID, subscription
 			claim.Rows = append(claim.Rows, NotifiedRow{Row: string(rowName), Timestamp: client.Timestamp(row.Timestamp)})
 			// Without its cells, the row's transaction reads them.
 			if len(row.Cells) > 0 && patch.DecodeCells(row.Cells) == nil {
-				keepCells(claim.Rows[len(claim.Rows)-1].Row, row.Cells)
+				keepCells(claim.Rows[len(claim.Rows)-1].Row, row.Cells, len(response.Claim.Rows))
 			}
 		}
 	}

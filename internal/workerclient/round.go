@@ -25,7 +25,13 @@ type Round struct {
 
 	mutex            sync.Mutex
 	transactionCount uint64
-	cells            map[client.Key]*pb.Cell
+	rows             map[[2]string]fetchedRow
+}
+
+// fetchedRow has a cell for each of columns. Round.rows is keyed by table and row.
+type fetchedRow struct {
+	columns []string
+	cells   []*pb.Cell
 }
 
 // BeginRound starts a round on a snapshot with everything committed before the call.
@@ -34,7 +40,7 @@ func (c *Client) BeginRound(ctx context.Context) (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Round{client: c, timestamp: timestamp, cells: map[client.Key]*pb.Cell{}}, nil
+	return &Round{client: c, timestamp: timestamp}, nil
 }
 
 // GetSchedule returns the instants at which the cluster's gateways and workers begin their rounds.
@@ -56,12 +62,13 @@ func (r *Round) ClaimRows(ctx context.Context, storeID StoreID, subscription cli
 	for _, column := range columns {
 		request.Columns = append(request.Columns, []byte(column))
 	}
-	return r.client.requestClaim(ctx, storeID, subscription, request, func(row string, cells []*pb.Cell) {
+	return r.client.requestClaim(ctx, storeID, subscription, request, func(row string, cells []*pb.Cell, rowCount int) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		for index, cell := range cells {
-			r.cells[client.Key{Table: subscription.Table, Row: row, Column: columns[index]}] = cell
+		if r.rows == nil {
+			r.rows = make(map[[2]string]fetchedRow, rowCount)
 		}
+		r.rows[[2]string{subscription.Table, row}] = fetchedRow{columns, cells}
 	})
 }
 
@@ -83,8 +90,13 @@ func (r *Round) Begin(ctx context.Context) (*client.Transaction, error) {
 func (r *Round) takeCells(keys []client.Key, cells []*pb.Cell) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var row fetchedRow
 	for index, key := range keys {
-		cells[index] = r.cells[key]
-		delete(r.cells, key)
+		if index == 0 || key.Row != keys[index-1].Row || key.Table != keys[index-1].Table {
+			row = r.rows[[2]string{key.Table, key.Row}]
+		}
+		if position := slices.Index(row.columns, key.Column); position >= 0 && position < len(row.cells) {
+			cells[index], row.cells[position] = row.cells[position], nil
+		}
 	}
 }

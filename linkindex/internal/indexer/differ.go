@@ -19,21 +19,29 @@ type Differ struct {
 	transaction client.ReadWriter
 	domains     *domain.Resolver
 	inlinks     schema.InlinkWriter
+	clusters    schema.ClusterWriter
 	// updates is nil in an index without the ranking views.
 	updates *ranking.Updates
 	// writtenBytes estimates the size of the writes so far.
 	writtenBytes int
 
 	domainDeltas map[string]*domainDelta
-	// Links are sorted, so consecutive targets usually have the same origin.
-	lastOrigin, lastDomain string
-	lastOriginDelta        *domainDelta
-	origins                schema.StringArena
+	unusedDeltas []domainDelta
+	// Most targets have the origin of their page. Links are sorted, so the others often have the last one.
+	sourceOrigin, lastOrigin origin
+	texts                    schema.StringArena
 
 	// The page being indexed.
-	row, sourceDomain string
-	sourceDelta       *domainDelta
-	indexed, source   schema.PageDecoder
+	row             string
+	indexed, source schema.PageDecoder
+}
+
+// origin is the scheme, host and port of some URLs.
+type origin struct {
+	// key is the URL key of text.
+	text, key, domain string
+	// delta is the same pointer for all origins of one domain.
+	delta *domainDelta
 }
 
 // NewDiffer returns a differ for one transaction. Call FlushDomainDeltas after the last page.
@@ -42,6 +50,7 @@ func NewDiffer(transaction client.ReadWriter, domains *domain.Resolver) *Differ 
 		transaction:  transaction,
 		domains:      domains,
 		inlinks:      schema.InlinkWriter{Transaction: transaction},
+		clusters:     schema.ClusterWriter{Transaction: transaction},
 		domainDeltas: map[string]*domainDelta{},
 	}
 }
@@ -52,29 +61,28 @@ func (d *Differ) IndexPage(row string, source, indexed client.Cell) error {
 		return nil
 	}
 	indexedKey := client.Key{Table: schema.PageTable, Row: row, Column: schema.IndexedColumn}
-	url, ok := schema.DecodeURLKey(row)
+	url, ok := d.texts.DecodeURLKey(row)
 	if !ok {
 		return &schema.MalformedRowError{Key: indexedKey}
 	}
 	if err := cmp.Or(startDecoding(&d.indexed, url, indexed), startDecoding(&d.source, url, source)); err != nil {
 		return err
 	}
-	d.row, d.sourceDelta = row, d.getDomainDelta(url)
-	d.sourceDomain = d.lastDomain
+	d.row, d.sourceOrigin = row, *d.getOrigin(url)
 	if err := d.diffLinks(); err != nil {
 		return err
 	}
 	if d.indexed.Kind == crawl.KindLive {
-		d.sourceDelta[schema.PagesField]--
+		d.sourceOrigin.delta[schema.PagesField]--
 	}
 	if d.source.Kind == crawl.KindLive {
-		d.sourceDelta[schema.PagesField]++
+		d.sourceOrigin.delta[schema.PagesField]++
 	}
 	oldHash, newHash := getClusterHash(&d.indexed), getClusterHash(&d.source)
-	schema.MoveClusterMember(d.transaction, url, oldHash, newHash)
+	d.clusters.MoveMember(url, oldHash, newHash)
 	if d.updates != nil {
 		d.updates.MoveClusterMember(oldHash, newHash)
-		d.updates.MovePage(url, d.sourceDomain, ranking.GetPageState(&d.indexed), ranking.GetPageState(&d.source))
+		d.updates.MovePage(url, d.sourceOrigin.domain, ranking.GetPageState(&d.indexed), ranking.GetPageState(&d.source))
 	}
 	if newHash != "" && newHash == oldHash && !d.source.HasEqualDeclarations(&d.indexed) {
 		d.transaction.Delete(schema.BuildDeclarationChangeKey(newHash, url))
@@ -106,7 +114,7 @@ func getClusterHash(page *schema.PageDecoder) string {
 	if page.Kind != crawl.KindLive {
 		return ""
 	}
-	return string(page.ContentHash)
+	return schema.AliasString(page.ContentHash)
 }
 
 // diffLinks merges the two sorted link lists.
@@ -121,22 +129,23 @@ func (d *Differ) diffLinks() error {
 		}
 		switch {
 		case order < 0:
-			target := d.takeTarget(&d.indexed)
+			target, targetOrigin := d.takeTarget(&d.indexed)
 			d.inlinks.RemoveLink(d.row, target)
-			d.addDomainLinks(target, -1)
-			d.queueLink(&d.indexed, -1)
+			d.addDomainLinks(targetOrigin, -1)
+			d.queueLink(&d.indexed, targetOrigin, -1)
 		case order > 0:
-			target := d.takeTarget(&d.source)
+			target, targetOrigin := d.takeTarget(&d.source)
 			d.inlinks.AddLink(d.row, target, d.source.Anchor, d.source.Rel)
-			d.addDomainLinks(target, 1)
-			d.queueLink(&d.source, 1)
+			d.addDomainLinks(targetOrigin, 1)
+			d.queueLink(&d.source, targetOrigin, 1)
 		case d.indexed.Rel != d.source.Rel || !bytes.Equal(d.indexed.Anchor, d.source.Anchor):
-			d.inlinks.UpdateLink(d.row, d.takeTarget(&d.source), d.source.Anchor, d.source.Rel)
-			d.queueLink(&d.indexed, -1)
-			d.queueLink(&d.source, 1)
+			target, targetOrigin := d.takeTarget(&d.source)
+			d.inlinks.UpdateLink(d.row, target, d.source.Anchor, d.source.Rel)
+			d.queueLink(&d.indexed, targetOrigin, -1)
+			d.queueLink(&d.source, targetOrigin, 1)
 		}
-		if order == 0 && d.indexed.HasEqualUnreadLinks(&d.source) {
-			break
+		if order == 0 {
+			d.indexed.SkipEqualLinks(&d.source)
 		}
 		if order <= 0 {
 			hasOld = d.indexed.ReadLink()
@@ -150,40 +159,51 @@ func (d *Differ) diffLinks() error {
 
 // takeTarget accounts for the writes of the current link of page, and returns its
 // target, which is valid until the next link is read.
-func (d *Differ) takeTarget(page *schema.PageDecoder) string {
+func (d *Differ) takeTarget(page *schema.PageDecoder) (schema.TargetKey, *origin) {
 	d.writtenBytes += 2*len(page.Target) + len(d.row) + len(page.Anchor)
-	return schema.AliasString(page.Target)
+	target := schema.AliasString(page.Target)
+	targetOrigin := d.getOrigin(target)
+	return schema.TargetKey{OriginKey: targetOrigin.key, Path: target[len(targetOrigin.text):]}, targetOrigin
 }
 
-func (d *Differ) addDomainLinks(target string, linkCount int64) {
-	targetDelta := d.getDomainDelta(target)
-	d.sourceDelta[schema.OutlinksField] += linkCount
-	targetDelta[schema.InlinksField] += linkCount
-	if targetDelta != d.sourceDelta {
-		targetDelta[schema.ExternalInlinksField] += linkCount
+func (d *Differ) addDomainLinks(target *origin, linkCount int64) {
+	d.sourceOrigin.delta[schema.OutlinksField] += linkCount
+	target.delta[schema.InlinksField] += linkCount
+	if target.delta != d.sourceOrigin.delta {
+		target.delta[schema.ExternalInlinksField] += linkCount
 	}
 }
 
 // queueLink passes the current link of page to the second stage, if it is between different domains.
-func (d *Differ) queueLink(page *schema.PageDecoder, delta int64) {
-	if d.updates != nil && d.getDomainDelta(schema.AliasString(page.Target)) != d.sourceDelta {
-		d.updates.AddLink(d.sourceDomain, d.lastDomain, page.Target, page.Anchor, page.Rel, delta)
+func (d *Differ) queueLink(page *schema.PageDecoder, target *origin, delta int64) {
+	if d.updates != nil && target.delta != d.sourceOrigin.delta {
+		d.updates.AddLink(d.sourceOrigin.domain, target.domain, page.Target, page.Anchor, page.Rel, delta)
 	}
 }
 
-// getDomainDelta returns the same pointer for all URLs of one domain.
-func (d *Differ) getDomainDelta(url string) *domainDelta {
-	if !schema.HasOrigin(url, d.lastOrigin) {
-		d.lastOrigin = d.origins.CopyString(schema.GetOrigin(url))
-		name := d.domains.GetDomain(urlnorm.GetHost(d.lastOrigin))
-		delta := d.domainDeltas[name]
-		if delta == nil {
-			delta = new(domainDelta)
-			d.domainDeltas[name] = delta
-		}
-		d.lastOriginDelta, d.lastDomain = delta, name
+// getOrigin returns a result that the next call may overwrite.
+func (d *Differ) getOrigin(url string) *origin {
+	if schema.HasOrigin(url, d.sourceOrigin.text) {
+		return &d.sourceOrigin
 	}
-	return d.lastOriginDelta
+	if !schema.HasOrigin(url, d.lastOrigin.text) {
+		text := d.texts.CopyString(schema.GetOrigin(url))
+		name := d.domains.GetDomain(urlnorm.GetHost(text))
+		d.lastOrigin = origin{text, d.texts.EncodeURLKey(text), name, d.getDomainDelta(name)}
+	}
+	return &d.lastOrigin
+}
+
+func (d *Differ) getDomainDelta(name string) *domainDelta {
+	delta := d.domainDeltas[name]
+	if delta == nil {
+		if len(d.unusedDeltas) == 0 {
+			d.unusedDeltas = make([]domainDelta, 1+len(d.domainDeltas))
+		}
+		delta, d.unusedDeltas = &d.unusedDeltas[0], d.unusedDeltas[1:]
+		d.domainDeltas[name] = delta
+	}
+	return delta
 }
 
 // FlushDomainDeltas writes one delta for each domain whose totals the pages have changed.

@@ -125,7 +125,7 @@ func TestTopClustersFollowTheirSizes(t *testing.T) {
 			updates := NewUpdates(transaction)
 			for _, page := range random.Perm(len(hashes))[:5] {
 				newHash := []string{"", "a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k\x00", "l"}[drawSkewed(random, 13)]
-				schema.MoveClusterMember(transaction, fmt.Sprint("https://example.com/", page), hashes[page], newHash)
+				(&schema.ClusterWriter{Transaction: transaction}).MoveMember(fmt.Sprint("https://example.com/", page), hashes[page], newHash)
 				updates.MoveClusterMember(hashes[page], newHash)
 				hashes[page] = newHash
 			}

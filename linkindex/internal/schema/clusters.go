@@ -31,7 +31,11 @@ const (
 // EncodeClusterKey returns the row of a cluster's size, which is also the prefix
 // of its member rows.
 func EncodeClusterKey(contentHash string) string {
-	return strings.ReplaceAll(contentHash, "\x00", escapedZero) + clusterTerminator
+	return escapeZeros(contentHash) + clusterTerminator
+}
+
+func escapeZeros(contentHash string) string {
+	return strings.ReplaceAll(contentHash, "\x00", escapedZero)
 }
 
 // cutClusterKey decodes the cluster key at the start of row.
@@ -46,9 +50,14 @@ func cutClusterKey(row string) (contentHash, remainder string, ok bool) {
 // EncodeMemberKey returns a row that sorts, within its cluster, by the length of
 // url and then bytewise. The first row is therefore the canonical URL.
 func EncodeMemberKey(contentHash, url string) string {
-	var length [2]byte
-	binary.BigEndian.PutUint16(length[:], uint16(len(url)))
-	return EncodeClusterKey(contentHash) + string(length[:]) + url
+	row, _ := appendMemberKey(nil, contentHash, url)
+	return string(row)
+}
+
+// appendMemberKey appends to an empty buffer. The result starts with the cluster key.
+func appendMemberKey(buffer []byte, contentHash, url string) (row []byte, clusterKeyLength int) {
+	row = append(append(buffer, escapeZeros(contentHash)...), clusterTerminator...)
+	return append(binary.BigEndian.AppendUint16(row, uint16(len(url))), url...), len(row)
 }
 
 func decodeMemberKey(row string) (contentHash, url string, ok bool) {
@@ -91,20 +100,36 @@ func BuildDeclarationChangeKey(contentHash, url string) client.Key {
 	return client.Key{Table: ClusterMemberTable, Row: EncodeMemberKey(contentHash, url), Column: declarationColumn}
 }
 
-// MoveClusterMember moves the page url between two clusters. An empty hash means
-// no cluster.
-func MoveClusterMember(transaction client.ReadWriter, url, oldHash, newHash string) {
+// ClusterWriter applies changes of members to one transaction.
+type ClusterWriter struct {
+	Transaction client.ReadWriter
+	// row is reused, since the transaction copies it.
+	row []byte
+}
+
+// MoveMember moves the page url between two clusters. An empty hash means no cluster.
+func (w *ClusterWriter) MoveMember(url, oldHash, newHash string) {
 	if oldHash == newHash {
 		return
 	}
 	if oldHash != "" {
-		transaction.Delete(BuildMemberKey(oldHash, url))
-		transaction.Add(BuildSizeKey(oldHash), decrement...)
+		memberKey, sizeKey := w.buildKeys(oldHash, url)
+		w.Transaction.Delete(memberKey)
+		w.Transaction.Add(sizeKey, decrement...)
 	}
 	if newHash != "" {
-		transaction.Set(BuildMemberKey(newHash, url), nil)
-		transaction.Add(BuildSizeKey(newHash), increment...)
+		memberKey, sizeKey := w.buildKeys(newHash, url)
+		w.Transaction.Set(memberKey, nil)
+		w.Transaction.Add(sizeKey, increment...)
 	}
+}
+
+// buildKeys returns the results of BuildMemberKey and BuildSizeKey, which alias w.row.
+func (w *ClusterWriter) buildKeys(contentHash, url string) (memberKey, sizeKey client.Key) {
+	row, clusterKeyLength := appendMemberKey(w.row[:0], contentHash, url)
+	w.row = row
+	return client.Key{Table: ClusterMemberTable, Row: AliasString(row), Column: ValueColumn},
+		client.Key{Table: ClusterSizeTable, Row: AliasString(row[:clusterKeyLength]), Column: ValueColumn}
 }
 
 // DecodeMemberCell inverts BuildMemberKey, or fails with a *MalformedRowError.

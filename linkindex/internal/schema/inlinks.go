@@ -119,43 +119,36 @@ type InlinkWriter struct {
 	Transaction client.ReadWriter
 	// row and value are reused, since the transaction copies them.
 	row, value []byte
-	// origin is that of the last target. row starts with its URL key, of originKeyLength bytes.
-	origin          string
-	originKeyLength int
-	origins         StringArena
 }
+
+// TargetKey is the URL key of a target in two parts: the key of its origin, and the rest of the URL.
+type TargetKey struct{ OriginKey, Path string }
 
 // The deltas are shared because a variadic call through an interface allocates.
 var increment, decrement = []int64{1}, []int64{-1}
 
 // AddLink records a link that did not exist. sourceKey is a URL key.
-func (w *InlinkWriter) AddLink(sourceKey, target string, anchor []byte, rel crawl.Rel) {
+func (w *InlinkWriter) AddLink(sourceKey string, target TargetKey, anchor []byte, rel crawl.Rel) {
 	w.value = appendLinkValue(w.value[:0], anchor, rel)
 	w.writeLink(sourceKey, target, increment, w.value)
 }
 
 // UpdateLink replaces the anchor and flags of an existing link.
-func (w *InlinkWriter) UpdateLink(sourceKey, target string, anchor []byte, rel crawl.Rel) {
+func (w *InlinkWriter) UpdateLink(sourceKey string, target TargetKey, anchor []byte, rel crawl.Rel) {
 	w.value = appendLinkValue(w.value[:0], anchor, rel|updateFlag)
 	w.writeLink(sourceKey, target, nil, w.value)
 }
 
 // RemoveLink removes an existing link.
-func (w *InlinkWriter) RemoveLink(sourceKey, target string) {
+func (w *InlinkWriter) RemoveLink(sourceKey string, target TargetKey) {
 	w.writeLink(sourceKey, target, decrement, nil)
 }
 
 // writeLink adds countDeltas, unless it is nil, and sets the link to value or, if that is
 // nil, deletes it. Its keys equal those of BuildCountKey and BuildLinkKey, but alias w.row,
 // so they go only to the transaction. It does not keep target.
-func (w *InlinkWriter) writeLink(sourceKey, target string, countDeltas []int64, value []byte) {
-	if !HasOrigin(target, w.origin) {
-		w.origin = w.origins.CopyString(GetOrigin(target))
-		writeURLKey(w.origins.beginString(len(w.origin)), w.origin)
-		w.row = append(w.row[:0], w.origins.endString()...)
-		w.originKeyLength = len(w.row)
-	}
-	w.row = append(w.row[:w.originKeyLength], target[len(w.origin):]...)
+func (w *InlinkWriter) writeLink(sourceKey string, target TargetKey, countDeltas []int64, value []byte) {
+	w.row = append(append(w.row[:0], target.OriginKey...), target.Path...)
 	marker, rest := cutRelativeSourceKey(AliasString(w.row), sourceKey)
 	if w.row = append(w.row, inlinkSeparator...); countDeltas != nil {
 		w.Transaction.Add(client.Key{Table: InlinkTable, Row: AliasString(w.row), Column: ValueColumn}, countDeltas...)

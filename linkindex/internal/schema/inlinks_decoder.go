@@ -44,7 +44,7 @@ func (d *InlinkDecoder) decodeTarget(targetKey string) {
 		}
 	}
 	d.hostKey = ""
-	d.targetText, d.isTargetValid = d.decodeKey(targetKey)
+	d.targetText, d.isTargetValid = d.texts.DecodeURLKey(targetKey)
 	if d.Target = append(d.Target[:0], d.targetText...); d.isTargetValid {
 		if _, host, remainder, _ := splitURL(d.targetText); strings.HasPrefix(remainder, "/") {
 			d.hostKey, d.host = d.texts.CopyString(targetKey[:len(host)+1]), host
@@ -63,13 +63,9 @@ func (d *InlinkDecoder) decodeSource(relative string) (ok bool) {
 			}
 		}
 	}
-	source, ok := d.decodeKey(decodeRelativeSourceKey(targetKey, relative))
+	source, ok := d.texts.DecodeURLKey(decodeRelativeSourceKey(targetKey, relative))
 	d.Source = append(d.Source[:0], source...)
 	return ok
-}
-
-func (d *InlinkDecoder) decodeKey(key string) (url string, ok bool) {
-	return writeKeyURL(d.texts.beginString(len(key)+len(httpsPrefix)), key)
 }
 
 // cutTarget sets d.Target, and returns the rest of the row.

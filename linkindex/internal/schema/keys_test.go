@@ -85,7 +85,7 @@ func (r *keyRecorder) Delete(key client.Key) {
 func requireWrittenKeys(t require.TestingT, writer *InlinkWriter, source, target string) (linkKey, countKey client.Key) {
 	recorder := &keyRecorder{}
 	writer.Transaction = recorder
-	writer.RemoveLink(EncodeURLKey(source), target)
+	writer.RemoveLink(EncodeURLKey(source), TargetKey{EncodeURLKey(GetOrigin(target)), target[len(GetOrigin(target)):]})
 	linkKey, countKey = BuildLinkKey(source, target), BuildCountKey(target)
 	require.Equal(t, []client.Key{countKey, linkKey}, recorder.keys)
 	return linkKey, countKey

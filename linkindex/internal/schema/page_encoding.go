@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/crlib/crbytes"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
@@ -260,6 +262,11 @@ func (d *PageDecoder) ReadLink() bool {
 		return false
 	}
 	d.unreadLinkCount--
+	if link, isShort := locateShortLink(d.unread); isShort && link.sharedLength <= len(d.Target) {
+		d.Target = append(d.Target[:link.sharedLength], d.unread[shortSuffixStart:link.suffixEnd]...)
+		d.Anchor, d.Rel, d.unread = d.unread[link.anchorStart:link.end], crawl.Rel(d.unread[link.suffixEnd]&RelMask), d.unread[link.end:]
+		return true
+	}
 	sharedLength := d.readUvarint()
 	suffix := d.readBytes(d.readUvarint())
 	if sharedLength > uint64(len(d.Target)) || int(sharedLength)+len(suffix) > crawl.MaxURLBytes {
@@ -272,10 +279,49 @@ func (d *PageDecoder) ReadLink() bool {
 	return d.Err == nil
 }
 
-// HasEqualUnreadLinks reports whether d and other, which must have the same Target, are certain to
-// decode the same links from here on. Equal targets decode equal bytes to equal links.
-func (d *PageDecoder) HasEqualUnreadLinks(other *PageDecoder) bool {
-	return d.unreadLinkCount == other.unreadLinkCount && bytes.Equal(d.unread, other.unread)
+// shortLink has the offsets in an encoded link whose first two lengths have one byte each.
+type shortLink struct{ sharedLength, suffixEnd, anchorStart, end int }
+
+const shortSuffixStart = 2
+
+// locateShortLink fails unless encoded starts with a whole shortLink.
+func locateShortLink(encoded []byte) (link shortLink, isShort bool) {
+	if len(encoded) < shortSuffixStart || encoded[0]|encoded[1] >= 0x80 {
+		return link, false
+	}
+	if link.sharedLength, link.suffixEnd = int(encoded[0]), shortSuffixStart+int(encoded[1]); link.suffixEnd+1 >= len(encoded) {
+		return link, false
+	}
+	// As in putLength, the second byte of the anchor's length needs no branch.
+	low := int(encoded[link.suffixEnd])
+	high := int(encoded[link.suffixEnd+1]) & -(low >> 7)
+	link.anchorStart = link.suffixEnd + 1 + low>>7
+	link.end = link.anchorStart + (high<<7|low&0x7f)>>relBitCount
+	return link, high < 0x80 && link.end <= len(encoded)
+}
+
+// SkipEqualLinks advances d and other, which must have the same Target, past links that both have
+// next. Equal targets decode equal bytes to equal links. Anchor and Rel are invalid afterwards, and
+// so is Target if no link remains.
+func (d *PageDecoder) SkipEqualLinks(other *PageDecoder) {
+	equal := d.unread[:crbytes.CommonPrefix(d.unread, other.unread)]
+	if len(equal) == max(len(d.unread), len(other.unread)) && d.unreadLinkCount == other.unreadLinkCount {
+		d.unread, d.unreadLinkCount, other.unread, other.unreadLinkCount = nil, 0, nil, 0
+		return
+	}
+	target, offset, linkCount := d.Target, 0, 0
+	for ; linkCount < min(d.unreadLinkCount, other.unreadLinkCount); linkCount++ {
+		link, isShort := locateShortLink(equal[offset:])
+		if !isShort || link.sharedLength > len(target) {
+			break
+		}
+		target = append(target[:link.sharedLength], equal[offset+shortSuffixStart:offset+link.suffixEnd]...)
+		offset += link.end
+	}
+	if linkCount > 0 {
+		d.Target, d.unread, d.unreadLinkCount = target, d.unread[offset:], d.unreadLinkCount-linkCount
+		other.Target, other.unread, other.unreadLinkCount = append(other.Target[:0], target...), other.unread[offset:], other.unreadLinkCount-linkCount
+	}
 }
 
 func (d *PageDecoder) readHiddenLinks() {

@@ -38,6 +38,17 @@ func (a *StringArena) CopyString(text string) string {
 	return a.endString()
 }
 
+// EncodeURLKey is the function EncodeURLKey with a result in the arena.
+func (a *StringArena) EncodeURLKey(url string) string {
+	writeURLKey(a.beginString(len(url)), url)
+	return a.endString()
+}
+
+// DecodeURLKey is the function DecodeURLKey with a result in the arena.
+func (a *StringArena) DecodeURLKey(key string) (url string, ok bool) {
+	return writeKeyURL(a.beginString(len(key)+len(httpsPrefix)), key)
+}
+
 // AliasString returns a string that is valid until content is modified.
 func AliasString(content []byte) string {
 	return unsafe.String(unsafe.SliceData(content), len(content))
