@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -58,7 +57,7 @@ func newHandler(current *currentService, policy accessPolicy, metrics requestMet
 				}
 				parsed.writeRefusal(failure)
 			case response != nil:
-				writeJSON(writer, http.StatusOK, response)
+				transfer.CoalesceWrites(writer, incoming, func() { writeJSON(writer, http.StatusOK, response) })
 			}
 		})
 	}
@@ -150,19 +149,4 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		return nil, classifyError(ctx, err)
 	}
 	return response, nil
-}
-
-func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
-	body, err := json.Marshal(value)
-	if err != nil {
-		writeError(writer, newError(api.CodeInternal, "encode response: %v", err))
-		return
-	}
-	body = append(body, '\n')
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
-	// Both calls fail only if the connection is closed, and then nobody can be told.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout))
-	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body)
 }

@@ -135,7 +135,7 @@ func (s *service) handleTopURLs(ctx context.Context, incoming *request) (any, er
 	}
 	return answerTopQuery(ctx, s, incoming, featureItemBytes, func(ctx context.Context, reader client.Reader, limit int) ([]linkindex.Features, error) {
 		return linkindex.ListTopURLs(ctx, reader, linkindex.URLSelection{Domain: s.index.GetDomain(host), States: pageStatesByName[state]}, limit)
-	}, convertFeatures)
+	}, func(features linkindex.Features) linkindex.Features { return features })
 }
 
 func (s *service) handleTopDomains(ctx context.Context, incoming *request) (any, error) {

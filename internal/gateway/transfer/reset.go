@@ -15,7 +15,7 @@ type socketListener struct{ net.Listener }
 func (l socketListener) Accept() (net.Conn, error) {
 	connection, err := l.Listener.Accept()
 	if tcp, isTCP := connection.(*net.TCPConn); isTCP {
-		connection = socketConnection{socket.WrapConnection(tcp), tcp}
+		connection = socketConnection{&coalescingConnection{Conn: socket.WrapConnection(tcp)}, tcp}
 	}
 	return connection, err
 }
@@ -23,17 +23,18 @@ func (l socketListener) Accept() (net.Conn, error) {
 // socketConnection exposes its socket in its local address, which alone reaches a
 // handler through the wrappers of TLS and of socket.NewLimitListener.
 type socketConnection struct {
-	net.Conn
+	*coalescingConnection
 	tcp *net.TCPConn
 }
 
 func (c socketConnection) LocalAddr() net.Addr {
-	return socketAddress{c.tcp.LocalAddr(), c.tcp}
+	return socketAddress{c.tcp.LocalAddr(), c.tcp, c.coalescingConnection}
 }
 
 type socketAddress struct {
 	net.Addr
-	socket *net.TCPConn
+	socket     *net.TCPConn
+	connection *coalescingConnection
 }
 
 // serveUnframed runs handler for any HTTP client. In HTTP/1.0, which nginx uses upstream,
