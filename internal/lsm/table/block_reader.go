@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/minio/minlz"
+
+	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 // maxPooledBytes keeps the buffers of unusually large values out of the pool.
@@ -21,9 +23,10 @@ type blockReader struct {
 	// blockOffset is that of the open block, or -1.
 	blockOffset int64
 	decoder     blockDecoder
-	// isColumnar is set if decoder has that block. Otherwise entries has all of it.
-	isColumnar     bool
-	entries, group []byte
+	// isColumnar is set if decoder has that block. Otherwise prefixCoded has all of it.
+	isColumnar           bool
+	decoded, prefixCoded decodedBlock
+	decompressed         []byte
 }
 
 var blockReaderPool = sync.Pool{New: func() any { return new(blockReader) }}
@@ -35,39 +38,36 @@ func acquireBlockReader() *blockReader {
 }
 
 func (r *blockReader) release() {
-	if cap(r.window)+cap(r.entries)+cap(r.decoder.textScratch) <= maxPooledBytes {
+	if cap(r.window)+cap(r.prefixCoded.data)+cap(r.decoder.text.data) <= maxPooledBytes {
 		blockReaderPool.Put(r)
 	}
 }
 
 // readEntries returns at least the entries of group, or all if that is nil, in the block at the
 // offsets [start, end). If it has to read, it reads ahead up to windowEnd.
-func (r *blockReader) readEntries(f *File, start, end, windowEnd int64, group []byte) (_ groupEntries, err error) {
+func (r *blockReader) readEntries(f *File, start, end, windowEnd int64, group []byte) (_ *decodedBlock, err error) {
 	if start < r.windowOffset || end > r.windowOffset+int64(len(r.window)) {
 		r.window, r.windowOffset, r.blockOffset = slices.Grow(r.window[:0], int(windowEnd-start))[:windowEnd-start], start, -1
 		if err := f.readAt(r.window, start); err != nil {
 			r.window = r.window[:0]
-			return groupEntries{}, err
+			return nil, err
 		}
 	}
 	if start != r.blockOffset {
-		err = r.decompressBlock(r.window[start-r.windowOffset : end-r.windowOffset])
+		err = r.decompressBlock(&f.directory.Options.Schema, r.window[start-r.windowOffset:end-r.windowOffset])
 	}
+	block := &r.prefixCoded
 	if err == nil && r.isColumnar {
-		r.entries, err = r.decoder.appendEntries(r.entries[:0], group)
+		block, err = &r.decoded, r.decoder.decodeEntries(&r.decoded, group)
 	}
 	if r.blockOffset = start; err != nil {
 		r.blockOffset = -1
-		return groupEntries{}, f.newCorruptionError(start, err)
+		return nil, f.newCorruptionError(start, err)
 	}
-	if group == nil || !r.isColumnar {
-		return groupEntries{entries: r.entries}, nil
-	}
-	r.group = append(r.group[:0], group...)
-	return groupEntries{group: r.group, entries: r.entries}, nil
+	return block, nil
 }
 
-func (r *blockReader) decompressBlock(block []byte) error {
+func (r *blockReader) decompressBlock(schema *kv.Schema, block []byte) error {
 	payload, err := openBlock(block)
 	if err != nil {
 		return err
@@ -77,9 +77,11 @@ func (r *blockReader) decompressBlock(block []byte) error {
 	case encodingColumnar:
 		err = r.decoder.openColumns(payload)
 	case encodingMinLZ:
-		r.entries, err = minlz.Decode(r.entries[:0], payload)
+		if r.decompressed, err = minlz.Decode(r.decompressed[:0], payload); err == nil {
+			r.prefixCoded.setPrefixCodedEntries(schema, r.decompressed)
+		}
 	case encodingPlain:
-		r.entries = append(r.entries[:0], payload...)
+		r.prefixCoded.setPrefixCodedEntries(schema, payload)
 	default:
 		err = fmt.Errorf("unknown block encoding %d", encoding)
 	}

@@ -11,8 +11,6 @@ import (
 	"github.com/minio/minlz"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
-
-	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
 
 const testVersionLength = 2
@@ -39,21 +37,24 @@ func encodeTestBlocks(entries []testEntry) (payloads [][]byte) {
 	return payloads
 }
 
+func getContent(buffer paddedBuffer) []byte { return buffer.data[:buffer.length] }
+
 func decodeTestBlocks(payloads [][]byte, group []byte) (entries []testEntry, err error) {
 	var decoder blockDecoder
-	var data, key []byte
+	var block decodedBlock
+	var key []byte
 	for _, payload := range payloads {
 		if err := decoder.openColumns(payload); err != nil {
 			return nil, err
 		}
-		if data, err = decoder.appendEntries(data, group); err != nil {
+		if err := decoder.decodeEntries(&block, group); err != nil {
 			return nil, err
 		}
-	}
-	for entry := (kv.Entry{}); len(data) > 0; {
-		data = data[entry.Decode(data):]
-		key = append(slices.Clip(key)[:entry.SharedLength], entry.Suffix...)
-		entries = append(entries, testEntry{string(key), string(entry.Value)})
+		clone := block.cloneForCache()
+		for _, entry := range clone.entries {
+			key = append(slices.Clip(key)[:entry.sharedLength], clone.getBytes(entry.suffix)...)
+			entries = append(entries, testEntry{string(key), string(clone.getBytes(entry.value))})
+		}
 	}
 	return entries, nil
 }
@@ -89,8 +90,8 @@ func TestColumnarBlockFormat(t *testing.T) {
 	entries := []testEntry{{"a/x.hT1", "A"}, {"a/y.hT2", "B"}, {"b/x.hT1", "A"}, {"b/y.hT1", "B"}}
 	var decoder blockDecoder
 	require.NoError(t, decoder.openColumns(encodeTestBlocks(entries)[0]))
-	require.Equal(t, control, string(decoder.control))
-	require.Equal(t, "a/x.hAyBb", string(decoder.text))
+	require.Equal(t, control, string(getContent(decoder.control)))
+	require.Equal(t, "a/x.hAyBb", string(getContent(decoder.text)))
 }
 
 func TestColumnarBlocksEndAtTheirLimits(t *testing.T) {
@@ -123,7 +124,7 @@ func FuzzColumnarBlock(f *testing.F) {
 		payload := encodeTestBlocks(anyEntries.Example(seed))[0]
 		require.NoError(f, decoder.openColumns(payload))
 		var uncompressed []byte
-		for _, column := range [][]byte{decoder.control, decoder.text} {
+		for _, column := range [][]byte{getContent(decoder.control), getContent(decoder.text)} {
 			uncompressed = append(binary.AppendUvarint(uncompressed, uint64(len(column))<<1), column...)
 		}
 		f.Add(payload)

@@ -31,11 +31,11 @@ type Cursor struct {
 	sequentialCount int
 
 	reader *blockReader
-	// decoded is from the block at address, and rest is its part after the current entry and
+	// decoded is from the block at address, and rest is its entries after the current one and
 	// within the run's bounds.
 	address blockAddress
-	decoded groupEntries
-	rest    []byte
+	decoded *decodedBlock
+	rest    []decodedEntry
 }
 
 // NewCursor returns a cursor that has no entry until its first seek. It skips the sections with no
@@ -77,32 +77,14 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	if !c.enterBlock(c.index.findBlock(key)) {
 		return false
 	}
-	offset, matchedLength := c.decoded.index.findOffset(key)
-	for c.rest = c.rest[min(offset, len(c.rest)):]; c.Advance(); {
-		var isBelow bool
-		if matchedLength, isBelow = c.CompareWithTarget(key, matchedLength); isBelow {
-			continue
-		}
-		if isBelowRun && c.SharedLength > 0 {
-			c.SharedLength, c.Suffix = 0, slices.Concat(key[:c.SharedLength], c.Suffix)
-		}
-		return true
+	index := c.decoded.findTarget(key, target)
+	if c.rest = c.rest[min(index, len(c.rest)):]; !c.Advance() {
+		return false
 	}
-	return false
-}
-
-// truncatePayload returns the entries of a data block that are below upper.
-func truncatePayload(payload, upper []byte) []byte {
-	var e kv.Entry
-	var isBelow bool
-	for offset, matchedLength := 0, 0; offset < len(payload); {
-		length := e.Decode(payload[offset:])
-		if matchedLength, isBelow = e.CompareWithTarget(upper, matchedLength); !isBelow {
-			return payload[:offset]
-		}
-		offset += length
+	if isBelowRun && c.SharedLength > 0 {
+		c.SharedLength, c.Suffix = 0, slices.Concat(key[:c.SharedLength], c.Suffix)
 	}
-	return payload
+	return true
 }
 
 // enterSection moves to the first section from number on that is not skipped.
@@ -136,7 +118,7 @@ func (c *Cursor) enterBlock(number int) bool {
 	c.blockNumber, c.rest = number, c.decoded.entries
 	c.sequentialCount++
 	if c.endsWithRun && c.mayReachUpper() {
-		c.rest = truncatePayload(c.rest, c.upper)
+		c.rest = c.rest[:c.decoded.findEntry(c.upper)]
 	}
 	return len(c.rest) > 0
 }
@@ -164,11 +146,10 @@ func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 	var cache *entryCache
 	group, d := c.group, f.directory
 	if c.address = address; group != nil && c.sequentialCount < 2 {
-		var isCached bool
-		if c.decoded, isCached = d.blocks.findEntries(address, nil); isCached {
+		if c.decoded = d.blocks.findEntries(address, nil); c.decoded != nil {
 			return nil
 		}
-		if c.decoded, isCached = d.groups.findEntries(address, group); isCached {
+		if c.decoded = d.groups.findEntries(address, group); c.decoded != nil {
 			return nil
 		}
 		if cache = d.groups; d.blocks.admitBlock(address) {
@@ -182,7 +163,7 @@ func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 	_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
 	if c.decoded, err = c.reader.readEntries(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd), group); err != nil {
 		c.address = blockAddress{}
-	} else if cache != nil && bytes.Equal(c.decoded.group, group) {
+	} else if cache != nil && bytes.Equal(c.decoded.selectedGroup, group) {
 		cache.addEntries(address, c.decoded)
 	}
 	return err
@@ -193,7 +174,8 @@ func (c *Cursor) Advance() bool {
 	if len(c.rest) == 0 && !c.enterNextBlock() {
 		return false
 	}
-	c.rest = c.rest[c.Decode(c.rest):]
+	entry := &c.rest[0]
+	c.SharedLength, c.Suffix, c.Value, c.rest = int(entry.sharedLength), c.decoded.getBytes(entry.suffix), c.decoded.getBytes(entry.value), c.rest[1:]
 	return true
 }
 

@@ -38,26 +38,12 @@ type blockAddress struct {
 	offset     int64
 }
 
-// groupEntries is the entries that a block has of group, or all its entries if group is nil.
-type groupEntries struct {
-	group, entries []byte
-	// index may be nil.
-	index *seekIndex
-}
-
-func (g *groupEntries) countBytes() int { return cap(g.group) + cap(g.entries) + g.index.countBytes() }
-
-// includesGroup reports whether g has the block's entries of group, which is nil for all groups.
-func (g *groupEntries) includesGroup(group []byte) bool {
-	return g.group == nil || (group != nil && bytes.Equal(g.group, group))
-}
-
 type entrySlot struct {
 	mutex    sync.Mutex
 	address  blockAddress
 	hitCount int
-	// Cursors share groupEntries, so it is immutable.
-	groupEntries
+	// Cursors share block, so it is immutable. It is nil in a free slot.
+	block *decodedBlock
 }
 
 func newEntryCache(bytesPerSlot int64, getCapacityBytes func() int64) *entryCache {
@@ -71,15 +57,15 @@ func (c *entryCache) selectSlot(address blockAddress, group []byte) *entrySlot {
 	return &c.slots[hash*uint64(len(c.slots))>>32]
 }
 
-func (c *entryCache) findEntries(address blockAddress, group []byte) (_ groupEntries, isCached bool) {
+func (c *entryCache) findEntries(address blockAddress, group []byte) *decodedBlock {
 	slot := c.selectSlot(address, group)
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if slot.address != address || !bytes.Equal(slot.group, group) {
-		return groupEntries{}, false
+	if slot.address != address || !bytes.Equal(slot.block.selectedGroup, group) {
+		return nil
 	}
 	slot.hitCount++
-	return slot.groupEntries, true
+	return slot.block
 }
 
 // admitBlock reports whether a point read that has missed a block is to decode and add all of it.
@@ -92,39 +78,39 @@ func (c *entryCache) admitBlock(address blockAddress) bool {
 }
 
 // addEntries copies added.
-func (c *entryCache) addEntries(address blockAddress, added groupEntries) {
-	if int64(len(added.group)+len(added.entries)) <= c.getCapacityBytes()/maxSlotBytesDivisor {
-		c.replaceSlot(c.selectSlot(address, added.group), address, added)
+func (c *entryCache) addEntries(address blockAddress, added *decodedBlock) {
+	if added = added.cloneForCache(); int64(added.countBytes()) <= c.getCapacityBytes()/maxSlotBytesDivisor {
+		c.replaceSlot(c.selectSlot(address, added.selectedGroup), address, added)
 		c.evictExcess()
 	}
 }
 
 func (c *entryCache) evictExcess() {
 	for c.byteCount.Load() > c.getCapacityBytes() {
-		c.replaceSlot(&c.slots[c.evictionCount.Add(1)%uint64(len(c.slots))], blockAddress{}, groupEntries{})
+		c.replaceSlot(&c.slots[c.evictionCount.Add(1)%uint64(len(c.slots))], blockAddress{}, nil)
 	}
 }
 
 // replaceSlot keeps entries that have had popularHitCount hits. Each rejection divides them by that.
-func (c *entryCache) replaceSlot(slot *entrySlot, address blockAddress, added groupEntries) {
+func (c *entryCache) replaceSlot(slot *entrySlot, address blockAddress, added *decodedBlock) {
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.hitCount /= popularHitCount; slot.hitCount == 0 {
-		c.setSlot(slot, address, groupEntries{bytes.Clone(added.group), bytes.Clone(added.entries), newSeekIndex(added.entries)})
+		c.setSlot(slot, address, added)
 	}
 }
 
 // setSlot must be called with the slot's mutex held.
-func (c *entryCache) setSlot(slot *entrySlot, address blockAddress, content groupEntries) {
-	c.byteCount.Add(int64(content.countBytes() - slot.countBytes()))
-	slot.address, slot.groupEntries, slot.hitCount = address, content, 0
+func (c *entryCache) setSlot(slot *entrySlot, address blockAddress, block *decodedBlock) {
+	c.byteCount.Add(int64(block.countBytes() - slot.block.countBytes()))
+	slot.address, slot.block, slot.hitCount = address, block, 0
 }
 
 func (c *entryCache) removeFile(f *File) {
 	for index := 0; index < len(c.slots) && c.byteCount.Load() > 0; index++ {
 		slot := &c.slots[index]
 		if slot.mutex.Lock(); slot.address.fileNumber == f.Number {
-			c.setSlot(slot, blockAddress{}, groupEntries{})
+			c.setSlot(slot, blockAddress{}, nil)
 		}
 		slot.mutex.Unlock()
 	}

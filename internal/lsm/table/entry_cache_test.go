@@ -6,28 +6,30 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/internal/lsm/kv"
 )
+
+func newBlockOfOneEntry(selectedGroup, value []byte) *decodedBlock {
+	block := &decodedBlock{selectedGroup: selectedGroup}
+	block.appendEntry(len(selectedGroup), selectedGroup, value)
+	return block
+}
 
 func TestEntryCacheKeepsPopularGroupWithinCapacity(t *testing.T) {
 	t.Parallel()
 	const capacityBytes = 128 << 10
 	cache, address := newEntryCache(bytesPerGroupSlot, func() int64 { return capacityBytes }), blockAddress{fileNumber: 1}
-	popular := groupEntries{group: []byte("popular/"), entries: []byte("entries")}
+	popular := newBlockOfOneEntry([]byte("popular/"), []byte("value"))
 	cache.addEntries(address, popular)
 	for index := range 1000 {
 		for range popularHitCount * popularHitCount {
-			actual, _ := cache.findEntries(address, popular.group)
-			require.Equal(t, popular, actual)
+			require.Equal(t, popular, cache.findEntries(address, popular.selectedGroup))
 		}
 		group := fmt.Appendf(nil, "%03d/", index)
-		_, isCached := cache.findEntries(address, group)
-		require.False(t, isCached, "group %q has the entries of another group of its block", group)
-		cache.addEntries(address, groupEntries{group: group, entries: bytes.Repeat(group, 1500)})
+		require.Nil(t, cache.findEntries(address, group), "group %q has the entries of another group of its block", group)
+		cache.addEntries(address, newBlockOfOneEntry(group, bytes.Repeat(group, 1500)))
 		cachedBytes := 0
 		for slotIndex := range cache.slots {
-			cachedBytes += len(cache.slots[slotIndex].entries)
+			cachedBytes += cache.slots[slotIndex].block.countBytes()
 		}
 		require.LessOrEqual(t, cachedBytes, capacityBytes)
 	}
@@ -36,7 +38,7 @@ func TestEntryCacheKeepsPopularGroupWithinCapacity(t *testing.T) {
 func TestBlockCacheAdmitsFreelyOnlyWhileItHasSpace(t *testing.T) {
 	t.Parallel()
 	const blockCount = 10 * missesPerEviction
-	capacityBytes, block := int64(2<<20), groupEntries{entries: kv.AppendEntry(nil, 0, []byte("key"), make([]byte, 60<<10))}
+	capacityBytes, block := int64(2<<20), newBlockOfOneEntry(nil, make([]byte, 60<<10))
 	cache := newEntryCache(bytesPerBlockSlot, func() int64 { return capacityBytes })
 	readFile := func(number uint64) (admittedCount int) {
 		for offset := range int64(blockCount) {

@@ -56,22 +56,21 @@ func (f *File) checkSection(number int, digest *kv.Digest) error {
 		return err
 	}
 	var reader blockReader
-	decodeBlock := func(start, end int) []byte {
+	decodeBlock := func(start, end int) *decodedBlock {
 		reader.window, reader.blockOffset = data, -1
 		decoded, err := reader.readEntries(f, int64(start), int64(end), int64(end), nil)
 		invariants.Check(err == nil, "a block in section %d of file %d has a valid checksum, but: %v", number, f.Number, err)
-		return decoded.entries
+		return decoded
 	}
 	index := newSectionIndex(data[s.dataLength : len(data)-blockTrailerBytes])
-	var entry kv.Entry
 	var key []byte
 	var usage kv.Usage
 	for block := range index.countBlocks() {
-		for payload := decodeBlock(index.getBlockExtent(block)); len(payload) > 0; {
-			payload = payload[entry.Decode(payload):]
-			key = append(key[:entry.SharedLength], entry.Suffix...)
-			digest.AddEntry(key, entry.Value)
-			usage.Record(key, entry.Value)
+		decoded := decodeBlock(index.getBlockExtent(block))
+		for _, entry := range decoded.entries {
+			key = append(key[:entry.sharedLength], decoded.getBytes(entry.suffix)...)
+			digest.AddEntry(key, decoded.getBytes(entry.value))
+			usage.Record(key, decoded.getBytes(entry.value))
 			timestamp, _ := schema.Describe(key)
 			if f.findSection(key) != number || index.findBlock(key) != block || timestamp > s.maxTimestamp || !index.filter.mayContain(kv.HashGroup(key[:schema.GetGroupLength(key)])) {
 				invariants.Fail("the separators, greatest timestamp or Bloom filter of section %d in file %d hide key %q", number, f.Number, key)

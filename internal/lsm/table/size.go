@@ -13,12 +13,19 @@ func (r Runs) MeasureBlockBytes(local *LocalIndexes) (byteCount float64, err err
 		c := NewCursor(run, 0, local, &err)
 		for hasEntry := c.Seek(&kv.SeekTarget{Key: run.Lower}); hasEntry; hasEntry = c.Advance() {
 			start, end := c.index.getBlockExtent(c.blockNumber)
-			byteCount += float64(end-start) * float64(len(c.Suffix)+len(c.Value)+len(c.rest)) / float64(len(c.decoded.entries))
+			byteCount += float64(end-start) * float64(len(c.Suffix)+len(c.Value)+measureEntries(c.rest)) / float64(measureEntries(c.decoded.entries))
 			c.rest = nil
 		}
 		c.Close()
 	}
 	return byteCount, err
+}
+
+func measureEntries(entries []decodedEntry) (byteCount int) {
+	for _, entry := range entries {
+		byteCount += entry.suffix.getLength() + entry.value.getLength()
+	}
+	return byteCount
 }
 
 // SizeEstimator predicts the size of the data blocks that a collection writes for adjacent entries.
