@@ -19,6 +19,9 @@ type Cursor struct {
 	// locations is the prefix of the run's that the last seek can reach.
 	locations []location
 	index     int
+	// prefetchIndex is where Advance next prefetches. prefetchedBits keeps those loads in the program.
+	prefetchIndex  int
+	prefetchedBits byte
 	// countsSeeks is set in one cursor of a table.
 	countsSeeks bool
 	// missingFilterBits is scratch space of AppendInputs.
@@ -99,7 +102,7 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 			high = restart
 		}
 	}
-	c.index = start
+	c.index, c.prefetchIndex = start, start+minPrefetchStepCount
 	c.decodeEntry()
 	for matchedLength := 0; ; {
 		var isBelow bool
@@ -131,10 +134,27 @@ func (c *Cursor) decodeEntry() {
 	c.Decode(c.table.chunks[l.getChunk()][l.getOffset():])
 }
 
+// A cursor that has made minPrefetchStepCount steps loads prefetchCount entries at a time.
+const minPrefetchStepCount, prefetchCount, cacheLineBytes = 3, 16, 64
+
+// prefetchEntries lets the cache misses of the next entries overlap. Those of a merged run are scattered.
+func (c *Cursor) prefetchEntries() {
+	c.prefetchIndex = min(c.index+prefetchCount, len(c.locations))
+	var loaded byte
+	for _, l := range c.locations[c.index:c.prefetchIndex] {
+		entry := c.table.chunks[l.getChunk()][l.getOffset():]
+		loaded |= entry[0] | entry[min(cacheLineBytes, len(entry)-1)]
+	}
+	c.prefetchedBits = loaded
+}
+
 // Advance implements kv.Cursor.
 func (c *Cursor) Advance() bool {
 	for c.index++; c.index < len(c.locations); c.index++ {
 		if c.hasChunk(c.locations[c.index]) {
+			if c.index >= c.prefetchIndex {
+				c.prefetchEntries()
+			}
 			c.decodeEntry()
 			return true
 		}

@@ -55,27 +55,5 @@ func extendBuffer(buffer *[]byte, length int) []byte {
 	return (*buffer)[start:]
 }
 
-// stringList holds the distinct strings of a block. Index zero is an empty string, which is the
-// base of the first entry.
-type stringList struct {
-	data []byte
-	// offsets has the start of each string, and the end of the last.
-	offsets []int
-}
-
-func (l *stringList) reset() { l.data, l.offsets = l.data[:0], append(l.offsets[:0], 0, 0) }
-
-func (l *stringList) countStrings() int { return len(l.offsets) - 1 }
-
-func (l *stringList) getString(index int) []byte {
-	return l.data[l.offsets[index]:l.offsets[index+1]]
-}
-
-// endString returns the index of the bytes that have been appended to data since the last call.
-func (l *stringList) endString() int {
-	l.offsets = append(l.offsets, len(l.data))
-	return len(l.offsets) - 2
-}
-
 // tailPrediction has the indexes of the tail that last followed a tail, and of its last version.
 type tailPrediction struct{ successor, version uint16 }

@@ -8,47 +8,20 @@ import (
 
 	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/minio/minlz"
-	"github.com/zeebo/xxh3"
 )
-
-// stringTable is a stringList with a hash index, which is at most half full.
-type stringTable struct {
-	stringList
-	// A slot has 16 bits of a string's hash above its index, or is zero.
-	slots [2 * maxBlockEntryCount]uint32
-}
-
-func (t *stringTable) reset() {
-	t.stringList.reset()
-	clear(t.slots[:])
-}
-
-// internString returns the index of text, which it adds if it is new.
-func (t *stringTable) internString(text []byte) (index int, isNew bool) {
-	const indexMask = 1<<16 - 1
-	hash := xxh3.Hash(text)
-	tag := uint32(hash>>32) &^ indexMask
-	for ; ; hash++ {
-		switch slot := &t.slots[hash%uint64(len(t.slots))]; {
-		case *slot == 0:
-			copy(extendBuffer(&t.data, len(text)), text)
-			index = t.endString()
-			*slot = tag | uint32(index)
-			return index, true
-		case *slot&^indexMask == tag && bytes.Equal(t.getString(int(*slot&indexMask)), text):
-			return int(*slot & indexMask), false
-		}
-	}
-}
 
 // blockEncoder builds one columnar block at a time.
 type blockEncoder struct {
 	flags, numbers, versionText, text []byte
-	tails, versions, values           stringTable
-	predictions                       []tailPrediction
+	// tailText has the bytes of tails, and text those of values.
+	tailText      []byte
+	tails, values stringDictionary
+	versions      versionDictionary
+	predictions   []tailPrediction
 	// These describe the previous entry.
 	group                   []byte
 	tailIndex, versionIndex int
+	previousVersion         [maxVersionLength]byte
 
 	groupCount, entryBytes int
 	control, compressed    []byte
@@ -67,7 +40,7 @@ func (e *blockEncoder) startBlock() {
 	e.tails.reset()
 	e.versions.reset()
 	e.values.reset()
-	e.numbers, e.versionText, e.text, e.group = e.numbers[:0], e.versionText[:0], e.text[:0], e.group[:0]
+	e.numbers, e.versionText, e.text, e.group, e.tailText = e.numbers[:0], e.versionText[:0], e.text[:0], e.group[:0], e.tailText[:0]
 	e.predictions, e.tailIndex, e.versionIndex, e.groupCount, e.entryBytes = append(e.predictions[:0], tailPrediction{}), 0, 0, 0, 0
 }
 
@@ -81,9 +54,10 @@ func (e *blockEncoder) addEntry(key, value []byte, groupLength, versionLength in
 	var flags byte
 	if isNewGroup {
 		e.appendDifference(&e.text, e.group, key[:groupLength])
-		flags, e.group, e.groupCount = flagNewGroup, append(e.group[:0], key[:groupLength]...), e.groupCount+1
+		flags, e.group, e.groupCount = flagNewGroup, e.group[:0], e.groupCount+1
+		copy(extendBuffer(&e.group, groupLength), key)
 	}
-	versionStart := max(len(key)-versionLength, groupLength)
+	versionStart := max(len(key)-min(versionLength, maxVersionLength), groupLength)
 	flags |= e.encodeTail(key[groupLength:versionStart])
 	flags |= e.encodeVersion(key[versionStart:])
 	flags |= e.encodeValue(value) << valueModeShift
@@ -93,28 +67,29 @@ func (e *blockEncoder) addEntry(key, value []byte, groupLength, versionLength in
 
 func (e *blockEncoder) encodeTail(tail []byte) (mode byte) {
 	previousIndex := e.tailIndex
-	if e.tailIndex = int(e.predictions[previousIndex].successor); bytes.Equal(e.tails.getString(e.tailIndex), tail) {
+	if e.tailIndex = int(e.predictions[previousIndex].successor); bytes.Equal(e.tails.getString(e.tailText, e.tailIndex), tail) {
 		return tailSuccessor
 	}
-	index, isNew := e.tails.internString(tail)
+	index, isNew := e.tails.internString(e.tailText, tail)
 	if e.tailIndex, e.predictions[previousIndex].successor = index, uint16(index); !isNew {
 		e.appendNumber(index)
 		return tailIndexed
 	}
-	e.appendDifference(&e.text, e.tails.getString(previousIndex), tail)
+	e.appendDifference(&e.text, e.tails.getString(e.tailText, previousIndex), tail)
+	copy(extendBuffer(&e.tailText, len(tail)), tail)
 	e.predictions = append(e.predictions, tailPrediction{})
 	return tailNew
 }
 
 func (e *blockEncoder) encodeVersion(version []byte) (flag byte) {
-	prediction, previousIndex := &e.predictions[e.tailIndex], e.versionIndex
-	if e.versionIndex = int(prediction.version); bytes.Equal(e.versions.getString(e.versionIndex), version) {
+	prediction, previousIndex, packed := &e.predictions[e.tailIndex], e.versionIndex, packVersion(version)
+	if e.versionIndex = int(prediction.version); e.versions.versions[e.versionIndex] == packed {
 		return 0
 	}
-	index, isNew := e.versions.internString(version)
+	index, isNew := e.versions.internVersion(packed)
 	if e.versionIndex, prediction.version = index, uint16(index); isNew {
 		e.appendNumber(0)
-		e.appendDifference(&e.versionText, e.versions.getString(previousIndex), version)
+		e.appendDifference(&e.versionText, e.versions.versions[previousIndex].unpackInto(&e.previousVersion), version)
 	} else {
 		e.appendNumber(index)
 	}
@@ -122,8 +97,8 @@ func (e *blockEncoder) encodeVersion(version []byte) (flag byte) {
 }
 
 func (e *blockEncoder) encodeValue(value []byte) (mode byte) {
-	index, isNew := e.values.internString(value)
-	switch distance := e.values.countStrings() - index; {
+	index, isNew := e.values.internString(e.text, value)
+	switch distance := len(e.values.extents) - index; {
 	case isNew:
 		e.appendNumber(len(value))
 		copy(extendBuffer(&e.text, len(value)), value)

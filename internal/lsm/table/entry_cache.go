@@ -50,10 +50,11 @@ func newEntryCache(bytesPerSlot int64, getCapacityBytes func() int64) *entryCach
 	return &entryCache{slots: make([]entrySlot, max(getCapacityBytes()/bytesPerSlot, 1)), getCapacityBytes: getCapacityBytes}
 }
 
-// selectSlot uses Fibonacci hashing.
+// fibonacciMultiplier spreads the differences of integers over the high bits of their products.
+const fibonacciMultiplier = 0x9e3779b97f4a7c15
+
 func (c *entryCache) selectSlot(address blockAddress, group []byte) *entrySlot {
-	const multiplier = 0x9e3779b97f4a7c15
-	hash := (address.fileNumber*multiplier + uint64(address.offset) + kv.HashGroup(group)) * multiplier >> 32
+	hash := (address.fileNumber*fibonacciMultiplier + uint64(address.offset) + kv.HashGroup(group)) * fibonacciMultiplier >> 32
 	return &c.slots[hash*uint64(len(c.slots))>>32]
 }
 
