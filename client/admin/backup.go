@@ -47,7 +47,21 @@ func (c *Client) CutBackupRange(ctx context.Context, rows client.Range, maxRange
 
 // EncodeBackupCursor returns the cursor of a result of CutBackupRange.
 func EncodeBackupCursor(rows client.Range) []byte {
-	return pb.MustMarshal(&pb.BackupCursor{Start: []byte(rows.Start), End: []byte(rows.End)})
+	return pb.MustMarshal(&pb.BackupCursor{Start: []byte(rows.Start), End: []byte(cmp.Or(rows.End, string(rowcodec.MaxRow)))})
+}
+
+// DecodeBackupCursor is the inverse of EncodeBackupCursor.
+func DecodeBackupCursor(cursor []byte) (client.Range, error) {
+	decoded, err := decodeBackupCursor(cursor)
+	return client.Range{Start: string(decoded.GetStart()), End: string(decoded.GetEnd())}, err
+}
+
+func decodeBackupCursor(cursor []byte) (*pb.BackupCursor, error) {
+	decoded := &pb.BackupCursor{}
+	if err := decoded.UnmarshalVT(cursor); err != nil || bytes.Compare(decoded.Start, decoded.End) >= 0 || bytes.Compare(decoded.End, rowcodec.MaxRow) > 0 {
+		return nil, fmt.Errorf("%w: cursor %.100q is not a range of rows", ErrMalformedBackup, cursor)
+	}
+	return decoded, nil
 }
 
 // ReadBackupChunk returns the next chunk of a range, which may be empty, and the cursor
@@ -60,14 +74,21 @@ func EncodeBackupCursor(rows client.Range) []byte {
 //
 // Any other change was processed before the first pass ended, and so before the snapshot.
 func (c *Client) ReadBackupChunk(ctx context.Context, cursor []byte, since, snapshot client.Timestamp) (chunk, nextCursor []byte, err error) {
-	var remaining pb.BackupCursor
-	if err := remaining.UnmarshalVT(cursor); err != nil || bytes.Compare(remaining.Start, remaining.End) >= 0 || bytes.Compare(remaining.End, rowcodec.MaxRow) > 0 {
-		return nil, nil, fmt.Errorf("%w: cursor %.100q is not a range of rows", ErrMalformedBackup, cursor)
+	return c.ReadIncrementalChunk(ctx, cursor, 0, since, snapshot)
+}
+
+// ReadIncrementalChunk is ReadBackupChunk whose second pass has only the cells and counters that
+// were written after base, unless that is zero. A cell that is absent and a counter that is zero
+// are deletes. base is at most since, and must be pinned too.
+func (c *Client) ReadIncrementalChunk(ctx context.Context, cursor []byte, base, since, snapshot client.Timestamp) (chunk, nextCursor []byte, err error) {
+	remaining, err := decodeBackupCursor(cursor)
+	if err != nil {
+		return nil, nil, err
 	}
 	if _, err := c.cluster.NewSnapshotAt(ctx, max(since, snapshot)); err != nil {
 		return nil, nil, err
 	}
-	body := &pb.Request_Backup{Backup: &pb.BackupRequest{SinceTimestamp: uint64(since), Timestamp: uint64(snapshot), ColumnKey: remaining.ColumnKey}}
+	body := &pb.Request_Backup{Backup: &pb.BackupRequest{BaseTimestamp: uint64(base), SinceTimestamp: uint64(since), Timestamp: uint64(snapshot), ColumnKey: remaining.ColumnKey}}
 	response, coveredEnd, err := c.router.CallFirstShard(ctx, remaining.Start, remaining.End, &pb.Request{Body: body})
 	if err != nil {
 		return nil, nil, c.internals.ConvertError(err)

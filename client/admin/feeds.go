@@ -43,12 +43,17 @@ type Feed struct {
 // CreateFeed creates a feed at a new checkpoint, with a default maxLag of 24 hours. An existing
 // feed keeps its checkpoint, and takes maxLag unless that is zero.
 func (c *Client) CreateFeed(ctx context.Context, name string, maxLag time.Duration) (Feed, error) {
-	if maxLag < 0 {
-		return Feed{}, fmt.Errorf("%w: maxLag is %s, expected a positive duration", ErrInvalidFeed, maxLag)
-	}
 	snapshot, err := c.cluster.NewSnapshot(ctx)
 	if err != nil {
 		return Feed{}, err
+	}
+	return c.CreateFeedAt(ctx, name, maxLag, snapshot)
+}
+
+// CreateFeedAt is CreateFeed at an earlier snapshot, which garbage collection has not passed.
+func (c *Client) CreateFeedAt(ctx context.Context, name string, maxLag time.Duration, snapshot *client.Snapshot) (Feed, error) {
+	if maxLag < 0 {
+		return Feed{}, fmt.Errorf("%w: maxLag is %s, expected a positive duration", ErrInvalidFeed, maxLag)
 	}
 	return c.positionFeed(ctx, &pb.FeedRequest{Operation: pb.FeedRequest_CREATE, Name: name, MaxLagNs: maxLag.Nanoseconds()}, snapshot)
 }

@@ -74,21 +74,11 @@ func checkTotals(checker *linkindex.TotalsChecker, hasNotifications bool) error 
 }
 
 func (r *Reader) checkFile(ctx context.Context, file File, rows *linkindex.RangeCounter, checkedBytes *atomic.Int64) error {
-	var chunkCount int64
-	for content, err := range r.ReadChunks(file) {
-		if err := cmp.Or(err, context.Cause(ctx)); err != nil {
+	for chunk, err := range r.decodeChunks(ctx, file, checkedBytes) {
+		if err != nil {
 			return err
 		}
-		chunkCount++
-		chunk, err := decodeChunk(content)
-		if err != nil {
-			return fmt.Errorf("the backup is damaged: chunk %d of %s: %w", chunkCount, file.Name, err)
-		}
 		countChunk(chunk, rows)
-		checkedBytes.Add(int64(len(content)))
-	}
-	if chunkCount != file.ChunkCount {
-		return fmt.Errorf("the backup is damaged: %s has %d chunks, expected %d", file.Name, chunkCount, file.ChunkCount)
 	}
 	return nil
 }

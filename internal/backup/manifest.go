@@ -17,6 +17,8 @@ const (
 	// checksumFileName is written last, in the format of sha256sum.
 	checksumFileName = "SHA256SUMS"
 	chunkFileSuffix  = ".chunks"
+	// RowFilePrefix starts the names of the files of the second pass, which sort by their rows.
+	RowFilePrefix = "rows"
 	// chunkHeaderBytes is the size of the big-endian length before each chunk.
 	chunkHeaderBytes = 4
 )
@@ -29,11 +31,31 @@ type Manifest struct {
 	// ID is unique to the backup, and the same in all its partitions.
 	ID       string             `json:"id"`
 	Snapshot api.BackupSnapshot `json:"snapshot"`
+	// IndexID is that of the index, and ChainID the ID of the first backup of the chain. Both are
+	// absent before format version 4.
+	IndexID client.Timestamp `json:"index_id,omitzero"`
+	ChainID string           `json:"chain_id,omitempty"`
+	// Base is set in an increment.
+	Base BaseReference `json:"base,omitzero"`
+	// Range has the rows of the partition, and is the same throughout a chain.
+	Range Range `json:"range,omitempty"`
+	// RetainChangesMilliseconds is the age of Snapshot at which its pin expires, or zero without a pin.
+	RetainChangesMilliseconds int64 `json:"retain_changes_ms,omitempty"`
 	// SchemaVersion is that of the link index.
 	SchemaVersion string         `json:"schema_version"`
 	Observers     []api.Observer `json:"observers"`
 	Files         []File         `json:"files"`
 }
+
+// BaseReference names the backup to which an increment applies.
+type BaseReference struct {
+	ID string `json:"id"`
+	// Location is a result of location.FormatReference.
+	Location string `json:"location"`
+}
+
+// IsIncrement reports whether the row files have only the changes since Base.
+func (m *Manifest) IsIncrement() bool { return m.Base.ID != "" }
 
 // File is the chunks of one range of rows.
 type File struct {
@@ -41,6 +63,10 @@ type File struct {
 	ByteCount  int64  `json:"bytes"`
 	ChunkCount int64  `json:"chunks"`
 	SHA256     string `json:"sha256"`
+	Range      Range  `json:"range,omitempty"`
+
+	// rows is the decoded Range.
+	rows span
 }
 
 // CountBytes returns the size of all the files.
@@ -60,6 +86,14 @@ func formatChecksums(manifest *Manifest, encoded []byte) []byte {
 	return checksums
 }
 
+func (m *Manifest) decodeRanges() error {
+	_, err := m.Range.decode()
+	for index := 0; index < len(m.Files) && err == nil; index++ {
+		m.Files[index].rows, err = m.Files[index].Range.decode()
+	}
+	return err
+}
+
 func decodeManifest(encoded []byte) (*Manifest, error) {
 	// Another version may give the other fields other types.
 	var header struct {
@@ -70,6 +104,9 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, migration.MinBackupVersion, migration.BackupVersion)
 	}
 	if err := json.Unmarshal(encoded, manifest); err != nil {
+		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
+	}
+	if err := manifest.decodeRanges(); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
 	}
 	for _, file := range manifest.Files {

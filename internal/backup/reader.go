@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -10,29 +12,27 @@ import (
 	"io"
 	"io/fs"
 	"iter"
-	"os"
-	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Reader reads a backup whose manifest is intact. It is safe for concurrent use.
 type Reader struct {
 	*Manifest
-	directory string
+	// chain has the full backup first.
+	chain []member
 	// isSelection is set if SelectPartition has selected a part of a whole backup.
 	isSelection bool
 	// otherFiles is the rest of that backup, in partition 1 only.
 	otherFiles []File
 }
 
-// Open refuses a backup that is incomplete, has another format version, or has a
-// damaged manifest. Only ReadChunks checks the other files.
-func Open(directory string) (*Reader, error) {
-	if _, err := os.Stat(directory); err != nil {
-		return nil, err
-	}
-	encoded, err := os.ReadFile(filepath.Join(directory, manifestFileName))
+// ReadManifest returns the manifest of a complete backup.
+func ReadManifest(ctx context.Context, directory location.Directory) (*Manifest, error) {
+	encoded, err := location.ReadFile(ctx, directory, manifestFileName)
 	if err != nil {
 		return nil, explainMissingFile(err)
 	}
@@ -40,14 +40,14 @@ func Open(directory string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	checksums, err := os.ReadFile(filepath.Join(directory, checksumFileName))
+	checksums, err := location.ReadFile(ctx, directory, checksumFileName)
 	if err != nil {
 		return nil, explainMissingFile(err)
 	}
 	if !bytes.Equal(checksums, formatChecksums(manifest, encoded)) {
 		return nil, fmt.Errorf("the backup is damaged: %s does not match %s", manifestFileName, checksumFileName)
 	}
-	return &Reader{Manifest: manifest, directory: directory}, nil
+	return manifest, nil
 }
 
 func explainMissingFile(err error) error {
@@ -59,20 +59,70 @@ func explainMissingFile(err error) error {
 
 // ReadChunks yields the chunks of one of the manifest's files. If the file is damaged,
 // the sequence ends in an error, which may follow the damaged chunk.
-func (r *Reader) ReadChunks(file File) iter.Seq2[[]byte, error] {
+func (r *Reader) ReadChunks(ctx context.Context, file File) iter.Seq2[[]byte, error] {
+	if !r.isMerged(file) {
+		return r.chain[len(r.chain)-1].readChunks(ctx, file)
+	}
 	return func(yield func([]byte, error) bool) {
-		if err := r.visitChunks(file, func(chunk []byte) bool { return yield(chunk, nil) }); err != nil {
+		for chunk, err := range r.decodeChunks(ctx, file, nil) {
+			if err != nil {
+				yield(nil, err)
+				return
+			} else if !yield(api.CompressChunk(pb.MustMarshal(chunk)), nil) {
+				return
+			}
+		}
+	}
+}
+
+func (r *Reader) isMerged(file File) bool { return len(r.chain) > 1 && file.hasRows() }
+
+// decodeChunks is ReadChunks for decoded chunks. It adds its progress to readBytes, unless that is nil.
+func (r *Reader) decodeChunks(ctx context.Context, file File, readBytes *atomic.Int64) iter.Seq2[*pb.BackupChunk, error] {
+	if r.isMerged(file) {
+		return (&rowMerger{chain: r.chain, rows: file.rows, readBytes: readBytes}).readChunks(ctx)
+	}
+	return r.chain[len(r.chain)-1].decodeChunks(ctx, file, readBytes)
+}
+
+func (m member) decodeChunks(ctx context.Context, file File, readBytes *atomic.Int64) iter.Seq2[*pb.BackupChunk, error] {
+	return func(yield func(*pb.BackupChunk, error) bool) {
+		chunkNumber := 0
+		for content, err := range m.readChunks(ctx, file) {
+			var chunk *pb.BackupChunk
+			if chunkNumber++; err == nil {
+				if chunk, err = decodeChunk(content); err != nil {
+					err = fmt.Errorf("the backup is damaged: chunk %d of %s: %w", chunkNumber, file.Name, err)
+				}
+			}
+			if err != nil {
+				yield(nil, fmt.Errorf("%w (in %s)", err, m.directory))
+				return
+			}
+			if readBytes != nil {
+				readBytes.Add(int64(len(content)))
+			}
+			if !yield(chunk, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (m member) readChunks(ctx context.Context, file File) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if err := m.visitChunks(ctx, file, func(chunk []byte) bool { return yield(chunk, nil) }); err != nil {
 			yield(nil, err)
 		}
 	}
 }
 
-func (r *Reader) visitChunks(file File, visit func([]byte) bool) error {
-	input, err := os.OpenInRoot(r.directory, file.Name)
+func (m member) visitChunks(ctx context.Context, file File, visit func([]byte) bool) error {
+	input, err := m.directory.OpenFile(ctx, file.Name)
 	if err != nil {
 		return explainMissingFile(err)
 	}
-	defer input.Close()
+	defer func() { _ = input.Close() }()
 	if info, err := input.Stat(); err != nil {
 		return err
 	} else if info.Size() != file.ByteCount {
@@ -80,9 +130,10 @@ func (r *Reader) visitChunks(file File, visit func([]byte) bool) error {
 	}
 	hash := sha256.New()
 	content := io.TeeReader(input, hash)
-	for remainingBytes := file.ByteCount; remainingBytes >= chunkHeaderBytes; {
+	var chunkCount int64
+	for remainingBytes := file.ByteCount; remainingBytes >= chunkHeaderBytes; chunkCount++ {
 		var length uint32
-		if err := binary.Read(content, binary.BigEndian, &length); err != nil {
+		if err := cmp.Or(context.Cause(ctx), binary.Read(content, binary.BigEndian, &length)); err != nil {
 			return fmt.Errorf("read %s: %w", file.Name, err)
 		}
 		if remainingBytes -= chunkHeaderBytes + int64(length); remainingBytes < 0 || length > api.MaxChunkBytes {
@@ -98,6 +149,9 @@ func (r *Reader) visitChunks(file File, visit func([]byte) bool) error {
 	}
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != file.SHA256 {
 		return fmt.Errorf("the backup is damaged: %s has SHA-256 %s, expected %s", file.Name, actual, file.SHA256)
+	}
+	if chunkCount != file.ChunkCount {
+		return fmt.Errorf("the backup is damaged: %s has %d chunks, expected %d", file.Name, chunkCount, file.ChunkCount)
 	}
 	return nil
 }

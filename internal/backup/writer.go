@@ -1,25 +1,22 @@
 package backup
 
 import (
-	"crypto/rand"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"maps"
-	"os"
-	"path/filepath"
+	"net"
 	"slices"
 	"strings"
 	"sync"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/fileio"
-	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 	"github.com/cutwater/cutwater/internal/migration"
 )
 
@@ -28,102 +25,115 @@ const markerFileName = "INCOMPLETE"
 
 // Writer writes one backup. It is safe for concurrent use.
 type Writer struct {
-	directory *os.File
+	directory location.Directory
 	mutex     sync.Mutex
 	files     map[string]File
-	// checkpoint is nil until SaveCheckpoint.
-	checkpoint *Checkpoint
+	// journal is nil until SaveCheckpoint.
+	journal []byte
+	// unsavedBytes is the size of the files that only journal lists, and the marker file does not.
+	unsavedBytes int64
 }
 
 // NewWriter starts a backup in directory, which the caller has locked. It must be
 // empty, or hold an incomplete backup, whose files are deleted.
-func NewWriter(directory *os.File) (*Writer, error) {
-	w := &Writer{directory: directory, files: map[string]File{}}
-	names, err := directory.Readdirnames(0)
+func NewWriter(ctx context.Context, directory location.Directory) (*Writer, error) {
+	sizeByName, err := listFileSizes(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
+	names := slices.Sorted(maps.Keys(sizeByName))
 	isIncomplete := slices.Contains(names, markerFileName) && !slices.Contains(names, checksumFileName)
-	names = slices.DeleteFunc(names, func(name string) bool { return name == markerFileName || name == "lost+found" })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return name == markerFileName || name == "."+markerFileName+fileio.TemporarySuffix || name == "lost+found"
+	})
 	for _, name := range names {
-		if !isIncomplete || (name != manifestFileName && !strings.HasSuffix(name, chunkFileSuffix) && !strings.HasSuffix(name, fileio.TemporarySuffix)) {
+		if !isIncomplete || !isContentFileName(name) {
 			return nil, fmt.Errorf("the directory holds %q; use an empty one", name)
 		}
 	}
 	// The journal must be empty before a new file takes the name of one that it lists.
-	marker, err := os.Create(w.getPath(markerFileName))
-	if err != nil {
+	if err := location.WriteBytes(ctx, directory, markerFileName, nil); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(marker.Sync(), marker.Close()); err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		if err := os.Remove(w.getPath(name)); err != nil {
-			return nil, err
-		}
-	}
-	return w, directory.Sync()
+	return &Writer{directory: directory, files: map[string]File{}}, removeFiles(ctx, directory, names)
 }
 
-func (w *Writer) getPath(name string) string { return filepath.Join(w.directory.Name(), name) }
+func isContentFileName(name string) bool {
+	return name == manifestFileName || strings.HasSuffix(name, chunkFileSuffix) || strings.HasSuffix(name, fileio.TemporarySuffix)
+}
 
-// WriteFile stores chunks in a file whose name starts with baseName. If there are
+func listFileSizes(ctx context.Context, directory location.Directory) (map[string]int64, error) {
+	entries, err := directory.ListEntries(ctx)
+	sizeByName := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		sizeByName[entry.Name()] = entry.Size()
+	}
+	return sizeByName, err
+}
+
+// WriteFile stores the chunks of rows in a file whose name starts with baseName. If there are
 // none, it creates no file.
-func (w *Writer) WriteFile(baseName string, chunks iter.Seq2[[]byte, error]) (err error) {
-	file, hash := File{Name: baseName + chunkFileSuffix}, sha256.New()
-	var output *os.File
-	defer func() {
-		if output != nil {
-			err = errors.Join(err, output.Close())
-		}
-	}()
-	for chunk, err := range chunks {
-		if err == nil && output == nil {
-			output, err = os.Create(w.getPath(file.Name))
-		}
-		if err != nil {
-			return err
-		}
-		for _, part := range [][]byte{binary.BigEndian.AppendUint32(nil, uint32(len(chunk))), chunk} {
-			if _, err := io.MultiWriter(output, hash).Write(part); err != nil {
-				return err
-			}
-		}
-		file.ByteCount, file.ChunkCount = file.ByteCount+int64(chunkHeaderBytes+len(chunk)), file.ChunkCount+1
-	}
-	if output == nil {
+func (w *Writer) WriteFile(ctx context.Context, baseName string, rows Range, chunks iter.Seq2[[]byte, error]) error {
+	nextChunk, stop := iter.Pull2(chunks)
+	defer stop()
+	encoder, hash := &fileEncoder{nextChunk: nextChunk, file: File{Name: baseName + chunkFileSuffix, Range: rows}}, sha256.New()
+	if err := encoder.loadChunk(); err == io.EOF { //nolint:errorlint // A failed request may wrap io.EOF.
 		return nil
-	}
-	if err := output.Sync(); err != nil {
+	} else if err != nil {
 		return err
 	}
-	file.SHA256 = hex.EncodeToString(hash.Sum(nil))
-	return w.recordFile(file)
+	if err := w.directory.WriteFile(ctx, encoder.file.Name, io.TeeReader(encoder, hash)); err != nil {
+		return err
+	}
+	encoder.file.SHA256 = hex.EncodeToString(hash.Sum(nil))
+	return w.recordFile(ctx, encoder.file)
 }
 
-// Finish makes the backup complete and durable. Every WriteFile must have succeeded.
-func (w *Writer) Finish(snapshot client.Token, schemaVersion string, observers []api.Observer) (*Manifest, error) {
-	files := slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
-	manifest := &Manifest{FormatVersion: migration.BackupVersion, ID: rand.Text(), Snapshot: api.BackupSnapshot{Token: snapshot}, SchemaVersion: schemaVersion, Observers: observers, Files: files}
-	if w.checkpoint != nil && !w.checkpoint.Share.Partition.IsWhole() {
-		manifest.Partition = w.checkpoint.Share.Partition
-		manifest.ID = fmt.Sprintf("%s-%s", w.checkpoint.Plan.IndexID, snapshot.Timestamp())
+// fileEncoder reads as the file of a sequence of chunks, and counts them in file.
+type fileEncoder struct {
+	nextChunk func() ([]byte, error, bool)
+	file      File
+	unread    net.Buffers
+}
+
+func (e *fileEncoder) loadChunk() error {
+	chunk, err, exists := e.nextChunk()
+	if !exists {
+		return io.EOF
+	} else if err != nil {
+		return err
 	}
+	e.unread = net.Buffers{binary.BigEndian.AppendUint32(nil, uint32(len(chunk))), chunk}
+	e.file.ByteCount, e.file.ChunkCount = e.file.ByteCount+int64(chunkHeaderBytes+len(chunk)), e.file.ChunkCount+1
+	return nil
+}
+
+func (e *fileEncoder) Read(buffer []byte) (int, error) {
+	if len(e.unread) == 0 {
+		if err := e.loadChunk(); err != nil {
+			return 0, err
+		}
+	}
+	byteCount, _ := e.unread.Read(buffer) // The end of a chunk is not that of the file.
+	return byteCount, nil
+}
+
+// Finish makes the backup complete and durable, and returns manifest with its format version and
+// files. Every WriteFile must have succeeded.
+func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, error) {
+	manifest.FormatVersion = migration.BackupVersion
+	manifest.Files = slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return nil, err
 	}
 	encoded = append(encoded, '\n')
-	if err := fileio.ReplaceFile(w.getPath(manifestFileName), encoded); err != nil {
+	if err := location.WriteBytes(ctx, w.directory, manifestFileName, encoded); err != nil {
 		return nil, err
 	}
-	if err := fileio.ReplaceFile(w.getPath(checksumFileName), formatChecksums(manifest, encoded)); err != nil {
+	if err := location.WriteBytes(ctx, w.directory, checksumFileName, formatChecksums(&manifest, encoded)); err != nil {
 		return nil, err
 	}
-	parent, err := os.Open(w.getPath(".."))
-	if err != nil {
-		return nil, err
-	}
-	return manifest, errors.Join(os.Remove(w.getPath(markerFileName)), parent.Sync(), parent.Close())
+	w.journal = nil
+	return &manifest, w.directory.RemoveFile(ctx, markerFileName)
 }

@@ -2,14 +2,15 @@ package cli
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 const defaultBackupParallelism = 8
@@ -31,63 +33,101 @@ type backupResult struct {
 	FileCount int                `json:"files"`
 	ByteCount int64              `json:"bytes"`
 	Partition client.Partition   `json:"partition,omitzero"`
+	// BaseID is set for an increment, and PinName, a named feed, with --retain-changes.
+	BaseID  string `json:"base_id,omitempty"`
+	PinName string `json:"pin,omitempty"`
+	// IncrementCount is that of a restored chain.
+	IncrementCount int `json:"increments,omitempty"`
 	// PendingPartitions have yet to be restored before the cluster serves.
 	PendingPartitions []client.Partition `json:"pending_partitions,omitempty"`
 }
 
-func (c *connection) printBackupResult(verb string, manifest *backup.Manifest, pendingPartitions []client.Partition) error {
-	result := backupResult{ID: manifest.ID, Snapshot: manifest.Snapshot, FileCount: len(manifest.Files), ByteCount: manifest.CountBytes(),
-		Partition: manifest.Partition, PendingPartitions: pendingPartitions}
-	return c.printResult(result, func(rows table) {
-		rows.addRow(verb, fmt.Sprintf("%s in %s", humanize.IBytes(uint64(result.ByteCount)), formatCount(result.FileCount, "file")))
-		rows.addRow("backup", result.ID)
-		rows.addRow("snapshot", formatWithTime(result.Snapshot, result.Snapshot.Timestamp()))
-		if !result.Partition.IsWhole() {
-			rows.addRow("partition", result.Partition.String())
-		}
-		if len(pendingPartitions) > 0 {
-			rows.addRow("pending", fmt.Sprintf("the cluster serves once the partitions %v are restored too", pendingPartitions))
-		}
-	})
+func newBackupResult(manifest *backup.Manifest) backupResult {
+	return backupResult{ID: manifest.ID, Snapshot: manifest.Snapshot, FileCount: len(manifest.Files), ByteCount: manifest.CountBytes(), Partition: manifest.Partition, BaseID: manifest.Base.ID}
+}
+
+func (r backupResult) addRows(rows table, verb string) {
+	rows.addRow(verb, fmt.Sprintf("%s in %s", humanize.IBytes(uint64(r.ByteCount)), formatCount(r.FileCount, "file")))
+	rows.addRow("backup", r.ID)
+	rows.addRow("snapshot", formatWithTime(r.Snapshot, r.Snapshot.Timestamp()))
+	if r.BaseID != "" {
+		rows.addRow("base", r.BaseID)
+	}
+	if r.PinName != "" {
+		rows.addRow("pin", r.PinName)
+	}
+	if r.IncrementCount > 0 {
+		rows.addRow("chain", "a full backup and "+formatCount(r.IncrementCount, "increment"))
+	}
+	if !r.Partition.IsWhole() {
+		rows.addRow("partition", r.Partition.String())
+	}
+	if len(r.PendingPartitions) > 0 {
+		rows.addRow("pending", fmt.Sprintf("the cluster serves once the partitions %v are restored too", r.PendingPartitions))
+	}
 }
 
 func newBackupCommand() *cobra.Command {
 	var outputDirectory string
 	run := &backupRun{parallelism: defaultBackupParallelism}
 	command, _ := newClientCommand(&cobra.Command{
-		Use:   "backup --output-dir D",
-		Short: "Copy all tables at one snapshot to a directory",
+		Use:   "backup --output-dir D [--base PREVIOUS]",
+		Short: "Copy all tables at one snapshot to a directory or to S3",
 		Long: `Copy all tables at one snapshot, with their observers and pending notifications.
 The command works under load. D must be empty, or hold a backup that was interrupted.
+It is a directory or s3://BUCKET/PREFIX.
+
+With --base, D gets only the changes since PREVIOUS. That must have been taken with
+--retain-changes, or within the cluster's --gc-retention.
 
 To use N machines, run one command on each, with its own D and gateway, the same new
 --min-snapshot, and --partition 1/N, 2/N and so on. The backup is all N directories.`,
+		Example: `  cutwater backup --output-dir backups/0 --retain-changes 24h
+  cutwater backup --output-dir backups/1 --base backups/0`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		if !run.share.Partition.IsWhole() && run.share.Minimum.IsZero() {
 			return newUsageError("--partition %s requires the same --min-snapshot in all partitions, such as the snapshot of 'cutwater wait --json'", run.share.Partition)
+		}
+		if run.retention != 0 && run.retention < time.Second {
+			return newUsageError("--retain-changes is %s, expected at least 1s", run.retention)
+		}
+		if run.retention != 0 && run.share.Partition.Count > maxPinnedPartitionCount {
+			return newUsageError("--retain-changes takes at most %d partitions, but --partition is %s", maxPinnedPartitionCount, run.share.Partition)
 		}
 		run.connection = connection
 		manifest, err := run.writeBackup(ctx, outputDirectory)
 		if err != nil {
 			return fmt.Errorf("back up to %s: %w", outputDirectory, err)
 		}
-		return connection.printBackupResult("wrote", manifest, nil)
+		result := newBackupResult(manifest)
+		result.PinName = getPinName(manifest)
+		return connection.printResult(result, func(rows table) { result.addRows(rows, "wrote") })
 	})
-	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
+	addLocationFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
+	addNonEmptyFlag(command, &run.baseLocation, "base", "directory", "write only the changes since this backup")
+	addDurationFlag(command, &run.retention, "retain-changes", "keep the changes for the next --base this long (default: as the base did)")
 	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read at once")
 	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")
 	addTokenFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
 	command.Flags().BoolVar(&run.resumes, "resume", false, "continue the interrupted backup in D, at its snapshot, if there is one")
+	command.AddCommand(newBackupMergeCommand(), newBackupPruneCommand())
 	return command
 }
 
 // backupRun is one backup in progress.
 type backupRun struct {
-	connection  *connection
-	share       api.BackupShare
-	parallelism int
-	resumes     bool
+	connection   *connection
+	share        api.BackupShare
+	parallelism  int
+	resumes      bool
+	retention    time.Duration
+	baseLocation string
+
+	// These are set in an increment.
+	base          *backup.Manifest
+	baseDirectory location.Directory
+	baseReference backup.BaseReference
 
 	writer *backup.Writer
 	// since is the snapshot of the first pass.
@@ -98,11 +138,22 @@ type backupRun struct {
 }
 
 func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*backup.Manifest, error) {
-	directory, err := lockOutputDirectory(outputDirectory, "backup")
+	if r.baseLocation != "" {
+		if err := r.openBase(ctx); err != nil {
+			return nil, fmt.Errorf("--base %s: %w", r.baseLocation, err)
+		}
+	}
+	ctx, directory, unlock, err := lockOutputDirectory(ctx, outputDirectory, "backup")
 	if err != nil {
 		return nil, err
 	}
-	defer directory.Close()
+	defer unlock()
+	if r.base != nil {
+		r.baseReference.ID = r.base.ID
+		if r.baseReference.Location, err = location.FormatReference(directory, r.baseDirectory); err != nil {
+			return nil, err
+		}
+	}
 	defer r.connection.stderr.showProgress(func() string {
 		return fmt.Sprintf("copied %d of %d ranges: wrote %s", r.completeRangeCount.Load(), r.rangeCount.Load(), humanize.IBytes(uint64(r.byteCount.Load())))
 	})()
@@ -117,7 +168,7 @@ func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*b
 			return manifest, err
 		}
 	}
-	if r.writer, err = backup.NewWriter(directory); err != nil {
+	if r.writer, err = backup.NewWriter(ctx, directory); err != nil {
 		return nil, err
 	}
 	checkpoint, err := r.runFirstPass(ctx)
@@ -128,8 +179,8 @@ func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*b
 }
 
 // resumeBackup returns nil unless directory has an interrupted backup of this index and share.
-func (r *backupRun) resumeBackup(ctx context.Context, directory *os.File) (*backup.Manifest, error) {
-	writer, checkpoint, err := backup.ResumeWriter(directory)
+func (r *backupRun) resumeBackup(ctx context.Context, directory location.Directory) (*backup.Manifest, error) {
+	writer, checkpoint, err := backup.ResumeWriter(ctx, directory)
 	if err != nil || checkpoint == nil || checkpoint.Share != r.share {
 		return nil, err
 	}
@@ -162,18 +213,22 @@ func (r *backupRun) runFirstPass(ctx context.Context) (_ *backup.Checkpoint, err
 	if err != nil {
 		return nil, err
 	}
-	checkpoint := &backup.Checkpoint{Share: r.share, Plan: *plan, FirstObservers: first.Observers}
-	return checkpoint, r.writer.SaveCheckpoint(checkpoint)
+	checkpoint := &backup.Checkpoint{ID: cryptorand.Text(), Base: r.baseReference, Share: r.share, Plan: *plan, FirstObservers: first.Observers}
+	if !r.share.Partition.IsWhole() {
+		checkpoint.ID = fmt.Sprintf("%s-%s", plan.IndexID, plan.Snapshot.Timestamp())
+	}
+	return checkpoint, r.writer.SaveCheckpoint(ctx, checkpoint)
 }
 
 func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkpoint) (*backup.Manifest, error) {
+	defer r.writer.SaveProgress(ctx)
 	plan := &checkpoint.Plan
 	cursors := make([]string, len(plan.Segments))
 	for index, segment := range plan.Segments {
 		cursors[index] = segment.Range
 	}
 	r.since, ctx = plan.Since, api.WithIndexID(ctx, plan.IndexID)
-	if err := r.copyRanges(ctx, "rows", cursors, plan.Snapshot); err != nil {
+	if err := r.copyRanges(ctx, backup.RowFilePrefix, cursors, plan.Snapshot); err != nil {
 		return nil, err
 	}
 	// The chunks lack the notifications of an observer that was removed meanwhile.
@@ -192,7 +247,7 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 			last.Observers[index].IsBackfilling, last.Observers[index].BackfillTimestamp = true, min(observer.BackfillTimestamp, plan.Snapshot.Timestamp())
 		}
 	}
-	return r.writer.Finish(plan.Snapshot, plan.SchemaVersion, last.Observers)
+	return r.finishBackup(ctx, r.buildManifest(checkpoint, last.Observers))
 }
 
 // copyRanges writes what is missing of one pass, as a file for each range.
@@ -206,7 +261,7 @@ func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors [
 		group.Go(func() error {
 			defer r.completeRangeCount.Add(1)
 			if baseName := fmt.Sprintf("%s-%06d", namePrefix, index); !r.writer.HasFile(baseName) {
-				return r.writer.WriteFile(baseName, r.readChunks(ctx, cursors[index], snapshot))
+				return r.writer.WriteFile(ctx, baseName, backup.Range(cursors[index]), r.readChunks(ctx, cursors[index], snapshot))
 			}
 			return nil
 		})
@@ -259,7 +314,7 @@ func (r *backupRun) requestChunk(ctx context.Context, cursor string, snapshot cl
 		return nil
 	}
 	awaitChunk := sync.OnceValues(func() (api.BackupChunk, error) {
-		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.since, snapshot)
+		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.share.Base, r.since, snapshot)
 	})
 	go func() { _, _ = awaitChunk() }()
 	return awaitChunk

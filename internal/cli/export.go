@@ -2,9 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -12,14 +11,13 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 )
-
-// stagingDirectoryName is the subdirectory of the output directory that holds the
-// files until all of them are complete.
-const stagingDirectoryName = ".cutwater-export"
 
 // minResumableDuration is the work from which a failed export leaves its staging directory.
 const minResumableDuration = time.Minute
+
+const exportCleanupTimeout = 10 * time.Second
 
 type exportResult struct {
 	OutputDirectory string           `json:"output_dir"`
@@ -39,7 +37,8 @@ func newExportCommand() *cobra.Command {
 		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl,
 pages.jsonl, link_features.jsonl and domain_links.jsonl at one snapshot, or with
 --format parquet the same as .parquet files. They appear in D only after all are
-complete, and replace all files of an earlier export in that format.
+complete, and replace all files of an earlier export in that format. D is a directory
+or s3://BUCKET/PREFIX.
 
 To use N machines, run one command on each, with its own D and gateway, the same
 --snapshot, and --partition 1/N, 2/N and so on.`,
@@ -63,13 +62,13 @@ To use N machines, run one command on each, with its own D and gateway, the same
 		return connection.printResult(result, func(rows table) {
 			for _, fileName := range exportOptions.Format.ListFiles() {
 				if rowCount, isWritten := result.RowCounts[fileName]; isWritten {
-					rows.addRow(filepath.Join(outputDirectory, fileName), formatCount(rowCount, "row"))
+					rows.addRow(strings.TrimRight(outputDirectory, "/")+"/"+fileName, formatCount(rowCount, "row"))
 				}
 			}
 			rows.addRow("snapshot", result.Token)
 		})
 	})
-	addDirectoryFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
+	addLocationFlag(command, &outputDirectory, "output-dir", "where to write the files; created if missing")
 	addChoiceFlag(command, &exportOptions.Format, "format", "format of the files", api.FormatJSONLines, api.FormatParquet)
 	command.Flags().StringSliceVar(&fileNames, "files", nil, "`names` of the files to write, with commas between them (default all)")
 	options.addTimeoutFlag(command, 0)
@@ -82,21 +81,25 @@ To use N machines, run one command on each, with its own D and gateway, the same
 }
 
 func exportFiles(ctx context.Context, connection *connection, outputDirectory string, options api.ExportOptions, resumes bool) (*exportResult, error) {
-	directory, err := lockOutputDirectory(outputDirectory, "export")
+	ctx, directory, unlock, err := lockOutputDirectory(ctx, outputDirectory, "export")
 	if err != nil {
 		return nil, err
 	}
-	defer directory.Close()
-	run := &exportRun{connection: connection, stagingDirectory: filepath.Join(outputDirectory, stagingDirectoryName), options: options}
-	if err := os.MkdirAll(run.stagingDirectory, 0o777); err != nil {
-		return nil, err
-	}
+	defer unlock()
+	run := &exportRun{connection: connection, directory: directory, options: options}
 	startTime := time.Now()
-	if err = stageExport(ctx, run, resumes); err != nil && (resumes || time.Since(startTime) >= minResumableDuration) {
+	if err = stageExport(ctx, run, resumes); err == nil {
+		err = publishExport(ctx, directory, &run.checkpoint)
+	}
+	if errors.Is(context.Cause(ctx), location.ErrLocked) {
+		return nil, context.Cause(ctx)
+	} else if err != nil && (resumes || time.Since(startTime) >= minResumableDuration) {
 		connection.stderr.printLine("to continue this export, run the command again with --resume")
 		return nil, err
 	}
-	defer os.RemoveAll(run.stagingDirectory)
+	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), exportCleanupTimeout)
+	defer cancel()
+	_ = directory.DiscardStaged(cleanupContext, options.Format.ListFiles()) // The next export discards what remains.
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +108,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	for index, file := range plan.Files {
 		result.RowCounts[file.Name] = run.checkpoint.Files[index].RowCount
 	}
-	return result, publishExport(run.stagingDirectory, directory, options.Format, plan.Files)
+	return result, nil
 }
 
 func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) {
@@ -134,19 +137,16 @@ func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) 
 
 // publishExport moves the staged files into directory. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
-func publishExport(stagingDirectory string, directory *os.File, format api.ExportFormat, files []api.PlannedFile) error {
-	for _, fileName := range format.ListFiles() {
-		if err := removeIfPresent(filepath.Join(directory.Name(), fileName)); err != nil {
+func publishExport(ctx context.Context, directory location.Directory, checkpoint *exportCheckpoint) error {
+	for _, fileName := range checkpoint.Options.Format.ListFiles() {
+		if err := directory.RemoveFile(ctx, fileName); err != nil {
 			return err
 		}
 	}
-	if err := directory.Sync(); err != nil {
-		return err
-	}
-	for _, file := range files {
-		if err := os.Rename(filepath.Join(stagingDirectory, file.Name), filepath.Join(directory.Name(), file.Name)); err != nil {
+	for index, file := range checkpoint.Plan.Files {
+		if err := directory.PublishStaged(ctx, file.Name, checkpoint.Files[index].Staged); err != nil {
 			return err
 		}
 	}
-	return directory.Sync()
+	return nil
 }

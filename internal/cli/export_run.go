@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"path/filepath"
+	"io/fs"
 	"sync"
 	"sync/atomic"
 
@@ -17,10 +15,13 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // exportCheckpointVersion excludes the segments of releases that omitted last_seen_at, omits_links or deletion_reason.
 const exportCheckpointVersion = 3
+
+const exportCheckpointName = location.StagingDirectoryName + "/checkpoint"
 
 // exportCheckpoint is the progress of an export, in its staging directory.
 type exportCheckpoint struct {
@@ -33,37 +34,39 @@ type exportCheckpoint struct {
 }
 
 type exportedPrefix struct {
-	SegmentCount        int
-	ByteCount, RowCount int64
+	location.Staged
+	SegmentCount int
+	RowCount     int64
 }
 
 // exportRun is one export in progress.
 type exportRun struct {
-	connection       *connection
-	stagingDirectory string
-	options          api.ExportOptions
-	receivedBytes    atomic.Int64
-	hasRetried       atomic.Bool
+	connection    *connection
+	directory     location.Directory
+	options       api.ExportOptions
+	receivedBytes atomic.Int64
+	hasRetried    atomic.Bool
 
 	mutex      sync.Mutex
 	checkpoint exportCheckpoint
-}
-
-func (r *exportRun) getCheckpointPath() string {
-	return filepath.Join(r.stagingDirectory, "checkpoint")
 }
 
 // loadCheckpoint reports whether the staging directory has an export of the same index and
 // options, with all that its checkpoint lists.
 func (r *exportRun) loadCheckpoint(ctx context.Context) (bool, error) {
 	var saved exportCheckpoint
-	content, err := os.ReadFile(r.getCheckpointPath())
-	if err != nil || json.Unmarshal(content, &saved) != nil || saved.Version != exportCheckpointVersion ||
+	content, err := location.ReadFile(ctx, r.directory, exportCheckpointName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	if json.Unmarshal(content, &saved) != nil || saved.Version != exportCheckpointVersion ||
 		saved.Options != r.options || saved.Plan == nil || len(saved.Files) != len(saved.Plan.Files) {
 		return false, nil
 	}
 	for index, file := range saved.Plan.Files {
-		if info, err := os.Stat(filepath.Join(r.stagingDirectory, file.Name)); err != nil || info.Size() < saved.Files[index].ByteCount {
+		if isStaged, err := r.directory.HasStaged(ctx, file.Name, saved.Files[index].Staged); err != nil {
+			return false, err
+		} else if !isStaged {
 			saved.Files[index] = exportedPrefix{}
 		}
 	}
@@ -71,7 +74,7 @@ func (r *exportRun) loadCheckpoint(ctx context.Context) (bool, error) {
 	if err != nil || indexID != saved.IndexID {
 		return false, err
 	}
-	return true, r.updateCheckpoint(func() { r.checkpoint = saved })
+	return true, r.updateCheckpoint(ctx, func() { r.checkpoint = saved })
 }
 
 func (r *exportRun) planFiles(ctx context.Context) error {
@@ -81,13 +84,13 @@ func (r *exportRun) planFiles(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.updateCheckpoint(func() {
+	return r.updateCheckpoint(ctx, func() {
 		r.checkpoint = exportCheckpoint{exportCheckpointVersion, r.options, plan.IndexID, plan, make([]exportedPrefix, len(plan.Files))}
 	})
 }
 
 // updateCheckpoint returns once the effect of update is durable.
-func (r *exportRun) updateCheckpoint(update func()) error {
+func (r *exportRun) updateCheckpoint(ctx context.Context, update func()) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update()
@@ -95,7 +98,7 @@ func (r *exportRun) updateCheckpoint(update func()) error {
 	if err != nil {
 		return err
 	}
-	return fileio.ReplaceFile(r.getCheckpointPath(), content)
+	return location.WriteBytes(ctx, r.directory, exportCheckpointName, content)
 }
 
 func (r *exportRun) formatProgress() string {
@@ -120,7 +123,7 @@ func (r *exportRun) writeFiles(ctx context.Context) error {
 		group.Go(func() (err error) {
 			for prefix := r.checkpoint.Files[index]; prefix.SegmentCount < len(file.Segments) && err == nil; {
 				if prefix, err = r.appendSegment(ctx, file, prefix); err == nil {
-					err = r.updateCheckpoint(func() { r.checkpoint.Files[index] = prefix })
+					err = r.updateCheckpoint(ctx, func() { r.checkpoint.Files[index] = prefix })
 				}
 			}
 			return err
@@ -142,22 +145,7 @@ func (r *exportRun) appendSegment(ctx context.Context, file api.PlannedFile, pre
 			return prefix, err
 		}
 		defer stream.Close()
-		byteCount, err := replaceFileTail(filepath.Join(r.stagingDirectory, file.Name), prefix.ByteCount, fileio.NewCountingReader(stream, &r.receivedBytes))
-		return exportedPrefix{prefix.SegmentCount + 1, prefix.ByteCount + byteCount, prefix.RowCount + stream.GetRowCount()}, err
+		staged, err := r.directory.AppendStaged(ctx, file.Name, prefix.Staged, fileio.NewCountingReader(stream, &r.receivedBytes))
+		return exportedPrefix{staged, prefix.SegmentCount + 1, prefix.RowCount + stream.GetRowCount()}, err
 	})
-}
-
-// replaceFileTail writes content in place of all from offset on, syncs it, and returns its size.
-func replaceFileTail(path string, offset int64, content io.Reader) (byteCount int64, err error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
-	if err != nil {
-		return 0, err
-	}
-	if err = file.Truncate(offset); err == nil {
-		byteCount, err = io.Copy(file, content)
-	}
-	if err == nil {
-		err = file.Sync()
-	}
-	return byteCount, errors.Join(err, file.Close())
 }

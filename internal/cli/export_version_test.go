@@ -4,13 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"os"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // Failure: --resume publishes the segments of an earlier release, which lack last_seen_at or omits_links.
@@ -21,13 +21,13 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	require.NoError(t, err)
 	defer gateway.Close()
 	retrying := &connection{connectionOptions: connectionOptions{retryTimeout: time.Minute}, gateway: gateway, stderr: newConsole(io.Discard)}
-	run := &exportRun{connection: retrying, stagingDirectory: t.TempDir(), options: api.ExportOptions{Format: api.FormatJSONLines}}
+	run := &exportRun{connection: retrying, directory: location.Local(t.TempDir()), options: api.ExportOptions{Format: api.FormatJSONLines}}
 	require.NoError(t, run.planFiles(t.Context()))
 	isResumed, err := run.loadCheckpoint(t.Context())
 	require.NoError(t, err)
 	require.True(t, isResumed)
 
-	content, err := os.ReadFile(run.getCheckpointPath())
+	content, err := location.ReadFile(t.Context(), run.directory, exportCheckpointName)
 	require.NoError(t, err)
 	var fields map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(content, &fields))
@@ -35,7 +35,7 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	requireIgnored := func() {
 		content, err = json.Marshal(fields)
 		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(run.getCheckpointPath(), content, 0o600))
+		require.NoError(t, location.WriteBytes(t.Context(), run.directory, exportCheckpointName, content))
 		isResumed, err = run.loadCheckpoint(t.Context())
 		require.NoError(t, err)
 		require.False(t, isResumed, "version %q", fields["Version"])

@@ -1,24 +1,40 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 
-	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/location"
 )
 
-// lockOutputDirectory creates path, and locks it until the result is closed.
-func lockOutputDirectory(path, commandName string) (*os.File, error) {
-	if err := os.MkdirAll(path, 0o777); err != nil {
-		return nil, err
+// addLocationFlag is addDirectoryFlag for a path or an S3 URL.
+func addLocationFlag(command *cobra.Command, target *string, name, usage string) {
+	addValidatedDirectoryFlag(command, target, name, usage, location.Validate)
+}
+
+// refuseURL keeps a URL from being created as a relative path.
+func refuseURL(text string) error {
+	if location.IsURL(text) {
+		return errors.New("expected a local path, not a URL")
 	}
-	directory, err := os.Open(path)
-	if err == nil && !fileio.TryLock(directory) {
-		return nil, errors.Join(fmt.Errorf("another %s is writing to this directory", commandName), directory.Close())
+	return nil
+}
+
+// lockOutputDirectory is location.Directory.Lock for a path or a URL.
+func lockOutputDirectory(ctx context.Context, text, commandName string) (_ context.Context, _ location.Directory, unlock func(), _ error) {
+	directory, err := location.Open(ctx, text)
+	if err == nil {
+		ctx, unlock, err = directory.Lock(ctx)
 	}
-	return directory, err
+	if errors.Is(err, location.ErrLocked) {
+		err = fmt.Errorf("another %s is writing to this directory", commandName)
+	}
+	return ctx, directory, unlock, err
 }
 
 // checkFileWritable fails if path cannot be written. It leaves path as it was.

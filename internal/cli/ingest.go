@@ -36,6 +36,7 @@ type ingestOptions struct {
 	partition      client.Partition
 	checkpointPath string
 	overrides      input.Overrides
+	printsAcks     bool
 }
 
 func newIngestCommand() *cobra.Command {
@@ -46,6 +47,7 @@ func newIngestCommand() *cobra.Command {
 		Short: "Submit page changes from JSON Lines, WARC or WAT files",
 		Long: `Submit the page changes in each FILE: JSON Lines, WARC or WAT, plain or compressed
 with gzip or zstd, or WACZ. "-" is stdin. A directory stands for its crawl files.
+s3://BUCKET/KEY is an object, or a prefix that is read like a directory.
 
 Exit code 0 means that every valid record is committed and none was rejected. An
 invalid record is reported with its file, position and cause, the others are
@@ -61,6 +63,10 @@ ingest is always safe to repeat.`,
 				return errors.New(`"-" is given twice`)
 			} else if index >= 0 && (!options.partition.IsWhole() || options.checkpointPath != "") {
 				return errors.New("--partition and --checkpoint apply to files, not to stdin")
+			} else if options.printsAcks && (index < 0 || len(arguments) > 1) {
+				return errors.New(`--print-acks requires "-" as the only FILE`)
+			} else if err := refuseURL(options.checkpointPath); err != nil {
+				return fmt.Errorf("--checkpoint: %w", err)
 			}
 			return nil
 		},
@@ -75,6 +81,7 @@ ingest is always safe to repeat.`,
 	command.Flags().StringVar(&options.checkpointPath, "checkpoint", "", "record progress in `FILE`, and resume from it")
 	command.Flags().BoolVar(&options.overrides.AssumesGET, "assume-get", false, "read a WARC response whose request is missing or ambiguous as a response to a GET")
 	command.Flags().BoolVar(&options.overrides.IgnoresDigests, "ignore-digests", false, "read WARC records that do not match their digests, or follow many zero bytes")
+	command.Flags().BoolVar(&options.printsAcks, "print-acks", false, "print the number of leading records of stdin that are committed or rejected, as it grows")
 	return command
 }
 
@@ -113,8 +120,13 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	if isWholeProcess(ctx) {
 		limitIngestMemory()
 	}
+	var acknowledge func(recordCount int64) error
+	if options.printsAcks {
+		acknowledge = connection.startPrintingAcks()
+	}
 	load, err := loader.Open(ctx, loader.Config{
 		Paths:          arguments,
+		Acknowledge:    acknowledge,
 		Stdin:          stdin,
 		Partition:      options.partition,
 		Overrides:      options.overrides,

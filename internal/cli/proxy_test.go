@@ -10,8 +10,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -23,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // startHTTP10Proxy balances over gateways as nginx does by default: it refuses a body over
@@ -156,14 +155,12 @@ func TestExportStartsOverIfRetryFindsSnapshotCollected(t *testing.T) {
 // copyBackup writes a backup with valid checksums in which editChunk has replaced each
 // chunk of editedFile. A nil result omits the chunk.
 func copyBackup(t *testing.T, original *backup.Reader, editedFile backup.File, editChunk func([]byte) []byte) string {
-	directory, err := os.Open(t.TempDir())
-	require.NoError(t, err)
-	defer directory.Close()
-	writer, err := backup.NewWriter(directory)
+	directory := location.Local(t.TempDir())
+	writer, err := backup.NewWriter(t.Context(), directory)
 	require.NoError(t, err)
 	for _, file := range original.Files {
-		require.NoError(t, writer.WriteFile(strings.TrimSuffix(file.Name, filepath.Ext(file.Name)), func(yield func([]byte, error) bool) {
-			for chunk, err := range original.ReadChunks(file) {
+		require.NoError(t, writer.WriteFile(t.Context(), file.GetBaseName(), file.Range, func(yield func([]byte, error) bool) {
+			for chunk, err := range original.ReadChunks(t.Context(), file) {
 				require.NoError(t, err)
 				if file == editedFile {
 					chunk = editChunk(chunk)
@@ -174,9 +171,9 @@ func copyBackup(t *testing.T, original *backup.Reader, editedFile backup.File, e
 			}
 		}))
 	}
-	_, err = writer.Finish(original.Snapshot.Token, original.SchemaVersion, original.Observers)
+	_, err = writer.Finish(t.Context(), *original.Manifest)
 	require.NoError(t, err)
-	return directory.Name()
+	return directory.String()
 }
 
 func TestBackupThatLostChunksInTransitIsRefusedBeforeAnyRequest(t *testing.T) {
@@ -188,7 +185,7 @@ func TestBackupThatLostChunksInTransitIsRefusedBeforeAnyRequest(t *testing.T) {
 	var directoryWithoutRows string
 	for _, source := range []testGateway{unindexed, indexed} {
 		directory, _ := source.writeBackup(t)
-		original, err := backup.Open(directory)
+		original, err := backup.Open(t.Context(), location.Local(directory))
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, len(original.Files), 3)
 		for _, file := range original.Files {

@@ -19,7 +19,7 @@ import (
 )
 
 func newRestoreCommand() *cobra.Command {
-	var inputDirectory string
+	var source backupSource
 	var acceptsInconsistency bool
 	var partition client.Partition
 	parallelism := defaultBackupParallelism
@@ -29,12 +29,13 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Decode and check all of a backup, and then load it into a running, empty cluster
 of any size. The cluster answers no query and accepts no write until the restore
 is complete. If the command is interrupted, run it again, and it continues.
+D is a directory or s3://BUCKET/PREFIX. An increment is restored with all its bases.
 
 To use N machines, run one command on each: with one of the N directories of a
 partitioned backup, or with a whole backup and --partition 1/N, 2/N and so on.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
-		reader, err := backup.Open(inputDirectory)
+		reader, err := source.openBackup(ctx)
 		if err == nil {
 			err = reader.SelectPartition(partition)
 		}
@@ -43,11 +44,14 @@ partitioned backup, or with a whole backup and --partition 1/N, 2/N and so on.`,
 			pendingPartitions, err = (&restoreRun{connection: connection, reader: reader, parallelism: parallelism, acceptsInconsistency: acceptsInconsistency}).restoreBackup(ctx)
 		}
 		if err != nil {
-			return fmt.Errorf("restore from %s: %w", inputDirectory, err)
+			return fmt.Errorf("restore from %s: %w", source.location, err)
 		}
-		return connection.printBackupResult("restored", reader.Manifest, pendingPartitions)
+		result := newBackupResult(reader.Manifest)
+		result.IncrementCount, result.PendingPartitions = reader.CountBackups()-1, pendingPartitions
+		return connection.printResult(result, func(rows table) { result.addRows(rows, "restored") })
 	})
-	addDirectoryFlag(command, &inputDirectory, "input-dir", "the directory of the backup")
+	addLocationFlag(command, &source.location, "input-dir", "the directory of the backup")
+	source.addBaseFlag(command)
 	addIntegerFlag(command, &parallelism, 1, "parallelism", "chunks to load at once")
 	addPartitionFlag(command, &partition, client.MaxPartitionCount, "load only share I, from 1, of N of a whole backup")
 	command.Flags().BoolVar(&acceptsInconsistency, "accept-inconsistent", false, "restore a backup whose views and pages disagree")
@@ -112,7 +116,7 @@ func (r *restoreRun) explainInconsistency(err error) error {
 func (r *restoreRun) showProgress(verb string, byteCount *atomic.Int64, totalBytes int64) (stop func()) {
 	totalSize := humanize.IBytes(uint64(totalBytes))
 	return r.connection.stderr.showProgress(func() string {
-		return fmt.Sprintf("%s %s of %s", verb, humanize.IBytes(uint64(byteCount.Load())), totalSize)
+		return fmt.Sprintf("%s %s of %s", verb, humanize.IBytes(uint64(min(byteCount.Load(), totalBytes))), totalSize)
 	})
 }
 
@@ -149,7 +153,7 @@ func (r *restoreRun) splitShards(ctx context.Context, storeCount int) error {
 		}
 	}
 	return r.visitFiles(ctx, firstFiles, func(ctx context.Context, file backup.File) error {
-		for chunk, err := range r.reader.ReadChunks(file) {
+		for chunk, err := range r.reader.ReadChunks(ctx, file) {
 			if err != nil {
 				return err
 			}
@@ -181,7 +185,7 @@ func (r *restoreRun) importFiles(ctx context.Context, receipts map[string]string
 			return nil
 		}
 		imports, importContext := errgroup.WithContext(ctx)
-		for chunk, err := range r.reader.ReadChunks(file) {
+		for chunk, err := range r.reader.ReadChunks(ctx, file) {
 			if err == nil {
 				err = chunkSlots.Acquire(importContext, 1)
 			}

@@ -19,6 +19,7 @@ const (
 	// backupTimeout bounds a request for one chunk.
 	backupTimeout    = time.Minute
 	maxBackupIDBytes = 64
+	fullBackupAdvice = "take a full backup, with a --retain-changes that lasts until the next one"
 )
 
 func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error) {
@@ -61,8 +62,12 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	if err != nil {
 		return nil, newInvalidRequestError("parameter cursor is not a backup cursor: %v", err)
 	}
-	s.cursorPins.extendJobPin(since)
-	chunk, nextCursor, err := admin.New(s.cluster).ReadBackupChunk(ctx, cursor, since, snapshot)
+	base, err := incoming.getBackupBase(since)
+	if err != nil {
+		return nil, err
+	}
+	s.cursorPins.extendJobPin(cmp.Or(base, since))
+	chunk, nextCursor, err := admin.New(s.cluster).ReadIncrementalChunk(ctx, cursor, base, since, snapshot)
 	if err == nil {
 		// A rejection must precede the headers.
 		err = incoming.recheckTokens()
@@ -80,6 +85,15 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 		_, _ = output.sendContent(api.CompressChunk(chunk))
 	}
 	return nil, nil
+}
+
+// getBackupBase returns zero for a full backup.
+func (r *request) getBackupBase(since client.Timestamp) (client.Timestamp, error) {
+	base, err := r.getToken("base", fullBackupAdvice)
+	if err == nil && base.Timestamp() > since {
+		err = newInvalidRequestError("parameter base is %s, which is above since, %s", base, since)
+	}
+	return base.Timestamp(), err
 }
 
 func (r *request) getBackupID() (string, error) {

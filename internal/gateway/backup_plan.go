@@ -23,6 +23,8 @@ const backupFilesPerShard = 64
 type sharedBackupPlan struct {
 	Since, Snapshot client.Token
 	Shares          []plan.Span
+	// ChainID is empty in a full backup. An increment has the shares of its base instead of Shares.
+	ChainID string
 }
 
 func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any, error) {
@@ -37,14 +39,15 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 	if partition.Index == 0 && (since.IsZero() || snapshot.Timestamp() < max(since.Timestamp(), minimum.Timestamp())) {
 		return nil, newInvalidRequestError("parameter snapshot is %s, expected it to be at or above both since, %s, and min_snapshot, %s", snapshot, since, minimum)
 	}
-	shared := sharedBackupPlan{since, snapshot, make([]plan.Span, 1)}
+	chainID := incoming.parameters.Get("chain_id")
+	shared := sharedBackupPlan{since, snapshot, make([]plan.Span, 1), chainID}
 	if !partition.IsWhole() {
 		shared, err = plan.LoadOrStore(ctx, s.cluster, plan.Kind{Name: "backup", PlansPerJob: 1}, fmt.Sprintf("%s/%d", minimum, partition.Count), func() (sharedBackupPlan, error) {
 			if partition.Index > 0 {
 				return shared, newError(api.CodeOverloaded, "partition 1/%d with min_snapshot %s has not chosen its snapshot yet", partition.Count, minimum)
 			}
 			pieces, err := admin.New(s.cluster).CutBackupRange(ctx, client.Range{}, backupFilesPerShard)
-			return sharedBackupPlan{since, snapshot, plan.JoinPieces(pieces, partition.Count)}, err
+			return sharedBackupPlan{since, snapshot, plan.JoinPieces(pieces, partition.Count), chainID}, err
 		})
 		if err != nil {
 			return nil, err
@@ -54,15 +57,56 @@ func (s *service) handlePlanBackup(ctx context.Context, incoming *request) (any,
 	if partition.Index == 0 && shared.Snapshot != snapshot {
 		return nil, newInvalidRequestError("another backup has used min_snapshot %s; run all partitions with a new one", minimum)
 	}
-	s.cursorPins.extendJobPin(shared.Since.Timestamp())
+	if shared.ChainID != chainID {
+		return nil, newInvalidRequestError("parameter chain_id is %.100q, but that of partition 1 is %.100q; give all partitions bases of one chain, or none", chainID, shared.ChainID)
+	}
+	if err := s.pinBackup(ctx, incoming, shared.Since.Timestamp()); err != nil {
+		return nil, err
+	}
+	return s.cutBackupShare(ctx, shared, partition, incoming.parameters.Get("range"))
+}
+
+// pinBackup fails if the changes after the base of an increment are no longer readable.
+func (s *service) pinBackup(ctx context.Context, incoming *request, since client.Timestamp) error {
+	base, err := incoming.getBackupBase(since)
+	if s.cursorPins.extendJobPin(since); err != nil || base == 0 {
+		return err
+	}
+	release, err := pinTimestamp(client.WithPinPurpose(ctx, "the base of a backup"), s.cluster, base)
+	if errors.Is(err, client.ErrSnapshotTooOld) {
+		return newError(api.CodeSnapshotTooOld, "the changes since the base are no longer retained (%v); %s", err, fullBackupAdvice)
+	} else if err == nil {
+		s.releaseAfter(cursorPinTimeout, release)
+	}
+	return err
+}
+
+func encodeBackupRange(rows client.Range) string {
+	return base64.RawURLEncoding.EncodeToString(admin.EncodeBackupCursor(rows))
+}
+
+// cutBackupShare cuts baseRange, or else the partition's share of a new plan.
+func (s *service) cutBackupShare(ctx context.Context, shared sharedBackupPlan, partition client.Partition, baseRange string) (api.BackupPlan, error) {
 	response := api.BackupPlan{Since: shared.Since, Snapshot: shared.Snapshot, IndexID: s.index.GetCreationTimestamp(), SchemaVersion: linkindex.SchemaVersion, Segments: []api.Segment{}}
-	if partition.Index >= len(shared.Shares) {
+	cursor := api.BackupEnd
+	if partition.Index < len(shared.Shares) {
+		share := shared.Shares[partition.Index]
+		cursor = encodeBackupRange(client.Range{Start: string(share.Start), End: string(share.End)})
+	}
+	if cursor = cmp.Or(baseRange, cursor); !partition.IsWhole() {
+		response.Range = cursor
+	}
+	if cursor == api.BackupEnd {
 		return response, nil
 	}
-	share := shared.Shares[partition.Index]
-	pieces, err := admin.New(s.cluster).CutBackupRange(ctx, client.Range{Start: string(share.Start), End: string(share.End)}, backupFilesPerShard)
+	encoded, encodingErr := base64.RawURLEncoding.DecodeString(cursor)
+	rows, err := admin.DecodeBackupCursor(encoded)
+	if err := cmp.Or(encodingErr, err); err != nil {
+		return response, newInvalidRequestError("parameter range is not a backup cursor: %v", err)
+	}
+	pieces, err := admin.New(s.cluster).CutBackupRange(ctx, rows, backupFilesPerShard)
 	for _, piece := range pieces {
-		response.Segments = append(response.Segments, api.Segment{Range: base64.RawURLEncoding.EncodeToString(admin.EncodeBackupCursor(piece.Range)), ByteCount: piece.ByteCount})
+		response.Segments = append(response.Segments, api.Segment{Range: encodeBackupRange(piece.Range), ByteCount: piece.ByteCount})
 	}
 	return response, err
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/cutwater/cutwater/client"
@@ -11,11 +12,19 @@ import (
 const namedFeedAdvice = "delete the feed, create it again, and start from a new export"
 
 func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any, error) {
-	maxLag, err := incoming.getDuration("max_lag", 0)
+	maxLag, lagErr := incoming.getDuration("max_lag", 0)
+	checkpoint, checkpointErr := incoming.getSnapshotToken(api.ParameterCheckpoint, feedAdvice)
+	if err := cmp.Or(lagErr, checkpointErr); err != nil {
+		return nil, err
+	}
+	if checkpoint.IsZero() {
+		return admin.New(s.cluster).CreateFeed(ctx, incoming.parameters.Get("name"), maxLag)
+	}
+	snapshot, err := s.cluster.OpenSnapshot(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	return admin.New(s.cluster).CreateFeed(ctx, incoming.parameters.Get("name"), maxLag)
+	return admin.New(s.cluster).CreateFeedAt(ctx, incoming.parameters.Get("name"), maxLag, snapshot)
 }
 
 func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {

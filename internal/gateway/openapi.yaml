@@ -604,6 +604,7 @@ paths:
       parameters:
         - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
         - {name: max_lag, in: query, description: The lag at which the feed expires. The default is 24h for a new feed., schema: {type: string}}
+        - {name: checkpoint, in: query, description: An earlier checkpoint for a new feed., schema: {$ref: "#/components/schemas/Token"}}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -761,6 +762,9 @@ paths:
       summary: Cut the second pass, or a partition of it, into ranges of bounded size
       description: Partition 1 gives `since` and `snapshot`. The others get 429 until it has.
       parameters:
+        - {name: base, in: query, description: "For an increment, the snapshot of its base. It gets 410 if it is no longer readable.", schema: {$ref: "#/components/schemas/Token"}}
+        - {name: chain_id, in: query, description: "For a partition of an increment, a value that identifies the chain.", schema: {type: string}}
+        - {name: range, in: query, description: "For a partition of an increment, the `range` of its base's plan.", schema: {type: string}}
         - {name: since, in: query, description: The snapshot of the first pass., schema: {$ref: "#/components/schemas/Token"}}
         - {name: snapshot, in: query, description: The snapshot of the second pass., schema: {$ref: "#/components/schemas/Token"}}
         - {name: min_snapshot, in: query, description: A recent timestamp that all partitions of one backup share., schema: {$ref: "#/components/schemas/Token"}}
@@ -787,6 +791,7 @@ paths:
           required: true
           description: One of `cursors`, or the last `Cutwater-Next-Cursor`.
           schema: {type: string}
+        - {name: base, in: query, description: "Read only what was written after this snapshot, deletions included.", schema: {$ref: "#/components/schemas/Token"}}
         - name: since
           in: query
           required: true
@@ -1858,6 +1863,7 @@ components:
         snapshot: {$ref: "#/components/schemas/Token"}
         index_id: {$ref: "#/components/schemas/Timestamp"}
         schema_version: {type: string}
+        range: {type: string, description: "The cursor of all rows of a partition, or `end`."}
         segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
 
     RestoreProgress:

@@ -18,6 +18,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // checkpointInterval is how often the progress within unfinished files is saved.
@@ -37,6 +38,8 @@ type fileVersion struct {
 	Path         string `json:"path"`
 	Size         int64  `json:"size"`
 	ModifiedTime int64  `json:"modified_unix_ns"`
+	// EntityTag is set for an object, whose ModifiedTime has only seconds.
+	EntityTag string `json:"etag,omitempty"`
 	// IgnoresDigests is that of input.Overrides, which changes how the content divides into records.
 	IgnoresDigests bool `json:"ignores_digests,omitempty"`
 }
@@ -168,11 +171,14 @@ func (c *checkpoint) restoreProgress(files []*inputFile, ignoresDigests bool) ([
 		if err != nil {
 			return nil, err
 		}
+		if file.object != nil {
+			absolutePath = file.path
+		}
 		if !utf8.ValidString(absolutePath) {
 			// JSON holds only valid UTF-8.
 			absolutePath = strconv.Quote(absolutePath)
 		}
-		file.version = fileVersion{absolutePath, file.info.Size(), file.info.ModTime().UnixNano(), ignoresDigests}
+		file.version = fileVersion{absolutePath, file.info.Size(), file.info.ModTime().UnixNano(), location.GetEntityTag(file.info), ignoresDigests}
 		file.progress = c.progress[file.version]
 		file.resumedRecordCount, file.hasPendingRevisits = file.progress.RecordCount, file.progress.PendingRevisitCount > 0
 	}

@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"context"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // StdinPath stands for Config.Stdin in Config.Paths.
@@ -32,6 +34,8 @@ type inputFile struct {
 	index int
 	// info is nil for a stream, and for a path that could not be listed.
 	info fs.FileInfo
+	// object is nil for a local file.
+	object *location.Object
 	// err is why the file could not be listed or read.
 	err error
 
@@ -41,6 +45,8 @@ type inputFile struct {
 	isModified atomic.Bool
 	// hasUnknownMethod reports a skipped response that a later run may commit, given a new file or AssumesGET.
 	hasUnknownMethod atomic.Bool
+	// isReordered reports that a record of a stream has overtaken another.
+	isReordered atomic.Bool
 	// hasIndexedRequests reports that the resolver has the requests of the file.
 	hasIndexedRequests bool
 	// resumedRecordCount is the number of leading records that earlier runs have settled.
@@ -61,8 +67,13 @@ func (f *inputFile) getName() string {
 }
 
 // listInputFiles expands the directories in arguments, in lexical order.
-func listInputFiles(arguments []string) (files []*inputFile, ignoredPaths []string) {
+func listInputFiles(ctx context.Context, arguments []string) (files []*inputFile, ignoredPaths []string) {
 	for _, argument := range arguments {
+		if location.IsURL(argument) {
+			objects, ignoredURLs := listInputObjects(ctx, argument)
+			files, ignoredPaths = append(files, objects...), append(ignoredPaths, ignoredURLs...)
+			continue
+		}
 		if info, err := os.Stat(argument); argument == StdinPath || err != nil || !info.IsDir() {
 			files = append(files, describeInputFile(argument))
 			continue

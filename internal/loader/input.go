@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
 	"runtime"
 	"sync"
 
@@ -61,7 +60,7 @@ func (r *inputReader) visitFiles(ctx context.Context, files []*inputFile, read f
 	for index := 0; index < len(files) && ctx.Err() == nil; index++ {
 		group.Go(func() error {
 			file := files[index]
-			err := r.visitFile(file, read)
+			err := r.visitFile(ctx, file, read)
 			if err == nil || ctx.Err() != nil {
 				return context.Cause(ctx)
 			}
@@ -75,17 +74,17 @@ func (r *inputReader) visitFiles(ctx context.Context, files []*inputFile, read f
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }
 
-func (r *inputReader) visitFile(file *inputFile, read func(*inputFile, io.Reader) error) error {
+func (r *inputReader) visitFile(ctx context.Context, file *inputFile, read func(*inputFile, io.Reader) error) error {
 	if file.err != nil {
 		return file.err
 	} else if file.path == StdinPath {
 		return read(file, r.stdin)
 	}
-	stream, err := os.Open(file.path)
+	stream, err := file.openContent(ctx)
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
+	defer func() { _ = stream.Close() }()
 	if file.version == (fileVersion{}) {
 		return read(file, stream)
 	}
@@ -121,8 +120,12 @@ func (r *inputReader) readStream(ctx context.Context, file *inputFile, stream io
 		settledCount, options.SkipCount = options.SkipCount, 0
 	}
 	var line []byte
+	var recordCount int64
 	return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
 		settledCount--
+		if recordCount++; record.Position.RecordNumber > recordCount {
+			file.isReordered.Store(true)
+		}
 		if hasUnknownMethod(record) {
 			file.hasUnknownMethod.Store(true)
 		}

@@ -41,6 +41,9 @@ type Config struct {
 	// unknown, for each unreadable or ignored file, and for a stream whose responses wait for its end.
 	// Calls are sequential.
 	Report func(message string)
+	// Acknowledge, unless nil, receives the number of leading records that are committed, skipped or
+	// rejected, each time that it grows. Paths must be one file or stream. Calls are sequential.
+	Acknowledge func(recordCount int64) error
 }
 
 // Summary is the outcome of an ingest, and its JSON result.
@@ -96,7 +99,7 @@ type Loader struct {
 // Open lists the input files, and loads and locks the checkpoint.
 func Open(ctx context.Context, config Config) (*Loader, error) {
 	l := &Loader{config: config, startTime: time.Now()}
-	l.selectFiles()
+	l.selectFiles(ctx)
 	if config.CheckpointPath != "" {
 		if err := l.resumeFromCheckpoint(ctx); err != nil {
 			return nil, errors.Join(err, l.Close())
@@ -112,8 +115,8 @@ func Open(ctx context.Context, config Config) (*Loader, error) {
 
 // selectFiles lists the files of the partition. A path that cannot be listed belongs
 // to every partition, since it may hide files of any.
-func (l *Loader) selectFiles() {
-	files, ignoredPaths := listInputFiles(l.config.Paths)
+func (l *Loader) selectFiles(ctx context.Context) {
+	files, ignoredPaths := listInputFiles(ctx, l.config.Paths)
 	for _, path := range ignoredPaths {
 		l.config.Report(path + ": ignored because of its extension; pass it as an argument to ingest it")
 	}

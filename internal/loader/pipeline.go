@@ -145,19 +145,23 @@ func (p *pipeline) run(ctx context.Context, produce func(context.Context) error)
 	}()
 
 	summary := &Summary{SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}}
+	acks := acknowledger{acknowledge: p.config.Acknowledge}
 	for {
 		select {
 		case <-ctx.Done():
 			return summary, context.Cause(ctx)
 		case batch := <-p.unsettled:
 			if batch == nil {
-				return summary, nil
+				return summary, acks.acknowledgeSettledRecords()
 			}
 			if <-batch.done; batch.response == nil {
 				return summary, context.Cause(ctx)
 			}
 			p.settleBatch(batch, summary)
 			if err := p.advanceFiles(ctx, batch); err != nil {
+				return summary, err
+			}
+			if err := acks.addBatch(batch); err != nil {
 				return summary, err
 			}
 		}

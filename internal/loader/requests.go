@@ -3,7 +3,6 @@ package loader
 import (
 	"context"
 	"fmt"
-	"os"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -43,11 +42,11 @@ func (r *inputReader) indexAllRequests(ctx context.Context) {
 }
 
 func (r *inputReader) indexFileRequests(ctx context.Context, file *inputFile, isExhaustive bool) error {
-	stream, err := os.Open(file.path)
+	stream, err := file.openContent(ctx)
 	if err != nil {
 		return err
 	}
-	defer stream.Close()
+	defer func() { _ = stream.Close() }()
 	file.hasIndexedRequests, err = r.resolver.IndexRequests(ctx, stream, isExhaustive)
 	return err
 }

@@ -4,7 +4,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"os"
+
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // errFileModified is the problem of a file that was read, but not in the version that the
@@ -15,12 +16,12 @@ var errFileModified = errors.New("the file changed after it was listed, so the c
 // end that may be of another version. A check after the last read would come too late for the
 // progress that is saved meanwhile.
 type versionedFile struct {
-	stream *os.File
+	stream location.File
 	file   *inputFile
 }
 
 // openVersionedFile returns the content of stream, which is file opened.
-func openVersionedFile(stream *os.File, file *inputFile) (io.Reader, error) {
+func openVersionedFile(stream location.File, file *inputFile) (io.Reader, error) {
 	info, err := stream.Stat()
 	if err != nil {
 		return nil, err
@@ -46,5 +47,5 @@ func (f versionedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *inputFile) hasVersion(info fs.FileInfo) bool {
-	return info.Size() == f.version.Size && info.ModTime().UnixNano() == f.version.ModifiedTime
+	return info.Size() == f.version.Size && info.ModTime().UnixNano() == f.version.ModifiedTime && location.GetEntityTag(info) == f.version.EntityTag
 }

@@ -13,6 +13,9 @@ import (
 // BackupOptions selects what ReadBackupChunk reads.
 type BackupOptions struct {
 	Timestamp uint64
+	// If Base is not zero, only the columns that were written after it are read, and an absent cell
+	// or a zero counter becomes a delete. It is at most Since, and garbage collection must not have passed it.
+	Base uint64
 	// Each change to one of Observed in (Since, Timestamp] becomes a notification.
 	// Garbage collection must not have passed Since.
 	Since    uint64
@@ -28,6 +31,9 @@ type BackupOptions struct {
 func (r *Reader) ReadBackupChunk(options BackupOptions) (chunk *pb.BackupChunk, resume *pb.BackupCursor) {
 	b := &chunkBuilder{reader: r, options: options, targets: NewReader(r.view, nil, rowcodec.MaxRow)}
 	defer func() { r.err = cmp.Or(r.err, b.targets.Close()) }()
+	if options.Base != 0 {
+		r.selectInterval(options.Base, options.Timestamp)
+	}
 	r.isScanning = true
 	r.seek(slices.Concat(r.span.Lower, options.ColumnKey))
 	var rowPrefix []byte
@@ -78,7 +84,7 @@ func (b *batchBuilder) finishRow(row []byte) {
 // chunkBuilder adds the column at which reader stands to a chunk.
 type chunkBuilder struct {
 	reader *Reader
-	// targets reads the columns that references point to.
+	// targets reads the columns that references point to, and the counters of an increment.
 	targets *Reader
 	options BackupOptions
 
@@ -103,11 +109,10 @@ func (b *chunkBuilder) addColumn(family rowcodec.Family) {
 	r := b.reader
 	switch versionKind := r.getKey().getKind(); {
 	case family == rowcodec.FamilyCounter:
-		r.sumDeltas()
-		if b.encodedSum = r.sum.AppendEncoded(b.encodedSum[:0]); len(b.encodedSum) > 0 {
-			b.addMutation(&b.counters, rowcodec.OperationAdd, b.encodedSum)
-		}
+		b.addCounter()
 		return
+	case family == rowcodec.FamilyCell && versionKind == kindTombstone && b.options.Base != 0:
+		b.addMutation(&b.cells, rowcodec.OperationDelete, nil)
 	case versionKind.hasValue():
 		b.addMutation(&b.cells, rowcodec.OperationSet, r.loadScannedValue())
 	case versionKind == kindReference:
@@ -121,6 +126,22 @@ func (b *chunkBuilder) addColumn(family rowcodec.Family) {
 	}
 	if r.getKey().getTimestamp() > b.options.Since {
 		b.addNotifications()
+	}
+}
+
+func (b *chunkBuilder) addCounter() {
+	r := b.reader
+	if b.options.Base != 0 {
+		// b.reader omits the entries up to Base. The seek fails only with an error, which Close returns.
+		if r = b.targets; !r.seekVersion(rowcodec.FamilyCounter, b.row, b.column, b.options.Timestamp) {
+			return
+		}
+	}
+	r.sumDeltas()
+	if b.encodedSum = r.sum.AppendEncoded(b.encodedSum[:0]); len(b.encodedSum) > 0 {
+		b.addMutation(&b.counters, rowcodec.OperationAdd, b.encodedSum)
+	} else if b.options.Base != 0 {
+		b.addMutation(&b.counters, rowcodec.OperationDelete, nil)
 	}
 }
 

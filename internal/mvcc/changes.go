@@ -79,8 +79,7 @@ func (r *Reader) appendChanges(changes rowcodec.Batch, options ChangeOptions) (_
 			row, previousRow = previousRow, row
 		}
 	}
-	r.err = cmp.Or(r.err, r.iterator.Close())
-	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: options.Since, MaxTimestamp: options.Until})
+	r.selectInterval(options.Since, options.Until)
 	r.startScan(options.StartColumn)
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
@@ -111,6 +110,12 @@ func (r *Reader) appendChanges(changes rowcodec.Batch, options ChangeOptions) (_
 	}
 	finishRow()
 	return changes, Position{}, nil
+}
+
+// selectInterval makes the scans of r omit the versions outside (since, until].
+func (r *Reader) selectInterval(since, until uint64) {
+	r.err = cmp.Or(r.err, r.iterator.Close())
+	r.iterator = r.view.NewIterator(lsm.IteratorOptions{Lower: r.span.Lower, Upper: r.span.Upper, AfterTimestamp: since, MaxTimestamp: until})
 }
 
 func (r *Reader) listSplitRows(partKeyCount int) [][]byte {

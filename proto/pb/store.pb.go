@@ -4319,7 +4319,10 @@ type BackupRequest struct {
 	// after since_timestamp.
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// As in BackupCursor.
-	ColumnKey     []byte `protobuf:"bytes,3,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
+	ColumnKey []byte `protobuf:"bytes,3,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
+	// If not zero, the rows have only the columns that were written after it, and a delete
+	// for each cell that is absent and each counter that is zero.
+	BaseTimestamp uint64 `protobuf:"varint,4,opt,name=base_timestamp,json=baseTimestamp,proto3" json:"base_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4373,6 +4376,13 @@ func (x *BackupRequest) GetColumnKey() []byte {
 		return x.ColumnKey
 	}
 	return nil
+}
+
+func (x *BackupRequest) GetBaseTimestamp() uint64 {
+	if x != nil {
+		return x.BaseTimestamp
+	}
+	return 0
 }
 
 type BackupResponse struct {
@@ -4895,12 +4905,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
 	"column_key\x18\x02 \x01(\fR\tcolumnKey\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"u\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\x9c\x01\n" +
 	"\rBackupRequest\x12'\n" +
 	"\x0fsince_timestamp\x18\x01 \x01(\x04R\x0esinceTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
-	"column_key\x18\x03 \x01(\fR\tcolumnKey\"m\n" +
+	"column_key\x18\x03 \x01(\fR\tcolumnKey\x12%\n" +
+	"\x0ebase_timestamp\x18\x04 \x01(\x04R\rbaseTimestamp\"m\n" +
 	"\x0eBackupResponse\x12+\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x15.cutwater.BackupChunkR\x05chunk\x12.\n" +
 	"\x06resume\x18\x02 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\";\n" +

@@ -1578,6 +1578,7 @@ func (m *BackupRequest) CloneVT() *BackupRequest {
 	r := new(BackupRequest)
 	r.SinceTimestamp = m.SinceTimestamp
 	r.Timestamp = m.Timestamp
+	r.BaseTimestamp = m.BaseTimestamp
 	if rhs := m.ColumnKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4255,6 +4256,9 @@ func (this *BackupRequest) EqualVT(that *BackupRequest) bool {
 		return false
 	}
 	if string(this.ColumnKey) != string(that.ColumnKey) {
+		return false
+	}
+	if this.BaseTimestamp != that.BaseTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -8247,6 +8251,11 @@ func (m *BackupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseTimestamp))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.ColumnKey) > 0 {
 		i -= len(m.ColumnKey)
 		copy(dAtA[i:], m.ColumnKey)
@@ -10081,6 +10090,9 @@ func (m *BackupRequest) SizeVT() (n int) {
 	l = len(m.ColumnKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.BaseTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19380,6 +19392,25 @@ func (m *BackupRequest) UnmarshalVT(dAtA []byte) error {
 				m.ColumnKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseTimestamp", wireType)
+			}
+			m.BaseTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28926,6 +28957,25 @@ func (m *BackupRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ColumnKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseTimestamp", wireType)
+			}
+			m.BaseTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/cli"
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 	"github.com/cutwater/cutwater/test/faults/workload"
 )
 
@@ -27,7 +28,7 @@ func (r *run) checkBackup() error {
 	if err != nil {
 		return err
 	}
-	reader, err := backup.Open(backupDirectory)
+	reader, err := backup.Open(context.Background(), location.Local(backupDirectory))
 	if err != nil {
 		return err
 	}

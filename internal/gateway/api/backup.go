@@ -126,9 +126,10 @@ func (c *Client) BeginBackup(ctx context.Context) (*BackupResponse, error) {
 	return call[BackupResponse](ctx, c, http.MethodPost, "/v1/backup/begin", nil, nil)
 }
 
-// ReadBackupChunk returns the chunk at cursor. snapshot is zero in the first pass.
-func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, since, snapshot client.Token) (BackupChunk, error) {
+// ReadBackupChunk returns the chunk at cursor. snapshot is zero in the first pass, and base in a full backup.
+func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since, snapshot client.Token) (BackupChunk, error) {
 	query := url.Values{"cursor": {cursor}}
+	setToken(query, "base", base)
 	setToken(query, "since", since)
 	setToken(query, "snapshot", snapshot)
 	response, err := c.sendRequest(ctx, http.MethodGet, "/v1/backup/chunk", query, nil)

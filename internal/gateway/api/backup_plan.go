@@ -14,6 +14,17 @@ type BackupShare struct {
 	Partition client.Partition
 	// Minimum is a lower bound of the snapshot, and the same in all partitions of a backup.
 	Minimum client.Token
+	// In an increment, these are the snapshot, the chain ID and the BackupPlan.Range of its base.
+	Base           client.Token
+	ChainID, Range string
+}
+
+// GetStoredPartition returns the partition as a manifest has it: zero also for 1/1.
+func (s BackupShare) GetStoredPartition() client.Partition {
+	if s.Partition.IsWhole() {
+		return client.Partition{}
+	}
+	return s.Partition
 }
 
 // BackupPlan is the second pass of one partition of a backup.
@@ -22,6 +33,8 @@ type BackupPlan struct {
 	Snapshot      client.Token     `json:"snapshot"`
 	IndexID       client.Timestamp `json:"index_id"`
 	SchemaVersion string           `json:"schema_version"`
+	// Range is the cursor of all rows of a partition, or BackupEnd if it has none.
+	Range string `json:"range,omitempty"`
 	// The Range of a segment is a cursor.
 	Segments []Segment `json:"segments"`
 }
@@ -31,6 +44,10 @@ type BackupPlan struct {
 func (c *Client) PlanBackup(ctx context.Context, share BackupShare, since, snapshot client.Token) (*BackupPlan, error) {
 	query := ReadOptions{Minimum: share.Minimum, Exact: snapshot}.encodeQuery(url.Values{"partition": {share.Partition.String()}})
 	setToken(query, "since", since)
+	setToken(query, "base", share.Base)
+	if share.Range != "" {
+		query["chain_id"], query["range"] = []string{share.ChainID}, []string{share.Range}
+	}
 	return call[BackupPlan](ctx, c, http.MethodPost, "/v1/backup/plan", query, nil)
 }
 

@@ -17,7 +17,13 @@ type FeedsResponse struct {
 
 // CreateFeed is admin.Client.CreateFeed.
 func (c *Client) CreateFeed(ctx context.Context, name string, maxLag time.Duration) (*admin.Feed, error) {
+	return c.CreateFeedAt(ctx, name, maxLag, client.Token{})
+}
+
+// CreateFeedAt is admin.Client.CreateFeedAt, or CreateFeed if checkpoint is zero.
+func (c *Client) CreateFeedAt(ctx context.Context, name string, maxLag time.Duration, checkpoint client.Token) (*admin.Feed, error) {
 	query := url.Values{"name": {name}}
+	setToken(query, ParameterCheckpoint, checkpoint)
 	if maxLag != 0 {
 		query.Set("max_lag", maxLag.String())
 	}

@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -19,10 +20,13 @@ func (s *Scanner) ReadBackupChunk(l *leader.Leader, c leader.Call, request *pb.B
 	if request.Timestamp == 0 {
 		return listPendingNotifications(l, c, request.ColumnKey)
 	}
+	if request.BaseTimestamp > request.SinceTimestamp {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "backup: base_timestamp %d is above since_timestamp %d", request.BaseTimestamp, request.SinceTimestamp)
+	}
 	response := &pb.BackupResponse{}
-	return response, l.ReadEngine(c.Start, c.End, max(request.SinceTimestamp, 1), func(reader *mvcc.Reader) {
+	return response, l.ReadEngine(c.Start, c.End, cmp.Or(request.BaseTimestamp, request.SinceTimestamp, 1), func(reader *mvcc.Reader) {
 		response.Chunk, response.Resume = reader.ReadBackupChunk(mvcc.BackupOptions{
-			Timestamp: request.Timestamp, Since: request.SinceTimestamp, Observed: l.Replica.GetState().ObservedColumns,
+			Timestamp: request.Timestamp, Base: request.BaseTimestamp, Since: request.SinceTimestamp, Observed: l.Replica.GetState().ObservedColumns,
 			ColumnKey: request.ColumnKey, MaxBytes: leader.MaxResponseBytes,
 		})
 	})

@@ -1,0 +1,168 @@
+package location
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/logging"
+)
+
+const (
+	// defaultAttemptCount and maxRetryDelay outlast about 20 s of throttling. AWS_MAX_ATTEMPTS replaces the former.
+	defaultAttemptCount = 10
+	maxRetryDelay       = 5 * time.Second
+	// readTimeout fails a silent connection. It includes the upload of one part.
+	readTimeout   = 2 * time.Minute
+	defaultRegion = "us-east-1"
+)
+
+// prefix is the Directory of the objects whose keys start with key, which is empty or ends in a slash.
+type prefix struct {
+	client      *s3.Client
+	bucket, key string
+}
+
+// openPrefix takes the endpoint, the region and the credentials from the usual sources of the AWS SDK.
+func openPrefix(ctx context.Context, url string) (*prefix, error) {
+	bucket, key, err := parseURL(url)
+	if err != nil {
+		return nil, err
+	}
+	httpClient := awshttp.NewBuildableClient().WithReadTimeout(readTimeout)
+	settings, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(httpClient),
+		config.WithLogger(logging.Nop{}), config.WithRetryer(newRetryer))
+	if err != nil {
+		return nil, fmt.Errorf("load the AWS configuration: %w", err)
+	}
+	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
+		return nil, fmt.Errorf("found no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE: %w", err)
+	}
+	// A server other than AWS seldom has a DNS name for each bucket.
+	client := s3.NewFromConfig(settings, func(options *s3.Options) { options.UsePathStyle = options.BaseEndpoint != nil })
+	return (&prefix{client: client, bucket: bucket}).withKey(key), nil
+}
+
+func newRetryer() aws.Retryer {
+	standard := retry.NewStandard(func(options *retry.StandardOptions) {
+		// The default quota of retries would fail a long command after a burst of throttling.
+		options.MaxAttempts, options.MaxBackoff, options.RateLimiter = defaultAttemptCount, maxRetryDelay, ratelimit.None
+	})
+	// These report a body that was cut or altered in transit.
+	return retry.AddWithErrorCodes(standard, "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
+}
+
+func (p *prefix) withKey(key string) *prefix {
+	if key = strings.TrimRight(key, "/"); key != "" {
+		key += "/"
+	}
+	return &prefix{p.client, p.bucket, key}
+}
+
+func (p *prefix) String() string { return strings.TrimSuffix(p.getURL(""), "/") }
+
+func (p *prefix) getURL(name string) string { return s3Scheme + p.bucket + "/" + p.key + name }
+
+func (p *prefix) GetSubdirectory(name string) Directory { return p.withKey(p.key + name) }
+
+// adviceByErrorCode says what to check after an error response.
+var adviceByErrorCode = map[string]string{
+	"InvalidAccessKeyId":           "; check the credentials in AWS_ACCESS_KEY_ID or AWS_PROFILE",
+	"SignatureDoesNotMatch":        "; check the credentials in AWS_SECRET_ACCESS_KEY or AWS_PROFILE",
+	"PermanentRedirect":            "; set AWS_REGION to the region of the bucket",
+	"AuthorizationHeaderMalformed": "; set AWS_REGION to the region of the bucket",
+}
+
+// wrapError names the object, and omits the request IDs from an error response.
+func (p *prefix) wrapError(operation, name string, err error) error {
+	if err == nil {
+		return nil
+	}
+	if response, ok := errors.AsType[smithy.APIError](err); ok {
+		switch code := response.ErrorCode(); code {
+		case "NoSuchKey", "NoSuchUpload":
+			err = fs.ErrNotExist
+		case "NoSuchBucket":
+			err = fmt.Errorf("%s: the bucket %q does not exist", code, p.bucket)
+		default:
+			err = fmt.Errorf("%s: %s%s", code, strings.TrimSuffix(response.ErrorMessage(), "."), adviceByErrorCode[code])
+		}
+	}
+	return &fs.PathError{Op: operation, Path: p.getURL(name), Err: err}
+}
+
+func isPreconditionFailure(err error) bool {
+	response, ok := errors.AsType[*awshttp.ResponseError](err)
+	return ok && (response.HTTPStatusCode() == http.StatusPreconditionFailed || response.HTTPStatusCode() == http.StatusConflict)
+}
+
+func (p *prefix) ListEntries(ctx context.Context) ([]fs.FileInfo, error) {
+	entries, err := p.listObjects(ctx, aws.String("/"))
+	return slices.DeleteFunc(entries, func(entry fs.FileInfo) bool { return entry.Name() == lockObjectName }), err
+}
+
+// listObjects is recursive if delimiter is nil.
+func (p *prefix) listObjects(ctx context.Context, delimiter *string) (entries []fs.FileInfo, _ error) {
+	pages := s3.NewListObjectsV2Paginator(p.client, &s3.ListObjectsV2Input{Bucket: &p.bucket, Prefix: &p.key, Delimiter: delimiter})
+	for pages.HasMorePages() {
+		page, err := pages.NextPage(ctx)
+		if err != nil {
+			return nil, p.wrapError("list", "", err)
+		}
+		for _, common := range page.CommonPrefixes {
+			entries = append(entries, objectInfo{name: strings.TrimSuffix(strings.TrimPrefix(aws.ToString(common.Prefix), p.key), "/"), mode: fs.ModeDir})
+		}
+		for _, object := range page.Contents {
+			// Consoles create an empty object for each directory.
+			if key := aws.ToString(object.Key); !strings.HasSuffix(key, "/") {
+				entries = append(entries, newObjectInfo(strings.TrimPrefix(key, p.key), object.Size, object.LastModified, object.ETag))
+			}
+		}
+	}
+	slices.SortFunc(entries, func(first, second fs.FileInfo) int { return cmp.Compare(first.Name(), second.Name()) })
+	return entries, nil
+}
+
+func (p *prefix) RemoveFile(ctx context.Context, name string) error {
+	_, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
+	return p.wrapError("delete", name, err)
+}
+
+// objectInfo is the fs.FileInfo of an object or a prefix.
+type objectInfo struct {
+	name, entityTag string
+	byteCount       int64
+	modifiedTime    time.Time
+	mode            fs.FileMode
+}
+
+func newObjectInfo(name string, byteCount *int64, modifiedTime *time.Time, entityTag *string) objectInfo {
+	// A listing has milliseconds, and a header has not.
+	return objectInfo{name: name, entityTag: aws.ToString(entityTag), byteCount: aws.ToInt64(byteCount), modifiedTime: aws.ToTime(modifiedTime).Truncate(time.Second)}
+}
+
+func (i objectInfo) Name() string       { return i.name }
+func (i objectInfo) Size() int64        { return i.byteCount }
+func (i objectInfo) Mode() fs.FileMode  { return i.mode }
+func (i objectInfo) ModTime() time.Time { return i.modifiedTime }
+func (i objectInfo) IsDir() bool        { return i.mode.IsDir() }
+func (i objectInfo) Sys() any           { return nil }
+
+// GetEntityTag returns the identifier of an object's content, or "" for a local file.
+func GetEntityTag(info fs.FileInfo) string {
+	object, _ := info.(objectInfo)
+	return strings.Trim(object.entityTag, `"`)
+}
