@@ -30,6 +30,8 @@ const (
 const (
 	// rankingStateInterval separates a worker's calls of GetRankingState.
 	rankingStateInterval = 100 * time.Millisecond
+	// The runs of the second stage have this share of a worker's memory.
+	rankingRunDivisor = 4
 	// The second stage caches its cells in this share of a worker's memory, or else in the default.
 	rankingCacheDivisor      = 16
 	defaultRankingCacheBytes = 256 << 20
@@ -66,7 +68,7 @@ func (x *Index) RunWorker(ctx context.Context, options observer.Options) error {
 		if state, _ := x.ranking.GetState(ctx); state.Phase.IsEnabled() && !hasStarted {
 			hasStarted = true
 			rankingOptions := options
-			rankingOptions.MemoryBytes /= 4
+			rankingOptions.Concurrency = cmp.Or(options.Concurrency, ranking.CountConcurrentRuns(options.MemoryBytes/rankingRunDivisor))
 			x.ranking.SetCacheBytes(cmp.Or(options.MemoryBytes/rankingCacheDivisor, defaultRankingCacheBytes))
 			group.Go(func() error { return observer.Run(ctx, x.cluster, rankingOptions, x.RankingObserver()) })
 		}

@@ -24,6 +24,9 @@ const (
 	// stallTimeout is for calls of Observe that do not return at all.
 	stallTimeout  = 10 * time.Second
 	saturatedLoad = 2
+	// With GetRoundInterval, a worker is relieved once it occupies over intervalOccupancy of its slots.
+	// No store counts for more than maxIntervalLoad, so stores then move, and are not shared.
+	intervalOccupancy, maxIntervalLoad = 0.25, 0.55
 )
 
 func (g *gatherer) setSlotWaitStart(startTime time.Time) {
@@ -51,16 +54,24 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 	totalRate, remainingCount := g.sumSources(now)
 	slotWait := now.Sub(cmp.Or(g.slotWaitStart, now))
 	isStalled := slotWait > stallTimeout && int(g.observingCount.Load()) >= slotLimit
-	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || isStalled || slotWait > 0 && remainingCount > 0 && g.isObserverBound.Load()
+	// Rows wait for the interval, unless they wait for a slot.
+	isOnSchedule := g.observer.GetRoundInterval != nil && (slotWait == 0 || g.observer.GetRoundInterval() > 0)
+	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || isStalled || !isOnSchedule && slotWait > 0 && remainingCount > 0 && g.isObserverBound.Load()
 	var totalWaitingCount float64
 	for _, s := range g.sources {
 		rate := s.getRate(now)
 		load := max(rate/fullRate, rate/max(maxRate, totalRate/maxOccupancyLoad))
+		if g.observer.GetRoundInterval != nil {
+			load = min(rate*g.batchDuration.Seconds()/float64(slotLimit*g.maxBatchRows)/intervalOccupancy, maxIntervalLoad)
+		}
 		if isSaturated {
 			load = max(load, saturatedLoad/float64(len(g.sources)))
 		}
 		// The rows of the next round are no backlog.
 		waitingCount := max(float64(s.remainingCount)-rate*periodSeconds, 0)
+		if isOnSchedule {
+			waitingCount = 0
+		}
 		totalWaitingCount += waitingCount
 		stores = append(stores, workerclient.StoreLoad{
 			StoreID: s.storeID, Load: load, Backlog: waitingCount / drainTime.Seconds() / maxRate,

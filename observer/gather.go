@@ -37,6 +37,8 @@ type gatherer struct {
 	awaited map[*source]struct{}
 	// lastRoundTime is when the last round with rows had gathered them.
 	lastRoundTime time.Time
+	// unclaimedShare is the share of the notified rows that it has left in the stores.
+	unclaimedShare float64
 	// slotWaitStart is zero unless the gatherer is waiting for a slot.
 	slotWaitStart time.Time
 	// batchDuration is the moving mean of the time for which a batch holds its slot.
@@ -109,6 +111,9 @@ func (g *gatherer) awaitRound(ctx, workContext context.Context) (isPaced bool) {
 			return false
 		}
 	}
+	if g.awaitInterval(ctx) {
+		return true
+	}
 	delay, isPaced := g.getRoundDelay(time.Now())
 	_ = rpc.Sleep(ctx, delay)
 	return isPaced
@@ -169,6 +174,12 @@ func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *workerc
 	clear(g.awaited)
 	if claims, g.claims = g.claims, nil; len(claims) > 0 {
 		g.lastRoundTime = time.Now()
+		_, remainingCount := g.sumSources(g.lastRoundTime)
+		rowCount := remainingCount
+		for _, claim := range claims {
+			rowCount += len(claim.Rows)
+		}
+		g.unclaimedShare = float64(remainingCount) / float64(rowCount)
 	}
 	return claims
 }
@@ -186,6 +197,10 @@ func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Rou
 			continue
 		}
 		maxRowCount := (2*roundRowCount*(s.claimedCount+s.remainingCount)/totalDemand+roundRowCount/len(g.sources))/3 + 1
+		if g.observer.GetRoundInterval != nil {
+			// Most stores have none of the few rows.
+			maxRowCount = g.maxBatchRows * max(g.slots.countFree(), 1)
+		}
 		g.awaited[s] = struct{}{}
 		g.startClaim(ctx, s, func() (*workerclient.Claim, error) {
 			return round.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount, g.observer.listClaimedColumns())
@@ -239,11 +254,11 @@ func (g *gatherer) startRound(ctx context.Context, round *workerclient.Round, cl
 }
 
 // startBatches runs the rows of claims in equal batches, and returns once each has a slot.
-// Rows that have changed since the snapshot of round need a later one.
+// Rows that have changed since the snapshot of round need a later one, and with GetRoundInterval many have.
 func (g *gatherer) startBatches(ctx context.Context, round *workerclient.Round, claims []*storeClaim) {
 	var roundRows, laterRows []claimedRow
 	for _, row := range mergeRows(claims) {
-		if round != nil && row.Timestamp <= round.GetTimestamp() {
+		if round != nil && row.Timestamp <= round.GetTimestamp() && g.observer.GetRoundInterval == nil {
 			roundRows = append(roundRows, row)
 		} else {
 			laterRows = append(laterRows, row)

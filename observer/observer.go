@@ -58,8 +58,9 @@ type Observer struct {
 	ReadColumns []string
 	// MaxBatchRows limits the rows of one call of Observe. The default is 512.
 	MaxBatchRows int
-	// GetRoundInterval, if set, returns the least time between a worker's last claim of rows and its
-	// next, unless that claim has left rows. More changes to one row then share a run.
+	// GetRoundInterval is for an observer of a few rows that change all the time, such as the buckets of
+	// a queue. It returns the time between two runs for one row, or zero during a backlog. Each
+	// store's rows then stay with one worker while that has enough slots, so Observe can cache.
 	GetRoundInterval func() time.Duration
 	// Observe is given rows in ascending order. Its writes commit together, unless
 	// it returns an error. It may be called again for the same change, so it must

@@ -1,11 +1,13 @@
 package observer
 
 import (
+	"context"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/workerclient"
 )
 
@@ -74,11 +76,6 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 	defer g.mutex.Unlock()
 	schedule := g.client.GetSchedule()
 	_, remainingCount := g.sumSources(now)
-	if g.observer.GetRoundInterval != nil && remainingCount == 0 {
-		if dueTime := g.lastRoundTime.Add(g.observer.GetRoundInterval()); dueTime.After(now) {
-			return dueTime.Sub(now) + schedule.GetPhaseDelay(dueTime, pacing.PhaseClaim), true
-		}
-	}
 	if now.Sub(g.lastRoundTime) > schedule.GetPeriod() {
 		return 0, false
 	}
@@ -87,4 +84,25 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > minSlotLimit
 	}
 	return schedule.GetPhaseDelay(now, pacing.PhaseClaim), true
+}
+
+// awaitInterval returns once GetRoundInterval has passed, and reports whether it has waited.
+func (g *gatherer) awaitInterval(ctx context.Context) (hasWaited bool) {
+	// The runs of the last round may still change the interval.
+	for ctx.Err() == nil && !g.hasIntervalPassed(time.Now()) {
+		hasWaited = true
+		_ = rpc.Sleep(ctx, g.client.GetSchedule().GetPhaseDelay(time.Now(), pacing.PhaseClaim))
+	}
+	return hasWaited
+}
+
+// hasIntervalPassed gives a round that has claimed a part of the rows that part of the interval.
+func (g *gatherer) hasIntervalPassed(now time.Time) bool {
+	if g.observer.GetRoundInterval == nil {
+		return true
+	}
+	interval := g.observer.GetRoundInterval()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now.Sub(g.lastRoundTime).Seconds() >= interval.Seconds()*(1-g.unclaimedShare)
 }

@@ -66,16 +66,26 @@ func TestBatchesGrowIfRowsWouldWait(t *testing.T) {
 	require.Equal(t, 2, g.countBatches(rowCount))
 }
 
-func TestRoundIntervalDelaysARoundUnlessRowsAreLeft(t *testing.T) {
+func TestRoundIntervalIsDividedAmongTheRoundsThatCoverAllRows(t *testing.T) {
 	t.Parallel()
 	g, now := newTestGatherer(t, 1), time.Now()
 	g.observer.GetRoundInterval = func() time.Duration { return time.Second }
 	g.lastRoundTime = now.Add(-400 * time.Millisecond)
-	delay, _ := g.getRoundDelay(now)
-	require.GreaterOrEqual(t, delay, 600*time.Millisecond)
-	require.LessOrEqual(t, delay, 600*time.Millisecond+g.client.GetSchedule().GetPeriod())
+	for share, expected := range map[float64]bool{0: false, 0.5: false, 0.75: true} {
+		g.unclaimedShare = share
+		require.Equal(t, expected, g.hasIntervalPassed(now), share)
+	}
+}
 
-	g.sources[1].remainingCount = 1
-	delay, _ = g.getRoundDelay(now)
-	require.Zero(t, delay)
+func TestStoreOfAnObserverWithAnIntervalIsSharedOnlyForLackOfSlots(t *testing.T) {
+	t.Parallel()
+	g, now := newTestGatherer(t, 1), time.Now()
+	g.observer.GetRoundInterval, g.batchDuration = func() time.Duration { return 0 }, time.Minute
+	g.sources[1].recordClaim(&workerclient.Claim{Rows: make([]workerclient.NotifiedRow, g.maxBatchRows), RemainingRowCount: 100_000}, now)
+	stores, _, _ := g.measureDemand(now)
+	require.Less(t, stores[0].Load+stores[0].Backlog, 1.0)
+
+	g.setSlotWaitStart(now.Add(-time.Second))
+	stores, _, _ = g.measureDemand(now)
+	require.Greater(t, stores[0].Backlog, 1.0)
 }

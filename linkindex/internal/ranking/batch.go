@@ -55,7 +55,7 @@ func (s *changeSet) addChange(name string) *summaryChange {
 func (b *batch) listChangeSets() []*changeSet { return []*changeSet{&b.targets, &b.pairs, &b.domains} }
 
 func newBatch(reader client.Reader, resolver *domain.Resolver) *batch {
-	b := &batch{reader: reader, resolver: resolver, clusters: map[string]clusterChange{}}
+	b := &batch{writeSet: writeSet{maxByteCount: maxBatchBytes}, reader: reader, resolver: resolver, clusters: map[string]clusterChange{}}
 	for _, set := range b.listChangeSets() {
 		set.byName = map[string]*summaryChange{}
 	}
@@ -103,7 +103,7 @@ func (b *batch) reset() {
 	clear(b.clusters)
 	clear(b.caches[:])
 	b.scratch.summaries.reset()
-	b.reader, b.writeSet, b.memberDeltas = nil, writeSet{writes: clearItems(b.writes)}, clearItems(b.memberDeltas)
+	b.reader, b.writeSet, b.memberDeltas = nil, writeSet{writes: clearItems(b.writes), maxByteCount: maxBatchBytes}, clearItems(b.memberDeltas)
 	b.arena.chunk, b.scratch = b.arena.chunk[:0], summaryScratch{summaries: b.scratch.summaries}
 }
 
@@ -182,10 +182,10 @@ var fieldByKind = [...]int{
 	KindPairLinks: linkField, KindPairFollowedLinks: followedField, kindOverflowTargets: overflowField, kindDomainReferrers: referrerField,
 }
 
-// computeWrites fails with client.ErrTooLarge if the values exceed maxBatchBytes. Pairs change
+// computeWrites fails with client.ErrTooLarge if the values exceed b.maxByteCount. Pairs change
 // the summaries of targets, and both change those of domains.
 func (b *batch) computeWrites(ctx context.Context) error {
-	ctx = client.WithBatchReadLimit(ctx, maxBatchBytes)
+	ctx = client.WithBatchReadLimit(ctx, int64(b.maxByteCount))
 	// The sizes of clusters can wait for the locks of the first stage.
 	var clusterWrites writeSet
 	var group errgroup.Group

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,15 +25,11 @@ const (
 	// bucketSeparator follows the row of a bucket in the rows of its updates.
 	bucketSeparator = "\x00"
 
-	maxRunBuckets = 16
-	// maxRunBytes of updates are about 45,000 link changes.
+	maxRunBuckets = 4
+	// maxRunBytes of updates are about 35,000 link changes.
 	maxRunBytes = 4 << 20
-	// After a run of busyRunBytes, the next waits for busyRoundInterval, so that a popular target is
-	// read and written once for many links. A small run, as before a wait, delays nothing.
-	busyRunBytes      = 64 << 10
-	busyRoundInterval = 850 * time.Millisecond
-	// The first stage of a small cluster leaves more of the permitted lag of 3 s to that interval.
-	maxRoundInterval, roundIntervalPerStore = 1500 * time.Millisecond, 20 * time.Millisecond
+	// maxRunValueBytes bounds each read and the writes of a run, which then needs about runMemoryBytes.
+	maxRunValueBytes, runMemoryBytes = 16 << 20, 64 << 20
 	// firstLookback is how far before its cursor the scan of a bucket starts: 256 ms, in which
 	// most transactions of the first stage commit.
 	firstLookback client.Timestamp = 256 << 18
@@ -76,26 +71,31 @@ func (v *Views) Observer() observer.Observer {
 	}
 }
 
-func (v *Views) getRoundInterval() time.Duration {
-	interval, runBytes := busyRoundInterval, v.lastRunBytes.Load()
-	// Each step of a fill waits for a run, and a larger run could leave updates for the next.
-	if v.finalState.Load() != nil && runBytes < maxRunBytes/3 {
-		interval = max(interval, maxRoundInterval-time.Duration(v.cluster.CountStores())*roundIntervalPerStore)
+// CountConcurrentRuns returns how many runs of the observer fit in memoryBytes. Zero means no limit.
+func CountConcurrentRuns(memoryBytes int64) int {
+	const maxRunCount = bucketCount / maxRunBuckets
+	if memoryBytes == 0 {
+		return maxRunCount
 	}
-	return interval * time.Duration(min(runBytes, busyRunBytes)) / busyRunBytes
+	return int(min(max(memoryBytes/runMemoryBytes, 1), maxRunCount))
 }
 
 func (v *Views) applyBuckets(ctx context.Context, transaction client.ReadWriter, rows []string) error {
-	for byteLimit := int64(maxRunBytes); ; byteLimit /= 4 {
-		if err := v.ApplyUpdates(ctx, transaction, rows, byteLimit); !errors.Is(err, client.ErrTooLarge) || byteLimit < maxUpdateCellBytes {
+	for byteLimit := int64(maxRunBytes); byteLimit >= maxRunBuckets*maxUpdateCellBytes; byteLimit /= 4 {
+		if err := v.ApplyUpdates(ctx, transaction, rows, byteLimit); !errors.Is(err, client.ErrTooLarge) {
 			return err
 		}
 	}
+	if err := v.largeRunSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer v.largeRunSlot.Release(1)
+	return v.ApplyUpdates(ctx, transaction, rows, 0)
 }
 
 // ApplyUpdates applies the first updates of the buckets in rows: at least a cell of each, and
 // otherwise about byteLimit bytes. It returns observer.ErrIncomplete if more remain. After any
-// other error it has written nothing.
+// other error it has written nothing. Only with a byteLimit of zero may it exceed maxRunValueBytes.
 func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter, rows []string, byteLimit int64) error {
 	timeline := v.cluster.GetTimeline()
 	// Unlike the transaction, its snapshot allows concurrent reads.
@@ -120,18 +120,25 @@ func (v *Views) ApplyUpdates(ctx context.Context, transaction client.ReadWriter,
 			}
 		}
 	}
+	if byteLimit > 0 {
+		changes.maxByteCount = maxRunValueBytes
+	}
 	if err := changes.computeWrites(ctx); err != nil {
 		return err
 	}
 	defer v.batches.releaseBatch(changes, int(v.cacheBytes.Load()/batchPoolDivisor))
 	changes.writeTo(transaction)
+	oldest := transaction.StartTimestamp()
 	for _, b := range buckets {
+		if len(b.cells) > 0 {
+			oldest = min(oldest, b.cells[0].Timestamp)
+		}
 		changes.caches[b.number].version.cursor = b.deleteCells(transaction)
 		if v.caches[b.number].Store(changes.caches[b.number]); b.isTruncated {
-			err, byteCount = observer.ErrIncomplete, 0
+			err = observer.ErrIncomplete
 		}
 	}
-	v.lastRunBytes.Store(int64(byteCount))
+	v.pacer.recordRun(byteCount, transaction.StartTimestamp().Time().Sub(oldest.Time()), err != nil)
 	return err
 }
 
@@ -178,20 +185,36 @@ func (b *bucketScan) readCells(ctx context.Context, reader client.Reader, remain
 		if rows.Start = b.cursor.Row + formatQueuePosition(start); start < lookback {
 			start, rows.Start = 0, getBucketRange(b.cursor.Row).Start
 		}
-		var earlierCells []client.Cell
-		for cell, err := range reader.Scan(ctx, rows) {
-			if err != nil {
-				return err
-			}
-			if b.isTruncated = remainingBytes.Add(-int64(len(cell.Value))) < 0 && len(earlierCells) > 0; b.isTruncated {
-				// The later cells may depend on those that remain.
-				b.cells = earlierCells
-				return nil
-			}
-			earlierCells = append(earlierCells, cell)
+		earlierCells, err := b.scanCells(ctx, reader, rows, remainingBytes)
+		if err != nil || b.isTruncated {
+			// The later cells may depend on those that remain.
+			b.cells = earlierCells
+			return err
 		}
 		if b.cells, rows.End = slices.Concat(earlierCells, b.cells), rows.Start; int64(len(b.cells)) == b.queuedCount || start == 0 {
 			return nil
+		}
+	}
+}
+
+// scanCells returns the first cells of rows, until remainingBytes is used up. Its requests are
+// for about that many, since during a backlog each run would fetch and discard the rest of a larger one.
+func (b *bucketScan) scanCells(ctx context.Context, reader client.Reader, rows client.Range, remainingBytes *atomic.Int64) (cells []client.Cell, _ error) {
+	for byteCount := int64(maxUpdateCellBytes); ; rows.Start = cells[len(cells)-1].Row + "\x00" {
+		meanCellBytes := 1 + byteCount/int64(len(cells)+1)
+		rows.Limit = 2 + int(max(remainingBytes.Load(), 0)/maxRunBuckets/meanCellBytes)
+		expectedCount := len(cells) + rows.Limit
+		for cell, err := range reader.Scan(ctx, rows) {
+			if err != nil {
+				return nil, err
+			}
+			if b.isTruncated = remainingBytes.Add(-int64(len(cell.Value))) < 0 && len(cells) > 0; b.isTruncated {
+				return cells, nil
+			}
+			cells, byteCount = append(cells, cell), byteCount+int64(len(cell.Value))
+		}
+		if len(cells) < expectedCount {
+			return cells, nil
 		}
 	}
 }

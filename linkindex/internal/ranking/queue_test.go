@@ -1,8 +1,13 @@
 package ranking
 
 import (
+	"cmp"
+	"context"
 	"fmt"
+	"iter"
+	"math"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -145,5 +150,36 @@ func FuzzAudit(f *testing.F) {
 			require.Zero(t, quantityCount)
 		}
 		require.Contains(t, Tables, getOwnerKey(table, row).Table)
+	})
+}
+
+// scanCounter counts the cells that scans request.
+type scanCounter struct {
+	client.Reader
+	requestedCount int
+}
+
+func (c *scanCounter) Scan(ctx context.Context, rows client.Range) iter.Seq2[client.Cell, error] {
+	c.requestedCount += cmp.Or(rows.Limit, math.MaxInt32)
+	return c.Reader.Scan(ctx, rows)
+}
+
+func TestRunFetchesLittleMoreOfABacklogThanItApplies(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		const appliedCount = 20
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("%0200d", 10_000)...)
+		var remainingBytes atomic.Int64
+		remainingBytes.Store(appliedCount * maxUpdateCellBytes)
+		bucket, reader := bucketScan{cursor: client.Cell{Key: buildKey(cursorTable, bucketRows[getBucket("target.com")])}}, &scanCounter{Reader: f.takeSnapshot()}
+		require.NoError(t, bucket.readCells(t.Context(), reader, &remainingBytes))
+		require.True(t, bucket.isTruncated)
+		require.InDelta(t, appliedCount, len(bucket.cells), 1)
+		require.InDelta(t, appliedCount, reader.requestedCount, 2)
+
+		require.True(t, f.applyFirstUpdates(appliedCount*maxUpdateCellBytes))
+		f.pacer.recordRun(busyRunBytes, time.Second, false)
+		require.Zero(t, f.getRoundInterval(), "a complete run for other buckets must not delay the backlog")
+		time.Sleep(boundDuration)
+		require.GreaterOrEqual(t, f.getRoundInterval(), busyRoundInterval)
 	})
 }

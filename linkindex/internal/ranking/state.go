@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/metadata"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
@@ -53,8 +55,9 @@ type Views struct {
 	metadata   *metadata.Cache
 	finalState atomic.Pointer[timelineState]
 	watermarks watermarkHistory
-	// lastRunBytes is the size of the updates in the last run, or zero if that has left some.
-	lastRunBytes atomic.Int64
+	pacer      pacer
+	// largeRunSlot admits one run above maxRunValueBytes.
+	largeRunSlot *semaphore.Weighted
 	cacheBytes   atomic.Int64
 	batches      batchPool
 	caches       [bucketCount]atomic.Pointer[cellCache]
@@ -67,7 +70,7 @@ type timelineState struct {
 
 // New returns the ranking views of the index of cluster.
 func New(cluster *client.Client, cache *metadata.Cache) *Views {
-	return &Views{cluster: cluster, metadata: cache}
+	return &Views{cluster: cluster, metadata: cache, largeRunSlot: semaphore.NewWeighted(1)}
 }
 
 // GetState returns the current state. It sends no request once it has read a final one.

@@ -12,8 +12,9 @@ const maxBatchBytes = client.MaxTransactionBytes / 2
 
 // writeSet holds writes apart from their transaction, which cannot take any back.
 type writeSet struct {
-	writes    []write
-	byteCount int
+	writes []write
+	// maxByteCount also bounds each read.
+	byteCount, maxByteCount int
 	// addsData is false if the writes only follow removals, and so must be admitted by a full disk.
 	addsData bool
 }
@@ -42,8 +43,8 @@ func (w *writeSet) moveIndexRow(table, oldRow, newRow string) {
 }
 
 func (w *writeSet) checkSize() error {
-	if w.byteCount > maxBatchBytes {
-		return fmt.Errorf("%w: the ranking updates write %d bytes; the limit is %d", client.ErrTooLarge, w.byteCount, maxBatchBytes)
+	if w.byteCount > w.maxByteCount {
+		return fmt.Errorf("%w: the ranking updates write %d bytes; the limit is %d", client.ErrTooLarge, w.byteCount, w.maxByteCount)
 	}
 	return nil
 }
