@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,11 @@ const (
 	// maxGarbageShare is the share of a store's run files that may be garbage. The estimates lag, so
 	// the peak is near a quarter. Collecting a partition with the share g writes (1-g)/g bytes for each
 	// byte that it frees.
-	maxGarbageShare = 1.0 / 6
+	maxGarbageShare = 1.0 / 5
+	// settledGarbageShare applies instead to the partitions whose last write the safe point has passed.
+	settledGarbageShare = 1.0 / 7
+	// keyCostBytes is how many stored bytes can be rewritten with the CPU that one more key takes.
+	keyCostBytes = 28
 	// lowDiskGarbageShare trades three times the rewriting for a third of the garbage.
 	lowDiskGarbageShare = 1.0 / 16
 	// criticalDiskGarbageShare makes all garbage due.
@@ -27,7 +32,7 @@ const (
 	// has little garbage: that is cheap, and scans step over the deleted keys until then.
 	urgentGarbageShare = 0.5
 	// Waiting does not make the collection of a partition cheaper once it is no longer written.
-	// idleGarbageShare is enough when the safe point has passed its last write, and coldGarbageShare
+	// idleGarbageShare, times getRewriteCost, is enough when the safe point has passed its last write, and coldGarbageShare
 	// coldDelay later.
 	idleGarbageShare, coldGarbageShare = 1.0 / 8, 1.0 / 32
 	// coldDelay is an hour in timestamps.
@@ -64,6 +69,8 @@ func newCollector(stored *pb.ShardState) compaction.Collector {
 type shardStats struct {
 	safePoint  uint64
 	partitions []compaction.PartitionStatus
+	// isFollower is set if another store collects the partitions.
+	isFollower bool
 	// These summarize the partitions.
 	total, unexamined      kv.Usage
 	maxTimestamp           uint64
@@ -118,44 +125,72 @@ func getGarbageShare(p *compaction.PartitionStatus) float64 {
 	return float64(p.GarbageBytes) / float64(max(p.DiskBytes, 1))
 }
 
-// getTotalGarbageShare returns the share of the garbage in all shards.
-func getTotalGarbageShare(shards []shardStats) float64 {
-	var total compaction.PartitionStatus
-	for _, shard := range shards {
-		for _, p := range shard.partitions {
-			total.DiskBytes, total.GarbageBytes = total.DiskBytes+p.DiskBytes, total.GarbageBytes+p.GarbageBytes
-		}
-	}
-	return getGarbageShare(&total)
+// getRewriteCost returns the CPU of a collection for each stored byte, relative to that of large values.
+func getRewriteCost(p *compaction.PartitionStatus) float64 {
+	return min(1+keyCostBytes*float64(p.Total.KeyCount)/float64(max(p.DiskBytes, 1)), urgentGarbageShare/idleGarbageShare)
 }
 
-// selectCollections returns the partitions that are due, those with the greatest share of
-// garbage first. Once they are collected, at most garbageShare of all bytes are garbage.
-func selectCollections(shards []shardStats, garbageShare float64) (due []shardPartition) {
-	var candidates []shardPartition
-	var diskBytes, garbageBytes int64
-	for shardIndex, shard := range shards {
+// getGarbageWeight returns the relative share of garbage that p may have. The square root of the cost
+// minimizes the CPU for a given total. A low disk ignores the CPU.
+func getGarbageWeight(p *compaction.PartitionStatus, garbageShare float64) float64 {
+	if garbageShare < maxGarbageShare {
+		return 1
+	}
+	return math.Sqrt(getRewriteCost(p))
+}
+
+// getBuiltGarbageShare returns the limit for the shards that the store builds. If the leaders of the
+// others compute theirs likewise, all replicas together have at most garbageShare.
+func getBuiltGarbageShare(shards []shardStats, garbageShare float64) float64 {
+	var diskBytes, weightedBytes, builtBytes, allowedBytes float64
+	for _, shard := range shards {
 		for index := range shard.partitions {
-			p := &shard.partitions[index]
-			if diskBytes, garbageBytes = diskBytes+p.DiskBytes, garbageBytes+p.GarbageBytes; p.GarbageBytes > 0 || p.GarbageKeyShare > 0 {
-				candidates = append(candidates, shardPartition{shardIndex, p})
+			p, share := &shard.partitions[index], garbageShare
+			byteCount, weight := float64(p.DiskBytes), getGarbageWeight(p, garbageShare)
+			if shard.safePoint > p.MaxTimestamp {
+				share = min(share, settledGarbageShare)
+			}
+			if diskBytes, weightedBytes = diskBytes+byteCount, weightedBytes+weight*byteCount; !shard.isFollower {
+				builtBytes, allowedBytes = builtBytes+byteCount, allowedBytes+share*weight*byteCount
 			}
 		}
 	}
-	slices.SortFunc(candidates, func(first, second shardPartition) int {
-		return cmp.Compare(getGarbageShare(second.PartitionStatus), getGarbageShare(first.PartitionStatus))
-	})
+	return allowedBytes / max(builtBytes, 1) * diskBytes / max(weightedBytes, 1)
+}
+
+// listBuiltPartitions returns the partitions that the store collects, and their sizes.
+func listBuiltPartitions(shards []shardStats) (partitions []shardPartition, total compaction.PartitionStatus) {
+	for shardIndex, shard := range shards {
+		for index := range shard.partitions {
+			if p := &shard.partitions[index]; !shard.isFollower {
+				partitions, total.DiskBytes, total.GarbageBytes = append(partitions, shardPartition{shardIndex, p}), total.DiskBytes+p.DiskBytes, total.GarbageBytes+p.GarbageBytes
+			}
+		}
+	}
+	return partitions, total
+}
+
+// selectCollections returns the partitions that are due, those with the greatest weighted share of
+// garbage first. Once all leaders have collected theirs, at most garbageShare of all bytes are garbage.
+func selectCollections(shards []shardStats, garbageShare float64) (due []shardPartition) {
+	candidates, total := listBuiltPartitions(shards)
+	candidates = slices.DeleteFunc(candidates, func(p shardPartition) bool { return p.GarbageBytes <= 0 && p.GarbageKeyShare <= 0 })
+	getPriority := func(p shardPartition) float64 {
+		return getGarbageShare(p.PartitionStatus) / getGarbageWeight(p.PartitionStatus, garbageShare)
+	}
+	slices.SortFunc(candidates, func(first, second shardPartition) int { return cmp.Compare(getPriority(second), getPriority(first)) })
+	builtShare := getBuiltGarbageShare(shards, garbageShare)
 	for _, candidate := range candidates {
-		if float64(garbageBytes) > garbageShare*float64(diskBytes) || shards[candidate.shardIndex].isDueByItself(candidate.PartitionStatus) {
-			due, diskBytes, garbageBytes = append(due, candidate), diskBytes-candidate.GarbageBytes, garbageBytes-candidate.GarbageBytes
+		if getGarbageShare(&total) > builtShare || shards[candidate.shardIndex].isDueByItself(candidate.PartitionStatus, garbageShare) {
+			due, total.DiskBytes, total.GarbageBytes = append(due, candidate), total.DiskBytes-candidate.GarbageBytes, total.GarbageBytes-candidate.GarbageBytes
 		}
 	}
 	return due
 }
 
 // isDueByItself reports whether p, which has garbage, is due whatever other partitions hold.
-func (s *shardStats) isDueByItself(p *compaction.PartitionStatus) bool {
-	share := max(getGarbageShare(p), p.GarbageKeyShare)
+func (s *shardStats) isDueByItself(p *compaction.PartitionStatus, garbageShare float64) bool {
+	share, weight := max(getGarbageShare(p), p.GarbageKeyShare), getGarbageWeight(p, garbageShare)
 	isIdle, isCold := s.safePoint > p.MaxTimestamp && p.GarbageBytes > p.DeadBytes, s.safePoint >= p.MaxTimestamp+coldDelay
-	return share >= urgentGarbageShare || s.total.ByteCount <= SmallMemtableBytes || (isIdle && getGarbageShare(p) >= idleGarbageShare) || (isCold && share >= coldGarbageShare)
+	return share >= urgentGarbageShare || s.total.ByteCount <= SmallMemtableBytes || (isIdle && getGarbageShare(p) >= idleGarbageShare*weight*weight) || (isCold && share >= coldGarbageShare)
 }

@@ -39,6 +39,35 @@ func TestCollectionsAreSelectedByGarbage(t *testing.T) {
 	}
 }
 
+func TestPartitionWithSmallEntriesMayHaveMoreGarbage(t *testing.T) {
+	t.Parallel()
+	const diskBytes = 100 << 20
+	newShard := func(keyCount, garbagePercent int64, safePoint uint64, isFollower bool) shardStats {
+		stats := newShardStats(safePoint, []compaction.PartitionStatus{{Total: kv.Usage{KeyCount: keyCount, ByteCount: diskBytes}, DiskBytes: diskBytes, GarbageBytes: diskBytes / 100 * garbagePercent}})
+		stats.isFollower = isFollower
+		return stats
+	}
+	// This count gives the weight 2, so the limits are 4/3 and 2/3 of the store's.
+	const manyKeys = 3 * diskBytes / keyCostBytes
+	for name, test := range map[string]struct {
+		ledKeyCount, garbagePercent int64
+		safePoint                   uint64
+		garbageShare                float64
+		expectedCount               int
+	}{
+		"small entries within the limit": {manyKeys, 26, 0, maxGarbageShare, 0},
+		"small entries over the limit":   {manyKeys, 27, 0, maxGarbageShare, 1},
+		"large entries within the limit": {0, 13, 0, maxGarbageShare, 0},
+		"large entries over the limit":   {0, 14, 0, maxGarbageShare, 1},
+		"idle within the limit":          {manyKeys, 18, 1, maxGarbageShare, 0},
+		"idle over the limit":            {manyKeys, 20, 1, maxGarbageShare, 1},
+		"low disk":                       {manyKeys, 7, 0, lowDiskGarbageShare, 1},
+	} {
+		shards := []shardStats{newShard(test.ledKeyCount, test.garbagePercent, test.safePoint, false), newShard(manyKeys-test.ledKeyCount, 90, test.safePoint, true)}
+		require.Len(t, selectCollections(shards, test.garbageShare), test.expectedCount, name)
+	}
+}
+
 func TestSafePointCausesCheckpointOnlyIfFlushesAreRare(t *testing.T) {
 	t.Parallel()
 	const halfSecond = 500 << pb.TimestampCounterBits

@@ -226,15 +226,15 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 	for index, shard := range shards {
 		collector := newCollector(shard.storedState.Load())
 		shard.stats, shard.wasBuilder = newShardStats(collector.Timestamp, shard.describePartitions(collector)), shard.isBuilder
-		if shard.isBuilder {
-			stats[index] = shard.stats
-		}
+		shard.stats.isFollower = !shard.isBuilder
+		stats[index] = shard.stats
 		for _, p := range shard.stats.partitions {
 			totals.addPartition(p)
 		}
 	}
 	// Only builders estimate, so the other replicas count with the same share.
-	totals.garbageBytes = max(totals.garbageBytes, int64(getTotalGarbageShare(stats)*float64(totals.diskBytes)))
+	_, built := listBuiltPartitions(stats)
+	totals.garbageBytes = max(totals.garbageBytes, int64(getGarbageShare(&built)*float64(totals.diskBytes)))
 	s.dueCollections, s.dueEstimates = selectCollections(stats, garbageShare), selectEstimates(stats)
 	for _, collection := range s.dueCollections {
 		if !hasPendingJob(collection.PartitionStatus) {
