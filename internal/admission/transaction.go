@@ -32,6 +32,12 @@ func (c *Controller) GetNotificationMemoryBytes() int64 {
 	return c.MemoryBudget.GetBytes() / notificationBudgetDivisor
 }
 
+// GetPrefetchMemoryBytes bounds the cells that the store's leaders hold for future claims.
+func (c *Controller) GetPrefetchMemoryBytes() int64 {
+	const budgetDivisor = 64
+	return c.MemoryBudget.GetBytes() / budgetDivisor
+}
+
 // admitTransaction applies the limits on all prewrites of a transaction in this store. Its
 // notifications exist only after the commit, so any prewrite can still reject them.
 func (c *Controller) admitTransaction(request *Request, quotaBytes int64) error {

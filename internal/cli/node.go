@@ -110,6 +110,10 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 			}
 			limitRuntimeMemory(command.Name(), options.budget, ballast.Cap())
 			raiseTimerSlack()
+			if !monitoring.isDebug {
+				// Nothing can read the heap profile, and its samples cost a store 1% of its CPU.
+				runtime.MemProfileRate = 0
+			}
 		}
 		err = run(ctx, options)
 		if err != nil && !isInterruption(ctx, err) {

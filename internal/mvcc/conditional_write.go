@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
+	"math"
 
 	"github.com/cutwater/cutwater/internal/patch"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -35,6 +37,35 @@ func (v Version) EncodePatch(value []byte) []byte {
 		return nil
 	}
 	return encoded
+}
+
+// NewPatchCell returns a cell whose value is a patch of the version on which EncodePatch returned stored.
+func NewPatchCell(stored []byte) *pb.Cell {
+	return &pb.Cell{Value: stored[timestampLength:], IsPatch: true}
+}
+
+// maxFoundValueBytes bounds the value that FindNewestCell copies.
+const maxFoundValueBytes = 16 << 10
+
+// FindNewestCell is Get for the newest version of a cell, with a single seek. It returns nil for a large
+// value, a patch, or a reference to another version than known, which is of knownColumn and owns its value.
+func (r *Reader) FindNewestCell(row, column, knownColumn []byte, known Version) *pb.Cell {
+	if !r.seekVersion(rowcodec.FamilyCell, row, column, math.MaxUint64) {
+		return &pb.Cell{}
+	}
+	switch key, value := r.getKey(), r.getValue(); key.getKind() {
+	case kindTombstone:
+		return &pb.Cell{}
+	case kindReference:
+		if target := rowcodec.Reference(value); known.Exists && target.GetTimestamp() == known.Timestamp && bytes.Equal(target.GetColumn(), knownColumn) {
+			return &pb.Cell{Value: known.Value, Timestamp: key.getTimestamp(), OriginalTimestamp: known.Timestamp}
+		}
+	default:
+		if key.getKind() != kindPatch && len(value) <= maxFoundValueBytes {
+			return &pb.Cell{Value: bytes.Clone(value), Timestamp: key.getTimestamp()}
+		}
+	}
+	return nil
 }
 
 // GetVersion returns the newest version of a cell at or below maxTimestamp.

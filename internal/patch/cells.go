@@ -7,6 +7,9 @@ import (
 // EncodeCells replaces the values that resemble that of the first cell by patches of it.
 func EncodeCells(cells []*pb.Cell) {
 	for index := 1; index < len(cells); index++ {
+		if cells[index].IsPatch {
+			continue
+		}
 		if encoded, isUseful := Append(nil, cells[0].Value, cells[index].Value); isUseful {
 			cells[index].Value, cells[index].IsPatch = encoded, true
 		}

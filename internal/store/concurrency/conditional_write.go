@@ -40,12 +40,14 @@ type ConditionalWrite struct {
 	// patches has the patch or nil for each row of admitted, and proposedRows the rows of newer with them.
 	patches      [][]byte
 	proposedRows rowcodec.Batch
+	prefetch     writePrefetch
 }
 
 // Write is the change of a ConditionalWrite.
 type Write struct {
-	Command *pb.WriteCommand
-	lock    *Lock
+	Command        *pb.WriteCommand
+	lock           *Lock
+	prefetchedRows []prefetchedRow
 }
 
 // NewConditionalWrite returns the operation for request, whose rows must be a valid batch
@@ -91,7 +93,7 @@ func (w *ConditionalWrite) Advance(m *Manager, inputs Inputs) Step {
 		m.locks.add(w.newer)
 	}
 	command := &pb.WriteCommand{CommitTimestamp: w.Response.CommitTimestamp, Rows: w.proposedRows, PrimaryRow: w.requested.FirstRow, CallTimestamp: w.request.StartTimestamp}
-	return Step{Action: ActionPropose, Change: Change{Write: &Write{Command: command, lock: w.newer}}}
+	return Step{Action: ActionPropose, Change: Change{Write: &Write{Command: command, lock: w.newer, prefetchedRows: w.prefetch.rows}}}
 }
 
 // Abort implements Operation.
@@ -121,6 +123,7 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 	w.admitted.Bound = max(m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(w.admitted)
 	w.patches = make([][]byte, len(w.admittedIndexes))
+	w.prefetch.startPrefetch(m, len(w.admittedIndexes))
 	return Step{
 		Action: ActionReadAndAllocate, Start: w.admitted.FirstRow, End: rowcodec.GetSuccessor(w.admitted.LastRow),
 		Read: w.compareRows, ItemCount: len(w.admittedIndexes), FinishRead: w.selectNewerRows, Timestamp: &w.Response.CommitTimestamp,
@@ -149,6 +152,9 @@ func (w *ConditionalWrite) compareRow(versions Versions, index int, row []byte, 
 	if outcome == pb.ConditionalWriteResponse_WRITTEN {
 		// The lock keeps this version the newest, which no collection drops.
 		w.patches[index] = stored.EncodePatch(mutation.Value)
+		if stored.Timestamp <= w.request.StartTimestamp {
+			w.prefetch.prefetchRow(versions, index, row, mutation, stored, w.patches[index])
+		}
 	}
 	for outcome == pb.ConditionalWriteResponse_WRITTEN && stored.Timestamp > w.request.StartTimestamp {
 		stored = versions.GetVersion(row, mutation.Column, stored.Timestamp-1)
@@ -248,5 +254,6 @@ func (m *Manager) ApplyWrite(write *Write, isRejected bool, now time.Time) {
 	if m.locks.remove(write.lock); !isRejected {
 		m.recordCommit(write.Command.CommitTimestamp, write.lock.lockedCells)
 		m.recentCommits.recordCells(write.Command.CommitTimestamp, hashOutcome(write.Command.CommitTimestamp))
+		m.prefetched.addRows(write.prefetchedRows, write.Command.CommitTimestamp)
 	}
 }

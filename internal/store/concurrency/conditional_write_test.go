@@ -29,7 +29,7 @@ func (f *fixture) writeConditionally(values valuesByRow) *request {
 	}
 	span, err := batch.Validate(nil, rowcodec.MaxRow)
 	require.NoError(f.t, err)
-	operation, err := NewConditionalWrite(&pb.ConditionalWriteRequest{Rows: batch, VersionOffset: 1, FormatLength: 1}, span)
+	operation, err := NewConditionalWrite(&pb.ConditionalWriteRequest{Rows: batch, VersionOffset: 1, FormatLength: 1, StartTimestamp: f.callTimestamp}, span)
 	require.NoError(f.t, err)
 	return &request{fixture: f, operation: operation}
 }

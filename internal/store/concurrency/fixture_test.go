@@ -27,6 +27,8 @@ type fixture struct {
 	outcomes      map[uint64]uint64
 	latestCommits map[string]uint64
 	latestValues  map[string][]byte
+	// callTimestamp is the start timestamp of conditional writes.
+	callTimestamp uint64
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -60,6 +62,11 @@ func (f *fixture) GetVersion(row, column []byte, maxTimestamp uint64) mvcc.Versi
 		return mvcc.Version{}
 	}
 	return mvcc.Version{Value: f.latestValues[string(row)], Timestamp: timestamp, Exists: true, CanBeBase: true}
+}
+
+// FindNewestCell answers as if every other column were a copy of known.
+func (f *fixture) FindNewestCell(_, _, _ []byte, known mvcc.Version) *pb.Cell {
+	return &pb.Cell{Value: known.Value, Timestamp: known.Timestamp}
 }
 
 func (f *fixture) releaseLocks(command *pb.ReleaseCommand) (releases []mvcc.Release) {

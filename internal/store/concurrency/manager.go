@@ -33,6 +33,7 @@ import (
 type Manager struct {
 	locks         lockIndex
 	recentCommits commitCache
+	prefetched    prefetchCache
 	// latches has an entry for each primary row with an operation in progress, by start
 	// timestamp. The channel is nil until a second operation waits.
 	latches     map[uint64]chan struct{}
@@ -52,6 +53,7 @@ func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Mana
 	m := &Manager{
 		locks:                newLockIndex(),
 		recentCommits:        commitCache{lowWaterMark: state.MaxTimestamp},
+		prefetched:           prefetchCache{plans: map[string]*prefetchPlan{}, rows: map[string]prefetchedRow{}},
 		latches:              map[uint64]chan struct{}{},
 		earlyExpiries:        map[uint64]time.Time{},
 		retryQueues:          map[cellHash]*retryQueue{},
@@ -127,9 +129,10 @@ func (m *Manager) CountLockedRows() (rowCount int) {
 	return rowCount
 }
 
-// ExpireOldCommits bounds the age of the commit cache and of the keep-alives without a lock. It
-// is meant to be called about once a second.
+// ExpireOldCommits bounds the age of the commit cache, of prefetched cells and of the keep-alives
+// without a lock. It is meant to be called about once a second.
 func (m *Manager) ExpireOldCommits(now time.Time) {
 	m.recentCommits.rotateIfOld(now)
+	m.prefetched.removeExpired(now, m.recentCommits.lowWaterMark)
 	maps.DeleteFunc(m.earlyExpiries, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
 }

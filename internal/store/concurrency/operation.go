@@ -79,6 +79,7 @@ type Versions interface {
 	OmitVersionsThrough(timestamp uint64)
 	GetLatestCommit(family rowcodec.Family, row, column []byte) uint64
 	GetVersion(row, column []byte, maxTimestamp uint64) mvcc.Version
+	FindNewestCell(row, column, knownColumn []byte, known mvcc.Version) *pb.Cell
 }
 
 // Change is a new lock, a release or a write that is to be replicated. Changes that are in

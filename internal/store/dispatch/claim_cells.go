@@ -2,14 +2,17 @@ package dispatch
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/patch"
+	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -32,6 +35,7 @@ func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest)
 	if response == nil || len(request.Columns) == 0 {
 		return response
 	}
+	d.expectClaims(request)
 	select {
 	case <-confirmed:
 	case <-time.After(d.Router.GetSchedule().GetPeriod()):
@@ -43,7 +47,7 @@ func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest)
 	}
 	slices.SortFunc(rows, func(first, second *pb.NotifiedRow) int { return bytes.Compare(first.Row, second.Row) })
 	response.Rows = rows
-	d.readCells(c, request, rows)
+	d.readCells(c, request, d.takePrefetchedCells(request, rows))
 	dropExcessCells(rows, min(int(request.MaxRowCount)*claimBytesPerRow, maxClaimCellBytes))
 	for _, row := range rows {
 		patch.EncodeCells(row.Cells)
@@ -51,19 +55,58 @@ func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest)
 	return response
 }
 
+// expectClaims has the leaders of the observed table prefetch the cells of later claims like request.
+func (d *Dispatcher) expectClaims(request *pb.ClaimRequest) {
+	observed := map[*leader.Leader]*pb.ObservedColumn{}
+	leaders := d.Leaders.ListLeaders()
+	for _, l := range leaders {
+		if column := registration.FindColumn(l.Replica.GetState().ObservedColumns, request.Observer); column != nil && registration.HasTableRows(l.Shard, column) {
+			observed[l] = column
+		}
+	}
+	for l, column := range observed {
+		l.LockIndexes().Locks.ExpectClaims(column, request.Columns, d.Admission.GetPrefetchMemoryBytes()/int64(len(observed)), time.Now())
+		l.UnlockIndexes()
+	}
+}
+
+// groupByLeader yields the sorted rows of each shard that the store leads.
+func (d *Dispatcher) groupByLeader(rows []*pb.NotifiedRow) iter.Seq2[*leader.Leader, []*pb.NotifiedRow] {
+	return func(yield func(*leader.Leader, []*pb.NotifiedRow) bool) {
+		for rest := rows; len(rest) > 0; {
+			count := 1
+			if l := d.Leaders.FindLeader(&pb.Request{Start: rest[0].Row}); l != nil {
+				if count = sort.Search(len(rest), func(index int) bool { return !l.Shard.ContainsRow(rest[index].Row) }); !yield(l, rest[:count]) {
+					return
+				}
+			}
+			rest = rest[count:]
+		}
+	}
+}
+
+// takePrefetchedCells adds the cells that need no read to rows, which are sorted. It returns the other rows.
+func (d *Dispatcher) takePrefetchedCells(request *pb.ClaimRequest, rows []*pb.NotifiedRow) []*pb.NotifiedRow {
+	for l, shardRows := range d.groupByLeader(rows) {
+		if l.IsReady() && !replica.IsRestoring(l.Replica.GetState()) && request.Timestamp >= d.Router.GetHistoryStart() {
+			l.LockIndexes().Locks.TakePrefetchedCells(request, shardRows)
+			l.UnlockIndexes()
+		}
+	}
+	remaining := slices.DeleteFunc(slices.Clone(rows), func(row *pb.NotifiedRow) bool { return row.Cells != nil })
+	d.Events.Record(events.PrefetchedRow, len(rows)-len(remaining))
+	return remaining
+}
+
 // readCells adds their cells to rows, which are sorted. It leaves out those that it
 // cannot read immediately, since the worker can read them itself.
 func (d *Dispatcher) readCells(c leader.Call, request *pb.ClaimRequest, rows []*pb.NotifiedRow) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
-	for len(rows) > 0 {
-		count := 1
-		if l := d.Leaders.FindLeader(&pb.Request{Start: rows[0].Row}); l != nil {
-			count = sort.Search(min(len(rows), rowsPerClaimRead), func(index int) bool { return !l.Shard.ContainsRow(rows[index].Row) })
-			shardRows := rows[:count]
-			reads.Go(func() { readShardCells(l, c, request, shardRows) })
+	for l, shardRows := range d.groupByLeader(rows) {
+		for chunk := range slices.Chunk(shardRows, rowsPerClaimRead) {
+			reads.Go(func() { readShardCells(l, c, request, chunk) })
 		}
-		rows = rows[count:]
 	}
 }
 

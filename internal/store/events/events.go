@@ -22,6 +22,7 @@ const (
 	RollForward
 	RollBack
 	ClaimedRow
+	PrefetchedRow
 	ProcessedRow
 	Rollup
 	FlushedByte
@@ -50,6 +51,7 @@ var descriptions = [kindCount]struct{ name, help string }{
 	RollForward:        {"resolver_roll_forwards", "Locks that a resolver committed in place of their owner."},
 	RollBack:           {"resolver_rollbacks", "Transactions that a resolver rolled back in place of their owner."},
 	ClaimedRow:         {"claimed_rows", "Notified rows leased to workers."},
+	PrefetchedRow:      {"prefetched_rows", "Leased rows whose cells needed no read of their own."},
 	ProcessedRow:       {"processed_rows", "Notified rows that workers have processed."},
 	Rollup:             {"rollups", "Rollups written for counters."},
 	FlushedByte:        {pb.EventFlushedBytes, "Size of the run files that have replaced memtables."},
