@@ -19,6 +19,6 @@
 
 **Cost.** After such a start, timestamps are 10 to 15 s ahead of the clock, and the first waits for a majority of some shard to raise the limit. The requested limit is 10 to 15 s above the clock, but only 0.2 to 0.4 s above timestamps that are ahead of it. With one window for both, each reboot would have added 15 s.
 
-**Limit.** A store can hold timestamps above its own limit, if another shard's stores raised it: its barriers are then 10 s late, or the clock has just jumped. A copy from before that raise is refused only once one of those other stores reports.
+**Limit.** A store can hold timestamps above its own limit, if another shard's stores raised it: its barriers are then 10 s late, or the clock has just jumped. A copy from before that raise is refused only once one of those other stores reports, and until then such a store returned an old value after an acknowledged write. So a new leader also serves nothing until it gets a timestamp at or above the greatest that its shard has applied.
 
 **Tests.** `TestCounterHasAllCommitsAfterRollbackOfCoordinator`, `TestRepeatedRebootsNeitherAccumulateLeadNorDelayWork`.

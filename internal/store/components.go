@@ -66,6 +66,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers})
 	s.leaders = leader.NewSet(ctx, leader.Config{
 		Replicas: s.replicas, Engine: s.engine, Pipeline: s.pipeline, Admission: s.admission, Router: router, Events: &s.events, Tasks: &s.tasks,
+		Logger:     n.Logger,
 		ConfirmAll: func(confirmations []multiraft.Confirmation) { s.host.ConfirmAll(confirmations) },
 	})
 	s.dispatcher = dispatch.NewDispatcher(dispatch.Config{

@@ -39,6 +39,9 @@ type Leader struct {
 	cancel   context.CancelFunc
 	// hasStable is closed once there is a stable timestamp.
 	hasStable chan struct{}
+	// minFirstTimestamp is the greatest timestamp that the shard had applied when the leader began.
+	minFirstTimestamp   uint64
+	logOldTimestampOnce sync.Once
 	// splitMergeSemaphore is held during a split or a merge.
 	splitMergeSemaphore chan struct{}
 	// activePassesLeft counts down the maintenance passes since the last request.
@@ -64,6 +67,7 @@ func (s *Set) NewLeader(r *replica.Replica, term uint64, queues *notification.Qu
 	state := r.GetState()
 	l := &Leader{
 		set: s, Replica: r, Term: term, Shard: state.Shard, isFrozen: state.Freeze != nil,
+		minFirstTimestamp:   state.MaxTimestamp,
 		hasStable:           make(chan struct{}),
 		splitMergeSemaphore: make(chan struct{}, 1),
 		reads:               readState{stableSums: map[counterAddress]*pb.Cell{}, rollups: map[counterAddress]struct{}{}, load: newLoadMeter()},

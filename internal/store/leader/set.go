@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 
@@ -29,6 +30,7 @@ type Config struct {
 	Router    *routing.Router
 	Events    *events.Counters
 	Tasks     *sync.WaitGroup
+	Logger    *slog.Logger
 	// ConfirmAll is the method of multiraft.Host.
 	ConfirmAll func([]multiraft.Confirmation)
 }

@@ -88,6 +88,14 @@ func (l *Leader) AdvanceStableTimestamp(timestamp uint64, isConfirmed bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.reads.stableTimestamp == 0 {
+		// Only an oracle that was rolled back allocates such a timestamp, and reads at it would miss commits.
+		if timestamp < l.minFirstTimestamp {
+			l.logOldTimestampOnce.Do(func() {
+				l.set.Logger.Error("the shard serves nothing until timestamps pass its last commit; check the coordinators' clocks and data directories",
+					"shard", l.Shard.Id, "timestamp", timestamp, "last_commit_timestamp", l.minFirstTimestamp)
+			})
+			return
+		}
 		defer close(l.hasStable)
 	}
 	l.indexes.Locks.AdvanceStableTimestamp(timestamp)

@@ -14,7 +14,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -113,12 +112,10 @@ func TestCopyOfCoordinatorHidesNoCommitOfStoreWithLateBarriers(t *testing.T) {
 		fixture.RestartWithDisk(coordinator, coordinatorDisk)
 		fixture.RestartWithDisk(store, storeDisk)
 		f.ConnectClients()
-		knownbug.ExpectFailure(t, "old-coordinator-copy-hides-late-commits", func(t require.TestingT) {
-			// A refusal is right too.
-			if f.ReadWithTimeout(fixture.LeftRow, fixture.ElectionDuration) == nil {
-				require.Equal(t, "new", f.GetCell(fixture.LeftRow))
-			}
-		})
+		// A refusal is right too.
+		if f.ReadWithTimeout(fixture.LeftRow, fixture.ElectionDuration) == nil {
+			require.Equal(t, "new", f.GetCell(fixture.LeftRow))
+		}
 	})
 }
 
