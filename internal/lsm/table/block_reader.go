@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -13,27 +14,25 @@ import (
 // maxPooledBytes keeps the buffers of unusually large values out of the pool.
 const maxPooledBytes = 1 << 20
 
-// blockReader reads the data blocks of one file for a cursor. A cursor takes one at its first
-// read, which a Bloom filter or the entryCache avoids for most cursors.
+// blockReader decodes data blocks. A scan has one for each run, and a point read only while it decodes.
 type blockReader struct {
 	// window is a copy of the file from windowOffset on.
 	window       []byte
 	windowOffset int64
 
-	// blockOffset is that of the open block, or -1.
-	blockOffset int64
-	decoder     blockDecoder
-	// isColumnar is set if decoder has that block. Otherwise prefixCoded has all of it.
-	isColumnar           bool
+	decoder              blockDecoder
 	decoded, prefixCoded decodedBlock
 	decompressed         []byte
 }
 
-var blockReaderPool = sync.Pool{New: func() any { return new(blockReader) }}
+var (
+	blockReaderPool = sync.Pool{New: func() any { return new(blockReader) }}
+	storedBlockPool = sync.Pool{New: func() any { return new([]byte) }}
+)
 
 func acquireBlockReader() *blockReader {
 	r := blockReaderPool.Get().(*blockReader)
-	r.window, r.blockOffset = r.window[:0], -1
+	r.window = r.window[:0]
 	return r
 }
 
@@ -43,47 +42,79 @@ func (r *blockReader) release() {
 	}
 }
 
-// readEntries returns at least the entries of group, or all if that is nil, in the block at the
-// offsets [start, end). If it has to read, it reads ahead up to windowEnd.
-func (r *blockReader) readEntries(f *File, start, end, windowEnd int64, group []byte) (_ *decodedBlock, err error) {
+// readBlock returns the block at the offsets [start, end). If it has to read, it reads ahead up to windowEnd.
+func (r *blockReader) readBlock(f *File, start, end, windowEnd int64) (*decodedBlock, error) {
 	if start < r.windowOffset || end > r.windowOffset+int64(len(r.window)) {
-		r.window, r.windowOffset, r.blockOffset = slices.Grow(r.window[:0], int(windowEnd-start))[:windowEnd-start], start, -1
+		r.window, r.windowOffset = slices.Grow(r.window[:0], int(windowEnd-start))[:windowEnd-start], start
 		if err := f.readAt(r.window, start); err != nil {
 			r.window = r.window[:0]
 			return nil, err
 		}
 	}
-	if start != r.blockOffset {
-		err = r.decompressBlock(&f.directory.Options.Schema, r.window[start-r.windowOffset:end-r.windowOffset])
+	return r.decodeBlock(f, start, r.window[start-r.windowOffset:end-r.windowOffset], nil)
+}
+
+// decodeBlock returns at least the entries of group, or all if that is nil. They are valid until the next call.
+func (r *blockReader) decodeBlock(f *File, offset int64, stored, group []byte) (block *decodedBlock, err error) {
+	payload, err := openBlock(stored)
+	if err == nil {
+		block, err = r.decodePayload(&f.directory.Options.Schema, payload, stored[len(payload)], group)
 	}
-	block := &r.prefixCoded
-	if err == nil && r.isColumnar {
-		block, err = &r.decoded, r.decoder.decodeEntries(&r.decoded, group)
-	}
-	if r.blockOffset = start; err != nil {
-		r.blockOffset = -1
-		return nil, f.newCorruptionError(start, err)
+	if err != nil {
+		return nil, f.newCorruptionError(offset, err)
 	}
 	return block, nil
 }
 
-func (r *blockReader) decompressBlock(schema *kv.Schema, block []byte) error {
-	payload, err := openBlock(block)
-	if err != nil {
-		return err
-	}
-	encoding := block[len(payload)]
-	switch r.isColumnar = encoding == encodingColumnar; encoding {
+func (r *blockReader) decodePayload(schema *kv.Schema, payload []byte, encoding byte, group []byte) (_ *decodedBlock, err error) {
+	switch encoding {
 	case encodingColumnar:
-		err = r.decoder.openColumns(payload)
-	case encodingMinLZ:
-		if r.decompressed, err = minlz.Decode(r.decompressed[:0], payload); err == nil {
-			r.prefixCoded.setPrefixCodedEntries(schema, r.decompressed)
+		if err := r.decoder.openColumns(payload); err != nil {
+			return nil, err
 		}
+		return &r.decoded, r.decoder.decodeEntries(&r.decoded, group)
+	case encodingMinLZ:
+		if r.decompressed, err = minlz.Decode(r.decompressed[:0], payload); err != nil {
+			return nil, err
+		}
+		payload = r.decompressed
 	case encodingPlain:
-		r.prefixCoded.setPrefixCodedEntries(schema, payload)
 	default:
-		err = fmt.Errorf("unknown block encoding %d", encoding)
+		return nil, fmt.Errorf("unknown block encoding %d", encoding)
 	}
-	return err
+	r.prefixCoded.setPrefixCodedEntries(schema, payload)
+	return &r.prefixCoded, nil
+}
+
+// findCachedEntries returns nil, or at least the entries that a block has of group.
+func (d *Directory) findCachedEntries(address blockAddress, group []byte) *decodedBlock {
+	if block := d.blocks.findEntries(address, nil); block != nil {
+		return block
+	}
+	return d.groups.findEntries(address, group)
+}
+
+// readGroup reads and caches what findCachedEntries lacks. The reads of all runs share a few decoders,
+// whose buffers so stay in the processor's caches.
+func (f *File) readGroup(address blockAddress, length int, group []byte) (*decodedBlock, error) {
+	stored := storedBlockPool.Get().(*[]byte)
+	if *stored = slices.Grow((*stored)[:0], length)[:length]; length <= maxPooledBytes {
+		defer storedBlockPool.Put(stored)
+	}
+	if err := f.readAt(*stored, address.offset); err != nil {
+		return nil, err
+	}
+	cache, reader := f.directory.groups, acquireBlockReader()
+	defer reader.release()
+	if f.directory.blocks.admitBlock(address) {
+		cache, group = f.directory.blocks, nil
+	}
+	block, err := reader.decodeBlock(f, address.offset, *stored, group)
+	if err != nil {
+		return nil, err
+	}
+	if block = block.cloneForCache(); bytes.Equal(block.selectedGroup, group) {
+		cache.addEntries(address, block)
+	}
+	return block, nil
 }

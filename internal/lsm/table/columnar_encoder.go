@@ -143,18 +143,26 @@ func countCommonSuffix(first, second []byte) (length int) {
 	return length
 }
 
+// minEntropyCodedBytes is the size of a control column from which Huffman coding saves enough bytes to
+// pay for building its tables at each read.
+const minEntropyCodedBytes = 6 << 10
+
 // appendBlock appends the sealed block, which must have an entry, and leaves the encoder empty.
 func (e *blockEncoder) appendBlock(buffer []byte) []byte {
 	e.control = binary.AppendUvarint(binary.AppendUvarint(e.control[:0], uint64(len(e.flags))), uint64(len(e.versionText)))
 	e.control, e.flags = append(append(append(e.control, e.flags...), e.versionText...), e.numbers...), e.flags[:0]
-	return sealBlock(e.appendColumn(e.appendColumn(buffer, e.control), e.text), len(buffer), encodingColumnar)
+	controlLevel := minlz.LevelFastest
+	if len(e.control) >= minEntropyCodedBytes {
+		controlLevel = minlz.LevelFastestSIMD
+	}
+	return sealBlock(e.appendColumn(e.appendColumn(buffer, e.control, controlLevel), e.text, minlz.LevelFastestSIMD), len(buffer), encodingColumnar)
 }
 
-func (e *blockEncoder) appendColumn(buffer, column []byte) []byte {
+func (e *blockEncoder) appendColumn(buffer, column []byte, level int) []byte {
 	var compressedBit uint64
 	if len(column) <= minlz.MaxBlockSize {
 		e.compressed = slices.Grow(e.compressed[:0], minlz.MaxEncodedLen(len(column)))
-		if compressed := minlz.TryEncode(e.compressed, column, minlz.LevelFastestSIMD); compressed != nil {
+		if compressed := minlz.TryEncode(e.compressed, column, level); compressed != nil {
 			column, compressedBit = compressed, 1
 		}
 	}

@@ -139,32 +139,29 @@ func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 	start, end := c.index.getBlockExtent(number)
 	f := c.Run.File
 	address := blockAddress{f.Number, s.offset + int64(start)}
-	if address == c.address && c.decoded.includesGroup(c.group) {
+	isSameBlock := address == c.address
+	if isSameBlock && c.decoded.includesGroup(c.group) {
 		return nil
 	}
 	// A seek finds its key in one of the first two blocks.
-	var cache *entryCache
-	group, d := c.group, f.directory
-	if c.address = address; group != nil && c.sequentialCount < 2 {
-		if c.decoded = d.blocks.findEntries(address, nil); c.decoded != nil {
-			return nil
-		}
-		if c.decoded = d.groups.findEntries(address, group); c.decoded != nil {
-			return nil
-		}
-		if cache = d.groups; d.blocks.admitBlock(address) {
-			cache, group = d.blocks, nil
-		}
+	isPointRead := c.group != nil && c.sequentialCount < 2
+	if c.decoded = nil; isPointRead {
+		c.decoded = f.directory.findCachedEntries(address, c.group)
 	}
-	if c.reader == nil {
-		c.reader = acquireBlockReader()
+	switch {
+	case c.decoded != nil:
+	case isPointRead && !isSameBlock:
+		c.decoded, err = f.readGroup(address, end-start, c.group)
+	default:
+		if c.reader == nil {
+			c.reader = acquireBlockReader()
+		}
+		// The longer a scan has run, the further it reads ahead.
+		_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
+		c.decoded, err = c.reader.readBlock(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd))
 	}
-	// The longer a scan has run, the further it reads ahead.
-	_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
-	if c.decoded, err = c.reader.readEntries(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd), group); err != nil {
+	if c.address = address; err != nil {
 		c.address = blockAddress{}
-	} else if cache != nil && bytes.Equal(c.decoded.selectedGroup, group) {
-		cache.addEntries(address, c.decoded)
 	}
 	return err
 }

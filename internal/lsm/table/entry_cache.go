@@ -10,7 +10,7 @@ import (
 
 const (
 	// These are below the mean size of a group and of a block, so that few compete for a slot.
-	bytesPerGroupSlot, bytesPerBlockSlot = 2 << 10, 16 << 10
+	bytesPerGroupSlot, bytesPerBlockSlot = 1 << 10, 8 << 10
 	// Entries of more than a maxSlotBytesDivisor-th of the capacity are not cached.
 	maxSlotBytesDivisor = 16
 	popularHitCount     = 4
@@ -78,9 +78,9 @@ func (c *entryCache) admitBlock(address blockAddress) bool {
 	return hasSpace || (capacityBytes >= maxBlockEntryBytes && c.missCount.Add(1)%missesPerEviction == 0)
 }
 
-// addEntries copies added.
+// addEntries retains added.
 func (c *entryCache) addEntries(address blockAddress, added *decodedBlock) {
-	if added = added.cloneForCache(); int64(added.countBytes()) <= c.getCapacityBytes()/maxSlotBytesDivisor {
+	if int64(added.countBytes()) <= c.getCapacityBytes()/maxSlotBytesDivisor {
 		c.replaceSlot(c.selectSlot(address, added.selectedGroup), address, added)
 		c.evictExcess()
 	}

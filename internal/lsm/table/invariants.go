@@ -57,8 +57,7 @@ func (f *File) checkSection(number int, digest *kv.Digest) error {
 	}
 	var reader blockReader
 	decodeBlock := func(start, end int) *decodedBlock {
-		reader.window, reader.blockOffset = data, -1
-		decoded, err := reader.readEntries(f, int64(start), int64(end), int64(end), nil)
+		decoded, err := reader.decodeBlock(f, s.offset+int64(start), data[start:end], nil)
 		invariants.Check(err == nil, "a block in section %d of file %d has a valid checksum, but: %v", number, f.Number, err)
 		return decoded
 	}
