@@ -88,7 +88,8 @@ type Config struct {
 type Controller struct {
 	Config
 	// IndexingReadSlots is for claims and writes, so that queries cannot delay them.
-	QueryReadSlots, IndexingReadSlots ReadSlots
+	// SumReadSlots is for point reads of counters, whose results are small under any budget.
+	QueryReadSlots, IndexingReadSlots, SumReadSlots ReadSlots
 	// diskQuota is the last argument of SetDiskQuota.
 	diskQuota               atomic.Pointer[pb.DiskQuota]
 	diskReservations        diskReservations
@@ -102,7 +103,7 @@ func NewController(config Config) *Controller {
 	readCount := config.MemoryBudget.Scale(maxEngineReads)
 	return &Controller{
 		Config: config, backlogs: backlogs{byObserver: map[string]backlog{}},
-		QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads)),
+		QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads)), SumReadSlots: make(ReadSlots, maxEngineReads),
 	}
 }
 

@@ -106,6 +106,8 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots, task: timeslice.Task{Scheduler: l.set.Admission.Scheduler, IsBackground: !c.IsClaim}}
 	if c.IsClaim {
 		read.slots = l.set.Admission.IndexingReadSlots
+	} else if request.IsCounter && len(request.Keys) > 0 {
+		read.slots = l.set.Admission.SumReadSlots
 	}
 	read.slots.Acquire()
 	defer read.slots.Release()
