@@ -36,6 +36,8 @@ LINTER := $(call get_tool_binary,$(GOLANGCI_LINT))
 VENV := bin/tools/venv
 CLIENTS_VENV := bin/tools/clients-venv
 OXLINT := bin/tools/oxlint@1.101.0
+MINIO_VERSION := 2025.01.20.14.49.07
+MINIO ?= bin/tools/minio@$(MINIO_VERSION)/bin/minio
 LINT_VENV := bin/tools/lint-venv
 # The packages whose goroutines share the most state.
 RACE_PACKAGES := ./test/replication/... ./test/protocol ./observer ./combine ./internal/admission ./internal/coordinator ./internal/multiraft/... ./internal/routing ./internal/store/...
@@ -46,7 +48,7 @@ TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -104,6 +106,16 @@ check-deploy: build ## Check the alerts and the dashboard with Prometheus, and t
 check-proxies: ## Run the commands through nginx and HAProxy while a gateway is killed.
 	CUTWATER_NGINX="$(NGINX)" CUTWATER_HAPROXY="$(HAPROXY)" $(GO) test -count=1 -run TestProxy $(TEST_FLAGS) ./test/endtoend
 
+check-s3: $(MINIO) ## Run the commands against a MinIO server, with throttling and broken transfers.
+	CUTWATER_MINIO="$(abspath $(MINIO))" $(GO) test -count=1 -run TestS3 $(TEST_FLAGS) ./internal/location ./internal/cli
+
+bin/tools/minio@%/bin/minio:
+	micromamba create --quiet --yes --prefix $(CURDIR)/bin/tools/minio@$* --channel conda-forge minio-server=$*
+
+check-kafka: build $(CLIENTS_VENV)/installed ## Run the Kafka example against a broker through kills, which needs Java and Maven.
+	mvn --quiet --file test/clients/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory=$(CURDIR)/bin/tools/kafka
+	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_kafka
+
 check-install: ## Run HEAD from a release archive and from "go install", outside the checkout.
 	test/install/run.sh
 
@@ -140,7 +152,7 @@ lint-scripts: $(LINT_VENV)/installed $(OXLINT)/node_modules ## Lint all Python, 
 	$(LINT_VENV)/bin/shellcheck --exclude SC1090,SC1091 .ci/run $$(git ls-files '*.sh')
 
 check-types: $(LINT_VENV)/installed $(CLIENTS_VENV)/installed ## Run mypy on the Python code that is not a test.
-	for paths in examples/scrapy 'bench/*.py' bench/peers; do \
+	for paths in examples/kafka examples/scrapy 'bench/*.py' bench/peers; do \
 		$(LINT_VENV)/bin/mypy --cache-dir /dev/null --python-executable $(CLIENTS_VENV)/bin/python --disallow-untyped-defs $$paths || exit 1; \
 	done
 

@@ -31,10 +31,7 @@ type rowMerger struct {
 func (m *rowMerger) readMemberChunks(ctx context.Context, memberIndex int) iter.Seq2[*pb.BackupChunk, error] {
 	return func(yield func(*pb.BackupChunk, error) bool) {
 		source := m.chain[memberIndex]
-		for _, file := range source.Files {
-			if !file.hasRows() || file.rows.intersect(m.rows).isEmpty() {
-				continue
-			}
+		for _, file := range source.listRowFiles(m.rows) {
 			readBytes := m.readBytes
 			if file.rows.start < m.rows.start {
 				readBytes = nil

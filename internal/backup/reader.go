@@ -96,7 +96,7 @@ func (m member) decodeChunks(ctx context.Context, file File, readBytes *atomic.I
 				}
 			}
 			if err != nil {
-				yield(nil, fmt.Errorf("%w (in %s)", err, m.directory))
+				yield(nil, m.addLocation(err))
 				return
 			}
 			if readBytes != nil {
@@ -107,6 +107,13 @@ func (m member) decodeChunks(ctx context.Context, file File, readBytes *atomic.I
 			}
 		}
 	}
+}
+
+func (m member) addLocation(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (in %s)", err, m.directory)
 }
 
 func (m member) readChunks(ctx context.Context, file File) iter.Seq2[[]byte, error] {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // This file rejects the arguments with which a command would succeed, but not as intended.
@@ -16,10 +18,10 @@ import (
 var (
 	// selectorFlagNames has the flags of which a repetition looks like a list. For all others,
 	// the last value overrides, which lets a user append to a fixed command line.
-	selectorFlagNames = []string{"domain", "source-domain", "state", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir"}
+	selectorFlagNames = []string{"domain", "source-domain", "state", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir", "to", "from-backup"}
 	// nonzeroFlagNames has the flags for which an empty or zero value, as from an unset shell
 	// variable, would select the default.
-	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag"}
+	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag", "retain-changes"}
 
 	// remotePathPattern matches "s3://", its cleaned form "s3:/", and "user@host:/". A scheme has at
 	// least two characters, unlike a drive letter.
@@ -62,7 +64,7 @@ func checkArguments(command *cobra.Command, arguments []string) (err error) {
 	})
 	if strings.Contains(command.Use, " FILE") {
 		for _, path := range arguments {
-			if pathErr := checkLocalPath(path); pathErr != nil {
+			if pathErr := checkLocation(path); pathErr != nil {
 				return fmt.Errorf("FILE %q: %w", path, pathErr)
 			}
 		}
@@ -73,7 +75,7 @@ func checkArguments(command *cobra.Command, arguments []string) (err error) {
 // checkFlag does not repeat the value, which may be a token that was given in place of its file.
 func checkFlag(flag *pflag.Flag) error {
 	valueName, _ := pflag.UnquoteUsage(flag)
-	value, isPath := flag.Value.String(), strings.EqualFold(valueName, "file") || strings.EqualFold(valueName, "directory")
+	value, isPath := flag.Value.String(), strings.EqualFold(valueName, "file") || strings.EqualFold(valueName, "directory") || valueName == locationValueName
 	if list, isList := flag.Value.(pflag.SliceValue); isList {
 		value = strings.Join(list.GetSlice(), "")
 	}
@@ -86,9 +88,20 @@ func checkFlag(flag *pflag.Flag) error {
 		return errors.New(`expected a path, not a flag or a standard stream; prefix a name that starts with "-" with "./"`)
 	case value == "~" || strings.HasPrefix(value, "~/"):
 		return errors.New(`the shell has not expanded "~"; use $HOME, or the prefix "./" for a directory of that name`)
+	case valueName == locationValueName:
+		return checkLocation(value)
 	default:
 		return checkLocalPath(value)
 	}
+}
+
+func checkLocation(text string) error {
+	if strings.EqualFold(remotePathPattern.FindString(text), "s3://") {
+		return location.Validate(text)
+	} else if err := checkLocalPath(text); err != nil {
+		return fmt.Errorf("%w, or s3://BUCKET/PREFIX", err)
+	}
+	return nil
 }
 
 func checkLocalPath(path string) error {

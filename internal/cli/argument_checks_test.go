@@ -27,7 +27,12 @@ func TestEveryPathArgumentRejectsRemoteLocations(t *testing.T) {
 		"ingest a.jsonl --checkpoint=", "verify --checkpoint=", "ingest a.jsonl ",
 		"worker --tls-dir=", "status --ca-file=", "status --token-file=",
 	} {
-		for _, path := range []string{"s3://b/x", "GS://b", "s3:/b/x", "file:///x", "git+ssh://h/x", "user@host:/x"} {
+		if strings.HasSuffix(prefix, "put-dir=") && !strings.HasPrefix(prefix, "cert") || prefix == "ingest a.jsonl " {
+			require.NoError(t, parseCommandLine(t, prefix+"s3://bucket/x"), prefix)
+		} else {
+			require.ErrorContains(t, parseCommandLine(t, prefix+"s3://bucket/x"), "locations are not supported", prefix)
+		}
+		for _, path := range []string{"s3a://b/x", "GS://b", "s3:/b/x", "file:///x", "git+ssh://h/x", "user@host:/x"} {
 			require.ErrorContains(t, parseCommandLine(t, prefix+path), "locations are not supported", prefix+path)
 		}
 		for _, path := range []string{"./s3://b/x", "/mnt/s3://b", "backup-10:30/x", "./-", "a~/b"} {
@@ -38,8 +43,8 @@ func TestEveryPathArgumentRejectsRemoteLocations(t *testing.T) {
 
 func TestBackupToRemoteLocationWritesNothing(t *testing.T) {
 	t.Chdir(t.TempDir())
-	result := startGateway(t).runCommand(t, "backup", "--output-dir", "s3://b/x").requireExitCode(t, exitUsage)
-	require.Contains(t, result.stderr, `--output-dir: "s3://" locations are not supported`)
+	result := startGateway(t).runCommand(t, "backup", "--output-dir", "gs://b/x").requireExitCode(t, exitUsage)
+	require.Contains(t, result.stderr, `--output-dir: "gs://" locations are not supported`)
 	entries, err := os.ReadDir(".")
 	require.NoError(t, err)
 	require.Empty(t, entries)

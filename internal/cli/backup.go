@@ -105,7 +105,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 		return connection.printResult(result, func(rows table) { result.addRows(rows, "wrote") })
 	})
 	addLocationFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
-	addNonEmptyFlag(command, &run.baseLocation, "base", "directory", "write only the changes since this backup")
+	addNonEmptyFlag(command, &run.baseLocation, "base", locationValueName, "write only the changes since this backup")
 	addDurationFlag(command, &run.retention, "retain-changes", "keep the changes for the next --base this long (default: as the base did)")
 	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read at once")
 	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")

@@ -18,7 +18,7 @@ type backupSource struct {
 }
 
 func (s *backupSource) addBaseFlag(command *cobra.Command) {
-	command.Flags().StringArrayVar(&s.movedBaseLocations, "base", nil, "`directory` of an earlier backup of the chain that was moved; repeatable")
+	command.Flags().StringArrayVar(&s.movedBaseLocations, "base", nil, "`location` of an earlier backup of the chain that was moved; repeatable")
 }
 
 func (s *backupSource) openBackup(ctx context.Context) (*backup.Reader, error) {

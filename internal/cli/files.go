@@ -12,17 +12,12 @@ import (
 	"github.com/cutwater/cutwater/internal/location"
 )
 
+// locationValueName is that of the flags that also take an S3 URL.
+const locationValueName = "location"
+
 // addLocationFlag is addDirectoryFlag for a path or an S3 URL.
 func addLocationFlag(command *cobra.Command, target *string, name, usage string) {
-	addValidatedDirectoryFlag(command, target, name, usage, location.Validate)
-}
-
-// refuseURL keeps a URL from being created as a relative path.
-func refuseURL(text string) error {
-	if location.IsURL(text) {
-		return errors.New("expected a local path, not a URL")
-	}
-	return nil
+	addRequiredPathFlag(command, target, name, locationValueName, usage)
 }
 
 // lockOutputDirectory is location.Directory.Lock for a path or a URL.

@@ -137,15 +137,15 @@ func addLogLevelFlag(command *cobra.Command, target *slog.Level, usage string) {
 
 // addDirectoryFlag adds a required flag.
 func addDirectoryFlag(command *cobra.Command, target *string, name, usage string) {
-	addValidatedDirectoryFlag(command, target, name, usage, refuseURL)
+	addRequiredPathFlag(command, target, name, "directory", usage)
 }
 
-func addValidatedDirectoryFlag(command *cobra.Command, target *string, name, usage string, validate func(string) error) {
-	command.Flags().Var(parsedValue[string]{target, "directory", func(text string) (string, error) {
+func addRequiredPathFlag(command *cobra.Command, target *string, name, valueName, usage string) {
+	command.Flags().Var(parsedValue[string]{target, valueName, func(text string) (string, error) {
 		if text == "" {
 			return "", errors.New("expected a path")
 		}
-		return text, validate(text)
+		return text, nil
 	}}, name, usage+" (required)")
 	// Both calls fail only for a flag that does not exist.
 	_ = command.MarkFlagRequired(name)

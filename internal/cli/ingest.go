@@ -65,8 +65,6 @@ ingest is always safe to repeat.`,
 				return errors.New("--partition and --checkpoint apply to files, not to stdin")
 			} else if options.printsAcks && (index < 0 || len(arguments) > 1) {
 				return errors.New(`--print-acks requires "-" as the only FILE`)
-			} else if err := refuseURL(options.checkpointPath); err != nil {
-				return fmt.Errorf("--checkpoint: %w", err)
 			}
 			return nil
 		},

@@ -157,7 +157,7 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 		}
 	}
 	addGroup("Local cluster", newDemoCommand(), newUpCommand())
-	addGroup("Input", newIngestCommand(), newWaitCommand(), newBlockCommand(), newUnblockCommand(), newBlocksCommand(), newExpireCommand())
+	addGroup("Input", newIngestCommand(), newWaitCommand(), newBlockCommand(), newUnblockCommand(), newBlocksCommand(), newExpireCommand(), newRevertCommand())
 	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(),
 		newFeaturesCommand(), newReferrersCommand(), newTopCommand(), newExportCommand(), newWatchCommand(), newFeedCommand(), newConvertCheckpointCommand())
 	addGroup("Operations", newStatusCommand(), newScanCommand(), newObserversCommand(), newRemoveObserverCommand(), newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverShardsCommand())

@@ -49,7 +49,7 @@ func (r *request) writeRefusal(failure *api.Error) {
 }
 
 // bodyPaths lists the routes that read a request body.
-var bodyPaths = []string{"/v1/ingest", "/v1/lookup", "/v1/verify/step", "/v1/restore/chunk", "/v1/restore/receipt", "/v1/restore/finish"}
+var bodyPaths = []string{"/v1/ingest", "/v1/lookup", "/v1/verify/step", "/v1/restore/chunk", "/v1/restore/receipt", "/v1/restore/finish", revertPagesPath}
 
 func (r *route) takesBody() bool { return slices.Contains(bodyPaths, r.path) }
 

@@ -129,7 +129,7 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		}
 	}
 	// The timeout starts after the upload of a chunk, which may take any time while it progresses.
-	if r.takesBody() && strings.HasPrefix(r.path, "/v1/restore/") {
+	if r.path == revertPagesPath || (r.takesBody() && strings.HasPrefix(r.path, "/v1/restore/")) {
 		if incoming.restoreBody, err = readBackupBody(incoming); err != nil {
 			return nil, classifyError(incoming.Context(), err)
 		}

@@ -1130,6 +1130,58 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/revert:
+    post:
+      operationId: revertPages
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Make the earlier versions of the next pages win again
+      description: Repeat the request until `complete` is true. The cluster stores the progress under the target and the filter. With `backup`, it only begins the revert.
+      parameters:
+        - {name: to, in: query, description: The snapshot to return to. Past the retention it gets 410., schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/revert_backup"
+        - $ref: "#/components/parameters/domain"
+        - $ref: "#/components/parameters/url_prefix"
+        - $ref: "#/components/parameters/revert_dry_run"
+        - $ref: "#/components/parameters/revert_cursor"
+        - $ref: "#/components/parameters/revert_restart"
+        - $ref: "#/components/parameters/revert_snapshot"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The pages of the step are indexed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RevertResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/revert/pages:
+    post:
+      operationId: revertToPages
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Run one step of a revert to a backup
+      description: A page of the rows that the body lacks is removed. Repeat the request while `next_row` is below its `end_row`.
+      parameters:
+        - $ref: "#/components/parameters/revert_backup"
+        - $ref: "#/components/parameters/domain"
+        - $ref: "#/components/parameters/url_prefix"
+        - $ref: "#/components/parameters/revert_dry_run"
+        - $ref: "#/components/parameters/revert_cursor"
+        - $ref: "#/components/parameters/revert_restart"
+        - $ref: "#/components/parameters/revert_snapshot"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/RevertPagesRequest"}}}
+      responses:
+        "200":
+          description: The pages of the step are indexed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/RevertResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/remove-observer:
     post:
       operationId: removeObserver
@@ -1224,6 +1276,11 @@ components:
       schema: {type: string, minLength: 1}
       example: https://example.com/
     block_url: {name: url, in: query, description: "One URL. Give exactly one of `url`, `url_prefix` and `domain`.", schema: {type: string}}
+    revert_backup: {name: backup, in: query, description: The ID and the partition of the backup to return to., schema: {type: string}}
+    revert_dry_run: {name: dry_run, in: query, description: "Change nothing, and list the pages.", schema: {type: boolean}}
+    revert_cursor: {name: cursor, in: query, description: "In a dry run, the `cursor` of the previous response.", schema: {type: string}}
+    revert_restart: {name: restart, in: query, description: "A new ID, such as a UUID, begins the revert again at a new snapshot.", schema: {type: string, maxLength: 64}}
+    revert_snapshot: {name: snapshot, in: query, description: The `snapshot` of the previous response. The request fails with `superseded` if the revert has another., schema: {$ref: "#/components/schemas/Token"}}
     block_url_prefix: {name: url_prefix, in: query, description: "A prefix of URLs, with their scheme and whole host and no fragment. It is normalized, but a final `.` or `..` stays.", schema: {type: string}}
     block_domain: {name: domain, in: query, description: A registrable domain., schema: {type: string}}
     follow_redirects:
@@ -1489,6 +1546,47 @@ components:
       allOf:
         - {type: object, required: [blocks], properties: {blocks: {type: array, items: {$ref: "#/components/schemas/BlockStatus"}}}}
         - $ref: "#/components/schemas/Snapshot"
+    RevertResponse:
+      type: object
+      required: [restored, removed, kept, blocked, snapshot, complete, already_complete, next_row, end_row]
+      properties:
+        restored: {type: integer, format: int64, description: Pages of all steps so far that have their earlier version again.}
+        removed: {type: integer, format: int64, description: Pages that had no earlier version.}
+        kept: {type: integer, format: int64, description: Pages that were crawled again after the revert began.}
+        blocked: {type: integer, format: int64, description: Pages whose earlier version a block keeps out.}
+        snapshot: {$ref: "#/components/schemas/Token"}
+        complete: {type: boolean}
+        already_complete: {type: boolean, description: An earlier request has completed the revert.}
+        next_row: {type: string, description: "The first row that remains, in base64."}
+        end_row: {type: string, description: "The end of the rows, in base64."}
+        cursor: {type: string}
+        pages:
+          type: array
+          description: The pages of this step of a dry run.
+          items:
+            type: object
+            required: [url, action]
+            properties:
+              url: {type: string}
+              action: {type: string, enum: [restored, removed, kept, blocked]}
+
+    RevertPagesRequest:
+      type: object
+      required: [start_row, end_row, pages, last]
+      properties:
+        start_row: {type: string, description: In base64.}
+        end_row: {type: string, description: In base64.}
+        last: {type: boolean, description: The backup covers no later row.}
+        pages:
+          type: array
+          description: All cells of column `s` of table `pg` that the backup has in these rows, in order.
+          items:
+            type: object
+            required: [row, value]
+            properties:
+              row: {type: string, description: In base64.}
+              value: {type: string, description: In base64.}
+
     ExpireResponse:
       type: object
       required: [scanned, expired, timestamp]

@@ -112,7 +112,7 @@ func listSchemaFields(path string, schema *openapi3.Schema) (fields []string) {
 
 func listTypeFields(path string, goType reflect.Type) (fields []string) {
 	switch kind := goType.Kind(); {
-	case kind == reflect.String || goType.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
+	case kind == reflect.String || goType == reflect.TypeFor[[]byte]() || goType.Implements(reflect.TypeFor[encoding.TextMarshaler]()):
 		return []string{path + " string"}
 	case kind == reflect.Pointer:
 		return listTypeFields(path, goType.Elem())

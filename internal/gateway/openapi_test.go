@@ -29,6 +29,8 @@ var typeBySchemaName = map[string]any{
 	"CountResponse":        api.CountResponse{},
 	"DrainResponse":        api.DrainResponse{},
 	"ExpireResponse":       api.ExpireResponse{},
+	"RevertResponse":       api.RevertResponse{},
+	"RevertPagesRequest":   api.RevertPagesRequest{},
 	"BlockResponse":        api.BlockResponse{},
 	"BlocksResponse":       api.BlocksResponse{},
 	"RedirectsResponse":    api.RedirectsResponse{},
@@ -227,6 +229,8 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	require.NoError(t, cluster.NewClient().Subscribe(t.Context(), client.Subscription{Observer: "other", Table: "t", Column: "c"}))
 	send(http.MethodPost, "/v1/block?domain=spam.com", "", "")
 	send(http.MethodPost, "/v1/expire?not_seen_since=2020-01-01T00:00:00Z&dry_run=true", "", "")
+	send(http.MethodPost, "/v1/revert?domain=a.com&to="+timestamp, "", "")
+	require.Contains(t, send(http.MethodPost, "/v1/revert/pages?backup=b&dry_run=true", "application/json", `{"start_row":"","end_row":"/w==","pages":[],"last":true}`), `"action":"removed"`)
 	send(http.MethodGet, "/v1/blocks", "", "")
 	send(http.MethodPost, "/v1/unblock?url=http://absent.com/", "", "")
 	send(http.MethodPost, "/v1/remove-observer?name=other", "", "")

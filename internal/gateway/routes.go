@@ -46,6 +46,8 @@ func listRoutes() []route {
 	// Concurrent sweeps of one shard would fill its backlog.
 	blockChanges := newConcurrencyLimit("block and unblock requests", 4)
 	feedRequests := newConcurrencyLimit("requests for named feeds", 64)
+	reverts := newBufferingLimit("revert steps", 4, 64<<20)
+	revertParameters := []string{"backup", "domain", "url_prefix", "dry_run", "cursor", "restart", "snapshot"}
 	reading := func(names ...string) []string {
 		return append(names, "fresh", "min_snapshot", "snapshot", "indexed_through", "index_id")
 	}
@@ -93,6 +95,8 @@ func listRoutes() []route {
 		{post, "/v1/unblock", admin, (*service).handleUnblock, blockParameters, 0, blockChanges},
 		{get, "/v1/blocks", admin, (*service).handleBlocks, nil, queryTimeout, newConcurrencyLimit("block lists", 16)},
 		{post, "/v1/expire", admin, (*service).handleExpire, []string{"not_seen_since", "after", "dry_run", "run_id"}, 0, newBufferingLimit("expiry steps", 2, expiryStepPages*listItemBytes)},
+		{post, "/v1/revert", admin, (*service).handleRevert, append(revertParameters, "to"), 0, reverts},
+		{post, revertPagesPath, admin, (*service).handleRevertPages, revertParameters, 0, reverts},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, operatorCommands},
 		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store", "dry_run"}, 0, operatorCommands},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -22,9 +23,9 @@ import (
 )
 
 const (
-	// defaultAttemptCount and maxRetryDelay outlast about 20 s of throttling. AWS_MAX_ATTEMPTS replaces the former.
-	defaultAttemptCount = 10
-	maxRetryDelay       = 5 * time.Second
+	// defaultAttemptCount outlasts about 25 s of throttling.
+	defaultAttemptCount          = 14
+	minRetryDelay, maxRetryDelay = 25 * time.Millisecond, 5 * time.Second
 	// readTimeout fails a silent connection. It includes the upload of one part.
 	readTimeout   = 2 * time.Minute
 	defaultRegion = "us-east-1"
@@ -43,26 +44,41 @@ func openPrefix(ctx context.Context, url string) (*prefix, error) {
 		return nil, err
 	}
 	httpClient := awshttp.NewBuildableClient().WithReadTimeout(readTimeout)
-	settings, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(httpClient),
-		config.WithLogger(logging.Nop{}), config.WithRetryer(newRetryer))
+	settings, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion(defaultRegion), config.WithHTTPClient(httpClient), config.WithLogger(logging.Nop{}))
 	if err != nil {
 		return nil, fmt.Errorf("load the AWS configuration: %w", err)
 	}
 	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
 		return nil, fmt.Errorf("found no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE: %w", err)
 	}
-	// A server other than AWS seldom has a DNS name for each bucket.
-	client := s3.NewFromConfig(settings, func(options *s3.Options) { options.UsePathStyle = options.BaseEndpoint != nil })
+	client := s3.NewFromConfig(settings, func(options *s3.Options) {
+		// A server other than AWS seldom has a DNS name for each bucket.
+		options.UsePathStyle, options.Retryer = options.BaseEndpoint != nil, newRetryer(cmp.Or(settings.RetryMaxAttempts, defaultAttemptCount))
+	})
 	return (&prefix{client: client, bucket: bucket}).withKey(key), nil
 }
 
-func newRetryer() aws.Retryer {
+func newRetryer(attemptCount int) aws.Retryer {
 	standard := retry.NewStandard(func(options *retry.StandardOptions) {
 		// The default quota of retries would fail a long command after a burst of throttling.
-		options.MaxAttempts, options.MaxBackoff, options.RateLimiter = defaultAttemptCount, maxRetryDelay, ratelimit.None
+		options.MaxAttempts, options.Backoff, options.RateLimiter = attemptCount, retry.BackoffDelayerFunc(getRetryDelay), ratelimit.None
+		options.Retryables = append(options.Retryables, retry.IsErrorRetryableFunc(isCutResponse))
 	})
 	// These report a body that was cut or altered in transit.
 	return retry.AddWithErrorCodes(standard, "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch")
+}
+
+func isCutResponse(err error) aws.Ternary {
+	if _, isCut := errors.AsType[*smithy.DeserializationError](err); isCut {
+		return aws.TrueTernary
+	}
+	return aws.UnknownTernary
+}
+
+// getRetryDelay starts below the SDK's second, which each broken connection would cost.
+func getRetryDelay(attemptNumber int, _ error) (time.Duration, error) {
+	delay := min(minRetryDelay<<min(attemptNumber, defaultAttemptCount), maxRetryDelay)
+	return delay/2 + rand.N(delay/2), nil
 }
 
 func (p *prefix) withKey(key string) *prefix {

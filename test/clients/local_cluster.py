@@ -25,9 +25,10 @@ for variable_name in list(os.environ):
 
 
 class Cluster:
-    def __init__(self, endpoint: str, tls_directory: str | None = None) -> None:
+    def __init__(self, endpoint: str, tls_directory: str | None = None, manifest_path: Path | None = None) -> None:
         self.endpoint = endpoint
         self.tls_directory = tls_directory
+        self.manifest_path = manifest_path
 
     def get_credential_variables(self, scope: str) -> dict[str, str]:
         """Return the environment variables that give a client scope."""
@@ -75,6 +76,6 @@ def run_cluster(*flags: str) -> Iterator[Cluster]:
             try:
                 # The launcher prints one line once the cluster serves.
                 manifest = json.loads(launcher.stdout.readline())
-                yield Cluster(manifest["endpoint"], manifest.get("tls_dir"))
+                yield Cluster(manifest["endpoint"], manifest.get("tls_dir"), Path(data_directory) / "cluster.json")
             finally:
                 launcher.terminate()

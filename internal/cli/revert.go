@@ -1,0 +1,210 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// revertRequestBytes bounds the pages of a backup that one request has, apart from its last.
+const revertRequestBytes = 8 << 20
+
+// revertRun is one run of the revert command.
+type revertRun struct {
+	connection *connection
+	options    api.RevertOptions
+	source     backupSource
+	// state is the last response.
+	state                       atomic.Pointer[api.RevertResponse]
+	checkedBytes, comparedCount atomic.Int64
+}
+
+type revertResult struct {
+	api.RevertSummary
+	IsDryRun    bool `json:"dry_run"`
+	WasComplete bool `json:"already_complete"`
+}
+
+func newRevertCommand() *cobra.Command {
+	var run revertRun
+	var restarts bool
+	command, _ := newClientCommand(&cobra.Command{
+		Use:   "revert --to SNAPSHOT | --from-backup D",
+		Short: "Undo a bad crawl: make the pages' earlier versions win again",
+		Long: `Give each page the version that it had at a snapshot or in a backup, and remove the
+pages that did not exist then. The replaced versions are revoked: ingesting them again
+has no effect. A page that is crawled after the revert began keeps that version.
+
+The command works under load. Run again with the same flags, it continues where it
+stopped, and does nothing once it is complete.`,
+		Example: "  cutwater revert --from-backup backups/monday --domain example.com --dry-run",
+		Args: func(command *cobra.Command, arguments []string) error {
+			if run.options.To.IsZero() == (run.source.location == "") {
+				return errors.New("expected exactly one of --to SNAPSHOT and --from-backup D")
+			}
+			return requireNoArguments(command, arguments)
+		},
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}, func(ctx context.Context, connection *connection, _ []string) error {
+		if run.connection = connection; restarts {
+			run.options.RestartID = rand.Text()
+		}
+		return run.revertPages(ctx)
+	})
+	addTokenFlag(command, &run.options.To, "to", "snapshot to return to, which the cluster must still retain")
+	addNonEmptyFlag(command, &run.source.location, "from-backup", locationValueName, "backup to return to: a directory or s3://BUCKET/PREFIX")
+	run.source.addBaseFlag(command)
+	addNonEmptyFlag(command, &run.options.Domain, "domain", "name", "revert only the pages of this registrable domain")
+	addNonEmptyFlag(command, &run.options.URLPrefix, "url-prefix", "prefix", "revert only the pages whose URL starts with this")
+	command.MarkFlagsMutuallyExclusive("domain", "url-prefix")
+	command.MarkFlagsMutuallyExclusive("to", "base")
+	command.Flags().BoolVar(&run.options.IsDryRun, "dry-run", false, "print the pages and change nothing")
+	command.Flags().BoolVar(&restarts, "restart", false, "begin again, and so also revoke what was crawled since this revert first began")
+	return command
+}
+
+func (r *revertRun) revertPages(ctx context.Context) error {
+	var reader *backup.Reader
+	if r.source.location != "" {
+		var err error
+		if reader, err = r.openBackup(ctx); err != nil {
+			return fmt.Errorf("--from-backup %s: %w", r.source.location, err)
+		}
+	}
+	r.state.Store(&api.RevertResponse{})
+	stopProgress := r.connection.stderr.showProgress(r.formatProgress)
+	err := convertInvalidRequest(r.runStep(ctx, nil))
+	first := r.state.Load()
+	if err == nil && reader != nil && !first.IsComplete {
+		err = r.sendBackup(ctx, reader.SelectPages(string(first.NextRow), string(first.EndRow)))
+	}
+	for err == nil && reader == nil && !r.state.Load().IsComplete {
+		err = r.runStep(ctx, nil)
+	}
+	stopProgress()
+	if err != nil {
+		if !first.Snapshot.IsZero() && !r.options.IsDryRun {
+			r.connection.stderr.printLine("the revert is incomplete (%s); run the same command to continue it", r.formatProgress())
+		}
+		return err
+	}
+	return r.printResult(revertResult{r.state.Load().RevertSummary, r.options.IsDryRun, first.WasComplete})
+}
+
+func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
+	reader, err := r.source.openBackup(ctx)
+	switch {
+	case err != nil:
+		return nil, err
+	case !linkindex.IsSupportedSchema(reader.SchemaVersion):
+		return nil, fmt.Errorf("the backup has link index schema version %.20q; this release reads versions up to %q", reader.SchemaVersion, linkindex.SchemaVersion)
+	case !reader.Partition.IsWhole() && reader.Range == "":
+		return nil, errors.New("a partition from an earlier release does not say which pages it covers; restore the backup into a new cluster, and back that up")
+	}
+	r.options.BackupID = reader.ID + "/" + reader.Partition.String()
+	return reader, nil
+}
+
+func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) error {
+	if err := pages.CheckFiles(ctx, defaultBackupParallelism, &r.checkedBytes); err != nil {
+		return err
+	}
+	startRow, endRow := pages.GetRows()
+	request, byteCount := &api.RevertPagesRequest{StartRow: []byte(startRow), Pages: []linkindex.StoredPage{}}, 0
+	for page, err := range pages.ReadPages(ctx) {
+		if err == nil && byteCount >= revertRequestBytes {
+			request.EndRow, byteCount = page.Row, 0
+			err = r.sendPages(ctx, request)
+		}
+		if err != nil || r.state.Load().IsComplete {
+			return err
+		}
+		request.Pages, byteCount = append(request.Pages, page), byteCount+len(page.Row)+len(page.Value)
+	}
+	request.EndRow, request.IsLast = []byte(endRow), true
+	return r.sendPages(ctx, request)
+}
+
+// sendPages runs steps until they have covered request, and leaves it without pages.
+func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesRequest) error {
+	defer r.comparedCount.Add(int64(len(request.Pages)))
+	for {
+		if err := r.runStep(ctx, request); err != nil {
+			return err
+		}
+		state := r.state.Load()
+		request.Pages = slices.DeleteFunc(request.Pages, func(page linkindex.StoredPage) bool { return string(page.Row) < string(state.NextRow) })
+		// Another run of the command may be ahead of this one.
+		request.StartRow = []byte(min(string(state.NextRow), string(request.EndRow)))
+		if state.IsComplete || (string(state.NextRow) >= string(request.EndRow) && !request.IsLast) {
+			return nil
+		}
+	}
+}
+
+// runStep sends request, unless it is nil.
+func (r *revertRun) runStep(ctx context.Context, request *api.RevertPagesRequest) error {
+	previous := r.state.Load()
+	state, err := callGateway(ctx, r.connection, func(ctx context.Context) (*api.RevertResponse, error) {
+		if request == nil {
+			return r.connection.gateway.RevertPages(ctx, r.options, previous.Cursor)
+		}
+		return r.connection.gateway.RevertToPages(ctx, r.options, previous.Cursor, request)
+	})
+	if err != nil {
+		return err
+	}
+	// Only the first request may begin the revert.
+	r.options.RestartID, r.options.Start = "", state.Snapshot
+	if r.state.Store(state); r.connection.isJSON {
+		return nil
+	}
+	var lines strings.Builder
+	for _, page := range state.Pages {
+		lines.WriteString(formatRow(string(page.Action), page.URL))
+	}
+	_, err = io.WriteString(r.connection.stdout, lines.String())
+	return err
+}
+
+func (r *revertRun) formatProgress() string {
+	state := r.state.Load()
+	counts := fmt.Sprintf("%s restored, %s removed", formatCount(state.Restored, "page"), humanize.Comma(state.Removed))
+	switch {
+	case r.source.location == "":
+		return counts
+	case r.comparedCount.Load() == 0:
+		return fmt.Sprintf("%s; checked %s of the backup", counts, humanize.IBytes(uint64(r.checkedBytes.Load())))
+	default:
+		return fmt.Sprintf("%s; compared %s of the backup", counts, formatCount(r.comparedCount.Load(), "page"))
+	}
+}
+
+func (r *revertRun) printResult(result revertResult) error {
+	if result.WasComplete {
+		r.connection.stderr.printLine("this revert is already complete, and these are its totals; --restart also revokes what was crawled since it began")
+	} else if result.IsDryRun {
+		r.connection.stderr.printLine("this is a dry run, which has changed nothing")
+	}
+	return r.connection.printResult(result, func(rows table) {
+		rows.addRow("restored", result.Restored, "pages have their earlier version")
+		rows.addRow("removed", result.Removed, "did not exist then")
+		rows.addRow("kept", result.Kept, "were crawled again after the revert began")
+		if result.Blocked > 0 {
+			rows.addRow("blocked", result.Blocked, "stay deleted by a block")
+		}
+		rows.addRow("began at", formatWithTime(result.Snapshot, result.Snapshot.Timestamp()))
+	})
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// RevertOptions identifies a revert.
+type RevertOptions struct {
+	// Exactly one of To and BackupID is set.
+	To                client.Token
+	BackupID          string
+	Domain, URLPrefix string
+	// RestartID, if it is new, begins the revert again at a new snapshot.
+	RestartID string
+	// Start, unless zero, is the RevertSummary.Snapshot of the revert that the step must continue.
+	Start    client.Token
+	IsDryRun bool
+}
+
+// RevertSummary has the totals of all steps of a revert so far, by linkindex.RevertAction.
+type RevertSummary struct {
+	Restored int64 `json:"restored"`
+	Removed  int64 `json:"removed"`
+	Kept     int64 `json:"kept"`
+	Blocked  int64 `json:"blocked"`
+	// Snapshot is that at which the revert began, and whose versions it revokes.
+	Snapshot client.Token `json:"snapshot"`
+}
+
+// RevertResponse is the state of a revert after one step.
+type RevertResponse struct {
+	RevertSummary
+	IsComplete bool `json:"complete"`
+	// WasComplete reports that an earlier request has completed the revert.
+	WasComplete bool `json:"already_complete"`
+	// The rows [NextRow, EndRow) of the page table remain.
+	NextRow []byte `json:"next_row"`
+	EndRow  []byte `json:"end_row"`
+	// Pages and Cursor are set only in a dry run, whose state the cluster does not store.
+	Pages  []linkindex.RevertedPage `json:"pages,omitempty"`
+	Cursor string                   `json:"cursor,omitempty"`
+}
+
+// RevertPagesRequest has all pages of a backup in the rows [StartRow, EndRow), in order.
+type RevertPagesRequest struct {
+	StartRow []byte                 `json:"start_row"`
+	EndRow   []byte                 `json:"end_row"`
+	Pages    []linkindex.StoredPage `json:"pages"`
+	// IsLast says that the backup, which may be one partition, covers no later row.
+	IsLast bool `json:"last"`
+}
+
+func (o RevertOptions) encodeQuery(cursor string) url.Values {
+	query := url.Values{"dry_run": {strconv.FormatBool(o.IsDryRun)}}
+	setToken(query, "to", o.To)
+	setToken(query, "snapshot", o.Start)
+	for name, value := range map[string]string{"backup": o.BackupID, "domain": o.Domain, "url_prefix": o.URLPrefix, "restart": o.RestartID, "cursor": cursor} {
+		if value != "" {
+			query.Set(name, value)
+		}
+	}
+	return query
+}
+
+// RevertPages begins a revert if necessary, and runs its next step if it has options.To.
+func (c *Client) RevertPages(ctx context.Context, options RevertOptions, cursor string) (*RevertResponse, error) {
+	return call[RevertResponse](ctx, c, http.MethodPost, "/v1/revert", options.encodeQuery(cursor), nil)
+}
+
+// RevertToPages runs the next step of a revert to a backup, which may cover only some of its rows.
+func (c *Client) RevertToPages(ctx context.Context, options RevertOptions, cursor string, request *RevertPagesRequest) (*RevertResponse, error) {
+	body, err := json.Marshal(request)
+	if err != nil {
+		return nil, err
+	}
+	return call[RevertResponse](ctx, c, http.MethodPost, "/v1/revert/pages", options.encodeQuery(cursor), bytes.NewReader(body))
+}

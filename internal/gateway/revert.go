@@ -1,0 +1,170 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/revert"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+const (
+	revertPagesPath   = "/v1/revert/pages"
+	revertAdvice      = "revert to a backup instead, with 'cutwater revert --from-backup D'"
+	maxRestartIDBytes = 64
+)
+
+// revertStep runs the next step of a revert, and adds it to progress.
+type revertStep func(step linkindex.Revert, options api.RevertOptions, progress *revert.Progress) error
+
+func (s *service) handleRevert(ctx context.Context, incoming *request) (any, error) {
+	return s.continueRevert(ctx, incoming, func(step linkindex.Revert, options api.RevertOptions, progress *revert.Progress) error {
+		if options.To.IsZero() {
+			return nil
+		}
+		earlier, err := s.cluster.OpenSnapshot(ctx, options.To)
+		if err != nil {
+			return err
+		}
+		result, err := s.index.RevertToSnapshot(ctx, step, earlier)
+		progress.AddStep(result)
+		return err
+	})
+}
+
+func (s *service) handleRevertPages(ctx context.Context, incoming *request) (any, error) {
+	var body api.RevertPagesRequest
+	if err := json.Unmarshal(incoming.restoreBody, &body); err != nil {
+		return nil, newInvalidRequestError("request body is not the expected JSON: %v", err)
+	} else if body.Pages == nil {
+		// A misspelled field must not remove every page.
+		return nil, newInvalidRequestError(`request body has no field "pages"`)
+	}
+	return s.continueRevert(ctx, incoming, func(step linkindex.Revert, _ api.RevertOptions, progress *revert.Progress) error {
+		if step.StartRow = max(step.StartRow, string(body.StartRow)); step.StartRow < string(body.EndRow) {
+			pages := slices.DeleteFunc(body.Pages, func(page linkindex.StoredPage) bool { return string(page.Row) < string(progress.NextRow) })
+			result, err := s.index.RevertToPages(ctx, step, pages, string(body.EndRow))
+			if err != nil {
+				return err
+			}
+			progress.AddStep(result)
+		}
+		progress.IsComplete = body.IsLast && max(step.StartRow, string(progress.NextRow)) >= string(body.EndRow)
+		return nil
+	})
+}
+
+func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.RevertOptions, linkindex.Filter, error) {
+	to, toErr := incoming.getSnapshotToken("to", revertAdvice)
+	start, startErr := incoming.getSnapshotToken("snapshot", "run the revert again")
+	isDryRun, dryRunErr := incoming.getBool("dry_run")
+	filter, filterErr := s.getFilter(ctx, incoming)
+	options := api.RevertOptions{
+		To: to, BackupID: incoming.parameters.Get("backup"), Domain: filter.Domain, URLPrefix: filter.URLPrefix,
+		Start: start, RestartID: incoming.parameters.Get("restart"), IsDryRun: isDryRun,
+	}
+	err := cmp.Or(toErr, startErr, dryRunErr, filterErr, filter.Validate())
+	switch {
+	case err != nil:
+	case to.IsZero() == (options.BackupID == ""):
+		err = newInvalidRequestError("expected exactly one of the parameters to and backup")
+	case len(options.RestartID) > maxRestartIDBytes:
+		err = newInvalidRequestError("parameter restart has %d bytes; the limit is %d", len(options.RestartID), maxRestartIDBytes)
+	case incoming.parameters.Has("cursor") && !isDryRun:
+		err = newInvalidRequestError("parameter cursor requires dry_run=true")
+	case incoming.parameters.Has("domain"):
+		// A host must not stand for all other hosts of its domain.
+		if host, _ := incoming.getOptionalHost("domain"); host == "" || host != filter.Domain {
+			err = newInvalidRequestError("parameter domain is %.100q, expected a registrable domain such as %q; select one host by a URL prefix", host, cmp.Or(filter.Domain, "example.com"))
+		}
+	}
+	return options, filter, err
+}
+
+func (s *service) continueRevert(ctx context.Context, incoming *request, runStep revertStep) (any, error) {
+	options, filter, err := s.getRevertOptions(ctx, incoming)
+	if err != nil {
+		return nil, err
+	}
+	// A restore replaces the index ID, and brings the records of the earlier index.
+	if err := s.index.Reload(ctx); err != nil {
+		return nil, err
+	}
+	job := revert.NewJob(s.cluster, s.index.GetCreationTimestamp(), options)
+	var progress revert.Progress
+	if !incoming.parameters.Has("cursor") {
+		progress, err = job.Begin(ctx)
+	} else if cursor, err := base64.RawURLEncoding.DecodeString(incoming.parameters.Get("cursor")); err != nil || json.Unmarshal(cursor, &progress) != nil || progress.Snapshot.IsZero() {
+		return nil, newInvalidRequestError("parameter cursor is not that of an earlier response")
+	}
+	wasComplete := progress.IsComplete
+	if err == nil && !wasComplete {
+		progress, err = s.runRevertStep(ctx, job, progress, options, runStep)
+	}
+	if err == nil && progress.IsComplete && !options.IsDryRun {
+		err = s.finishRevert(ctx, job)
+	}
+	if err != nil {
+		return nil, explainRevertError(err, options)
+	}
+	startRow, endRow := filter.GetPageRows()
+	response := api.RevertResponse{
+		RevertSummary: progress.RevertSummary, IsComplete: progress.IsComplete, WasComplete: wasComplete, NextRow: []byte(max(startRow, string(progress.NextRow))), EndRow: []byte(endRow),
+	}
+	if options.IsDryRun {
+		var cursor []byte
+		cursor, err = json.Marshal(progress)
+		response.Pages, response.Cursor = progress.LastPages, base64.RawURLEncoding.EncodeToString(cursor)
+	}
+	return response, err
+}
+
+func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous revert.Progress, options api.RevertOptions, runStep revertStep) (revert.Progress, error) {
+	release, err := job.PinSnapshots(ctx, previous)
+	if err != nil {
+		return previous, err
+	}
+	defer release()
+	// The operator needs time to read a dry run, or to undo the revert.
+	defer s.cursorPins.extendJobPin(job.GetOldestToken(previous).Timestamp())
+	step := linkindex.Revert{Filter: linkindex.Filter{Domain: options.Domain, URLPrefix: options.URLPrefix}, IsDryRun: options.IsDryRun}
+	if step.Start, err = s.cluster.OpenSnapshot(ctx, previous.Snapshot); err != nil {
+		return previous, err
+	}
+	next := previous
+	startRow, endRow := step.Filter.GetPageRows()
+	step.StartRow = max(startRow, string(previous.NextRow))
+	if err := runStep(step, options, &next); err != nil {
+		return previous, err
+	}
+	next.IsComplete = next.IsComplete || string(next.NextRow) >= endRow
+	return job.SaveProgress(ctx, previous, next)
+}
+
+// finishRevert makes default queries show the revert.
+func (s *service) finishRevert(ctx context.Context, job *revert.Job) error {
+	now, err := s.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(job.ReleaseDurablePin(ctx), s.raiseFloor(ctx, now))
+}
+
+func explainRevertError(err error, options api.RevertOptions) error {
+	switch {
+	case errors.Is(err, revert.ErrSuperseded):
+		return newError(api.CodeSuperseded, "%v", err)
+	case !errors.Is(err, client.ErrSnapshotTooOld):
+		return err
+	case options.To.IsZero():
+		return newError(api.CodeSnapshotTooOld, "the snapshot at which this revert began is no longer retained (%v); begin it again with --restart", err)
+	default:
+		return newError(api.CodeSnapshotTooOld, "the snapshot %s is past the retention (%v); %s", options.To, err, revertAdvice)
+	}
+}

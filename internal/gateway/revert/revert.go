@@ -1,0 +1,159 @@
+// Package revert keeps the progress of a revert in the cluster, so that any gateway can continue it.
+package revert
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+const (
+	// The record of a job is never deleted, so that a repetition revokes no later crawl.
+	rowPrefix = "revert/"
+	// The pin of a job is a named feed, which outlives its last step by resumeTimeout.
+	pinPrefix     = "cutwater-revert."
+	resumeTimeout = 24 * time.Hour
+)
+
+// ErrSuperseded reports a step whose api.RevertOptions.Start is not that of the stored progress.
+var ErrSuperseded = errors.New("another command has restarted this revert, or the cluster was restored or recovered; run the command again")
+
+// Progress is the state of a job between two steps.
+type Progress struct {
+	api.RevertSummary
+	RestartID  string `json:"restart_id,omitempty"`
+	NextRow    []byte `json:"next_row"`
+	IsComplete bool   `json:"complete,omitempty"`
+	// LastPages is the outcome of the last AddStep.
+	LastPages []linkindex.RevertedPage `json:"-"`
+}
+
+// AddStep adds the result of the step that began at p.NextRow.
+func (p *Progress) AddStep(result linkindex.RevertResult) {
+	countByAction := map[linkindex.RevertAction]*int64{
+		linkindex.RevertRestored: &p.Restored, linkindex.RevertRemoved: &p.Removed, linkindex.RevertKept: &p.Kept, linkindex.RevertBlocked: &p.Blocked,
+	}
+	for _, page := range result.Pages {
+		*countByAction[page.Action]++
+	}
+	p.NextRow, p.LastPages = []byte(result.NextRow), result.Pages
+}
+
+// Job is all requests with the same target and filter.
+type Job struct {
+	cluster *client.Client
+	options api.RevertOptions
+	name    string
+}
+
+// NewJob returns the job of options, whose filter is normalized.
+func NewJob(cluster *client.Client, indexID client.Timestamp, options api.RevertOptions) *Job {
+	identity := fmt.Appendf(nil, "%s %s %q %q %q", indexID, options.To.Timestamp(), options.BackupID, options.Domain, options.URLPrefix)
+	return &Job{cluster, options, fmt.Sprintf("%.12x", sha256.Sum256(identity))}
+}
+
+func (j *Job) getKey() client.Key {
+	return client.Key{Table: linkindex.MetadataTable, Row: rowPrefix + j.name, Column: "v"}
+}
+
+func (j *Job) readProgress(ctx context.Context, reader client.Reader) (progress Progress, _ error) {
+	cell, err := reader.Get(ctx, j.getKey())
+	if err == nil && cell.Exists {
+		err = json.Unmarshal(cell.Value, &progress)
+	}
+	return progress, err
+}
+
+// Begin returns the stored progress, after storing that of a new start if necessary. A dry run stores nothing.
+func (j *Job) Begin(ctx context.Context) (Progress, error) {
+	start, err := j.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return Progress{}, err
+	}
+	stored, err := j.readProgress(ctx, start)
+	if err == nil && !j.options.Start.IsZero() && j.options.Start != stored.Snapshot {
+		err = ErrSuperseded
+	}
+	if err != nil || (!stored.Snapshot.IsZero() && (j.options.RestartID == "" || j.options.RestartID == stored.RestartID)) {
+		return stored, err
+	}
+	progress := Progress{RevertSummary: api.RevertSummary{Snapshot: start.Token()}, RestartID: j.options.RestartID}
+	release, err := j.PinSnapshots(ctx, progress)
+	if err != nil {
+		return Progress{}, err
+	}
+	defer release()
+	if err := j.cluster.CommitCheckpoint(ctx, start); err != nil {
+		return Progress{}, err
+	}
+	return j.SaveProgress(ctx, stored, progress)
+}
+
+// GetOldestToken returns the older of the snapshots that the steps read.
+func (j *Job) GetOldestToken(progress Progress) client.Token {
+	if j.options.To.IsZero() {
+		return progress.Snapshot
+	}
+	return j.options.To
+}
+
+// PinSnapshots fails with client.ErrSnapshotTooOld unless the steps can read their snapshots until release.
+func (j *Job) PinSnapshots(ctx context.Context, progress Progress) (release func(), _ error) {
+	oldest, err := j.cluster.OpenSnapshot(ctx, j.GetOldestToken(progress))
+	if err != nil {
+		return nil, err
+	}
+	return oldest.Pin(client.WithPinPurpose(ctx, "a revert"))
+}
+
+// SaveProgress replaces previous by next, and returns the stored progress. That is another request's
+// if it has replaced previous first, so each step is counted once.
+func (j *Job) SaveProgress(ctx context.Context, previous, next Progress) (stored Progress, err error) {
+	if j.options.IsDryRun {
+		return next, nil
+	}
+	if !next.IsComplete {
+		if err := j.renewDurablePin(ctx, next); err != nil {
+			return stored, err
+		}
+	}
+	_, err = j.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) (err error) {
+		stored, err = j.readProgress(ctx, transaction)
+		if err != nil || stored.Snapshot != previous.Snapshot || string(stored.NextRow) != string(previous.NextRow) {
+			return err
+		}
+		encoded, err := json.Marshal(next)
+		stored = next
+		transaction.Set(j.getKey(), encoded)
+		return err
+	})
+	return stored, err
+}
+
+func (j *Job) renewDurablePin(ctx context.Context, progress Progress) error {
+	oldest, err := j.cluster.OpenSnapshot(ctx, j.GetOldestToken(progress))
+	if err != nil {
+		return err
+	}
+	maxLag := resumeTimeout + max(time.Since(oldest.Timestamp().Time()), 0).Round(time.Hour)
+	if _, err = admin.New(j.cluster).CreateFeedAt(ctx, pinPrefix+j.name, maxLag, oldest); errors.Is(err, admin.ErrFeedExpired) {
+		if err = j.ReleaseDurablePin(ctx); err == nil {
+			_, err = admin.New(j.cluster).CreateFeedAt(ctx, pinPrefix+j.name, maxLag, oldest)
+		}
+	}
+	return err
+}
+
+// ReleaseDurablePin follows the last step.
+func (j *Job) ReleaseDurablePin(ctx context.Context) error {
+	_, err := admin.New(j.cluster).DeleteFeed(ctx, pinPrefix+j.name)
+	return err
+}

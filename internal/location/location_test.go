@@ -1,0 +1,151 @@
+package location
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/iotest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/location/s3test"
+)
+
+func TestValidateAcceptsOnlyPathsAndS3(t *testing.T) {
+	for _, text := range []string{"backups/monday", "a:b", "./gs://x", "s3://bucket", "S3://bucket/a b/%41?"} {
+		require.NoError(t, Validate(text), text)
+	}
+	for _, text := range []string{"gs://bucket/x", "s3a://bucket/x", "https://example.com/x", "file:///x", "s3:/bucket/x", "s3://", "s3:///x", "s3://user:secret@bucket/"} {
+		require.ErrorContains(t, Validate(text), "s3://BUCKET/PREFIX", text)
+	}
+}
+
+func TestReferenceResolvesSymbolicLinks(t *testing.T) {
+	root, err := filepath.EvalSymlinks(t.TempDir())
+	require.NoError(t, err)
+	t.Chdir(root)
+	require.NoError(t, errors.Join(os.MkdirAll("backups/0", 0o777), os.Mkdir("backups/1", 0o777), os.Symlink("backups/0", "previous"), os.Symlink("backups/1", "latest")))
+	reference, err := FormatReference(Local("latest"), Local("previous"))
+	require.NoError(t, err)
+	require.Equal(t, "../0", reference)
+	target, err := OpenReference(t.Context(), Local("latest"), reference)
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(root, "backups/0"), target.String())
+}
+
+func openTestPrefix(t *testing.T, key string) Directory {
+	directory, err := Open(t.Context(), "s3://"+s3test.Bucket+"/"+key)
+	require.NoError(t, err)
+	return directory
+}
+
+func generateContent(byteCount int) []byte {
+	content := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	return content
+}
+
+func requireContent(t *testing.T, directory Directory, name string, expected []byte) {
+	t.Helper()
+	actual, err := ReadFile(t.Context(), directory, name)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "%s has %d bytes, expected %d", name, len(actual), len(expected))
+}
+
+func TestS3TransfersSurviveFaults(t *testing.T) {
+	server, content := s3test.Start(t), generateContent(partStepBytes+12345)
+	for name, fault := range map[string]s3test.Interceptor{
+		"throttling": s3test.RefuseRequest(http.StatusServiceUnavailable, "SlowDown"), "cut request": s3test.CutRequest,
+		"cut response": s3test.CutResponse, "corrupt upload": s3test.CorruptUpload,
+	} {
+		t.Run(name, func(t *testing.T) {
+			server.SetInterceptor(s3test.FailFirstAttempts(fault))
+			directory := openTestPrefix(t, name+"/é+%41/")
+			ctx, unlock, err := directory.Lock(t.Context())
+			require.NoError(t, err)
+			defer unlock()
+			for fileName, expected := range map[string][]byte{"small": content[:100], "large": content} {
+				require.NoError(t, WriteBytes(ctx, directory, fileName, expected))
+				requireContent(t, directory, fileName, expected)
+			}
+			entries, err := directory.ListEntries(ctx)
+			require.NoError(t, err)
+			require.Len(t, entries, 2)
+		})
+	}
+}
+
+func TestS3UploadContinuesAfterFailedAppends(t *testing.T) {
+	server, content, errInput := s3test.Start(t), generateContent(3*partStepBytes), errors.New("the input has failed")
+	directory := openTestPrefix(t, "staged")
+	newFailingReader := func() io.Reader {
+		return io.MultiReader(bytes.NewReader(make([]byte, partStepBytes+1)), iotest.ErrReader(errInput))
+	}
+	require.ErrorIs(t, directory.WriteFile(t.Context(), "file", newFailingReader()), errInput)
+	require.Zero(t, server.CountUploads(t, "staged/file"))
+	var staged Staged
+	for _, byteCount := range []int64{0, 10, minPartBytes, 20, partStepBytes + 30, 40} {
+		_, err := directory.AppendStaged(t.Context(), "file", staged, newFailingReader())
+		require.ErrorIs(t, err, errInput)
+		isStaged, err := directory.HasStaged(t.Context(), "file", staged)
+		require.NoError(t, err)
+		require.True(t, isStaged)
+		staged, err = directory.AppendStaged(t.Context(), "file", staged, bytes.NewReader(content[staged.ByteCount:][:byteCount]))
+		require.NoError(t, err)
+	}
+	_, err := directory.OpenFile(t.Context(), "file")
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	require.Equal(t, 1, server.CountUploads(t, "staged/file"))
+	require.NoError(t, directory.PublishStaged(t.Context(), "file", staged))
+	requireContent(t, directory, "file", content[:minPartBytes+partStepBytes+100])
+
+	staged, err = directory.AppendStaged(t.Context(), "file", Staged{}, bytes.NewReader(content))
+	require.NoError(t, errors.Join(err, directory.DiscardStaged(t.Context(), []string{"file"})))
+	isStaged, err := directory.HasStaged(t.Context(), "file", staged)
+	require.NoError(t, err)
+	require.False(t, isStaged)
+	require.Error(t, directory.PublishStaged(t.Context(), "file", staged))
+}
+
+func TestS3ReaderNeverMixesTwoVersions(t *testing.T) {
+	s3test.Start(t)
+	directory, content := openTestPrefix(t, ""), generateContent(3*blockBytes)
+	require.NoError(t, WriteBytes(t.Context(), directory, "file", content))
+	file, err := directory.OpenFile(t.Context(), "file")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, file.Close()) }()
+	buffer := make([]byte, 10)
+	_, err = file.ReadAt(buffer, 2*blockBytes+5)
+	require.NoError(t, err)
+	require.Equal(t, content[2*blockBytes+5:][:10], buffer)
+	require.NoError(t, WriteBytes(t.Context(), directory, "file", make([]byte, len(content))))
+	_, err = file.ReadAt(buffer, blockBytes)
+	require.ErrorIs(t, err, errObjectReplaced)
+}
+
+func TestS3LockExcludesOtherWritersUntilItExpires(t *testing.T) {
+	s3test.Start(t)
+	directory := openTestPrefix(t, "locked")
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	_, _, err = directory.Lock(t.Context())
+	require.ErrorIs(t, err, ErrLocked)
+
+	require.NoError(t, WriteBytes(t.Context(), directory, lockObjectName, []byte("a process that was killed")))
+	<-ctx.Done()
+	require.ErrorIs(t, context.Cause(ctx), ErrLocked)
+	unlock()
+	requireContent(t, directory, lockObjectName, []byte("a process that was killed"))
+	_, unlock, err = directory.Lock(t.Context())
+	require.NoError(t, err)
+	unlock()
+	_, err = directory.OpenFile(t.Context(), lockObjectName)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+}

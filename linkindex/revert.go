@@ -1,0 +1,219 @@
+package linkindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+const (
+	// PageTable and SourceColumn hold the value of a StoredPage.
+	PageTable, SourceColumn = schema.PageTable, schema.SourceColumn
+	// PageRowsEnd is above all rows of PageTable, which are ASCII.
+	PageRowsEnd = "\xff"
+
+	// revertStepPages is below half of a shard's default backlog limit, so ingest continues.
+	revertStepPages = 8192
+	// revertStepBytes bounds the versions that a step scans.
+	revertStepBytes = 16 << 20
+	// A step runs parallelRevertCount transactions at once, each for up to revertBatchPages pages
+	// whose earlier versions have up to revertBatchBytes.
+	parallelRevertCount, revertBatchPages, revertBatchBytes = 8, 512, 4 << 20
+)
+
+// ErrInvalidRevert reports pages that are malformed, out of order or outside the rows of their step.
+var ErrInvalidRevert = errors.New("invalid revert")
+
+// StoredPage is the source version of a page, as a backup has it.
+type StoredPage struct {
+	Row   []byte `json:"row"`
+	Value []byte `json:"value"`
+}
+
+// Revert is one step of making the earlier versions of pages win again. Its effect depends only on
+// those versions and on Start, so any step is safe to repeat, also concurrently.
+type Revert struct {
+	// Start is the same in all steps. Its versions are revoked, and later ones are kept.
+	Start  *client.Snapshot
+	Filter Filter
+	// StartRow is the NextRow of the previous step, or empty.
+	StartRow string
+	// IsDryRun writes nothing.
+	IsDryRun bool
+}
+
+// RevertAction says what a revert does to a page whose version at its start is not the earlier one.
+type RevertAction string
+
+const (
+	// RevertRestored means that the earlier version wins again. It may be a tombstone.
+	RevertRestored RevertAction = "restored"
+	// RevertRemoved means that the page had no earlier version.
+	RevertRemoved RevertAction = "removed"
+	// RevertKept means that the page got a newer version after the start.
+	RevertKept RevertAction = "kept"
+	// RevertBlocked means that a block keeps the earlier version out.
+	RevertBlocked RevertAction = "blocked"
+)
+
+// RevertedPage is the outcome of a revert for one page.
+type RevertedPage struct {
+	URL    string       `json:"url"`
+	Action RevertAction `json:"action"`
+}
+
+// RevertResult is the outcome of one step.
+type RevertResult struct {
+	Pages []RevertedPage
+	// NextRow is the first row that the step has not covered.
+	NextRow string
+}
+
+// GetPageRows returns the rows [startRow, endRow) of PageTable that may pass the filter.
+func (f Filter) GetPageRows() (startRow, endRow string) {
+	rows, _ := f.getRange(PageTable) // Every filter applies to pages.
+	return rows.Start, cmp.Or(rows.End, PageRowsEnd)
+}
+
+func (r Revert) getRange(endRow string) client.Range {
+	filterStart, filterEnd := r.Filter.GetPageRows()
+	return client.Range{Table: PageTable, Column: SourceColumn, Start: max(r.StartRow, filterStart), End: min(endRow, filterEnd)}
+}
+
+// RevertToSnapshot runs one step towards the versions at earlier, and returns once its pages are
+// indexed or quarantined. It reads only the pages that have changed since.
+func (x *Index) RevertToSnapshot(ctx context.Context, revert Revert, earlier *client.Snapshot) (RevertResult, error) {
+	rows := revert.getRange(PageRowsEnd)
+	step := &revertStep{Revert: revert, index: x, earlier: earlier, nextRow: rows.End}
+	for change, err := range revert.Start.ScanChanges(ctx, rows, earlier.Timestamp()) {
+		if err != nil {
+			return RevertResult{}, err
+		} else if step.stopIfFull(change.Row) {
+			break
+		}
+		step.byteCount += len(change.First.Value) + len(change.Last.Value)
+		step.candidates = append(step.candidates, revertCandidate{row: change.Row, startValue: change.Last.Value})
+	}
+	return step.revertCandidates(ctx)
+}
+
+// RevertToPages is RevertToSnapshot for the versions of a backup. pages has all that it holds in the
+// rows [revert.StartRow, endRow), in order.
+func (x *Index) RevertToPages(ctx context.Context, revert Revert, pages []StoredPage, endRow string) (RevertResult, error) {
+	rows := revert.getRange(endRow)
+	for index, page := range pages {
+		if string(page.Row) < rows.Start || string(page.Row) >= rows.End || (index > 0 && string(page.Row) <= string(pages[index-1].Row)) || len(page.Value) == 0 {
+			return RevertResult{}, fmt.Errorf("%w: row %.120q is empty, out of order or outside [%.120q, %.120q)", ErrInvalidRevert, string(page.Row), rows.Start, rows.End)
+		}
+	}
+	step := &revertStep{Revert: revert, index: x, nextRow: rows.End}
+	// addAbsentPages adds those before row, of which the cluster has no version. It returns false once the step is full.
+	addAbsentPages := func(row string) bool {
+		for ; len(pages) > 0 && string(pages[0].Row) < row; pages = pages[1:] {
+			if step.stopIfFull(string(pages[0].Row)) {
+				return false
+			}
+			step.candidates = append(step.candidates, revertCandidate{row: string(pages[0].Row), earlierValue: pages[0].Value})
+		}
+		return true
+	}
+	for cell, err := range revert.Start.Scan(ctx, rows) {
+		if err != nil {
+			return RevertResult{}, err
+		} else if !addAbsentPages(cell.Row) || step.stopIfFull(cell.Row) {
+			break
+		}
+		candidate := revertCandidate{row: cell.Row, startValue: cell.Value}
+		if len(pages) > 0 && string(pages[0].Row) == cell.Row {
+			candidate.earlierValue, pages = pages[0].Value, pages[1:]
+		}
+		if step.byteCount += len(cell.Value); !bytes.Equal(candidate.startValue, candidate.earlierValue) {
+			step.candidates = append(step.candidates, candidate)
+		}
+	}
+	addAbsentPages(step.nextRow)
+	return step.revertCandidates(ctx)
+}
+
+type revertStep struct {
+	Revert
+	index *Index
+	// earlier is nil if the candidates have their earlier values.
+	earlier    *client.Snapshot
+	candidates []revertCandidate
+	byteCount  int
+	nextRow    string
+}
+
+// stopIfFull reports whether the step ends before row.
+func (s *revertStep) stopIfFull(row string) bool {
+	if len(s.candidates) < revertStepPages && s.byteCount < revertStepBytes {
+		return false
+	}
+	s.nextRow = row
+	return true
+}
+
+func (s *revertStep) revertCandidates(ctx context.Context) (RevertResult, error) {
+	if err := s.selectCandidates(ctx); err != nil {
+		return RevertResult{}, err
+	}
+	var mutex sync.Mutex
+	var lastCommit client.Timestamp
+	// A failure cancels no other transaction, whose locks would then hold up ingest.
+	var group errgroup.Group
+	group.SetLimit(parallelRevertCount)
+	for batch := range slices.Chunk(s.candidates, revertBatchPages) {
+		group.Go(func() error {
+			timestamp, err := s.revertBatch(ctx, batch)
+			mutex.Lock()
+			defer mutex.Unlock()
+			lastCommit = max(lastCommit, timestamp)
+			return err
+		})
+	}
+	err := group.Wait()
+	if err == nil && lastCommit != 0 {
+		err = indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {
+			progress, err := indexwait.GetProgress(ctx, s.index.cluster)
+			return progress.ProcessedExceptQuarantined >= lastCommit, err
+		})
+	}
+	result := RevertResult{NextRow: s.nextRow}
+	for _, candidate := range s.candidates {
+		if candidate.Action != "" {
+			result.Pages = append(result.Pages, candidate.RevertedPage)
+		}
+	}
+	return result, err
+}
+
+// selectCandidates sets the URL and isBlocked of each candidate, and drops those of other domains.
+func (s *revertStep) selectCandidates(ctx context.Context) error {
+	if err := s.Filter.Validate(); err != nil || len(s.candidates) == 0 {
+		return err
+	}
+	isBlocked, err := s.index.ReadBlockFilter(ctx)
+	if err != nil {
+		return err
+	}
+	for index, candidate := range s.candidates {
+		url, isValid := schema.DecodeURLKey(candidate.row)
+		if !isValid {
+			return fmt.Errorf("%w: %w", ErrInvalidRevert, &MalformedRowError{Key: candidate.getKey()})
+		}
+		s.candidates[index].URL, s.candidates[index].isBlocked = url, isBlocked(url)
+	}
+	s.candidates = slices.DeleteFunc(s.candidates, func(candidate revertCandidate) bool { return !s.Filter.isInDomain(s.index, candidate.URL) })
+	return nil
+}

@@ -1,0 +1,170 @@
+package linkindex
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// revertCandidate is a page whose versions may differ. An absent version is empty.
+type revertCandidate struct {
+	// Action stays empty if the versions are the same.
+	RevertedPage
+	row                      string
+	earlierValue, startValue []byte
+	isBlocked                bool
+}
+
+func (c *revertCandidate) getKey() client.Key {
+	return client.Key{Table: PageTable, Row: c.row, Column: SourceColumn}
+}
+
+// replacement is the version that a revert writes.
+type replacement struct {
+	candidate *revertCandidate
+	action    RevertAction
+	value     []byte
+	// header is the version without its links.
+	header *crawl.Change
+}
+
+// buildReplacement returns nil if the page needs no change.
+func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
+	var earlier, revoked *crawl.Change
+	if len(c.startValue) > 0 {
+		if revoked, err = schema.DecodeOriginalPage(c.URL, c.startValue); err != nil {
+			return nil, fmt.Errorf("%w; run 'cutwater verify --repair', and restart the revert", &MalformedRowError{Key: c.getKey(), Cause: err})
+		}
+	}
+	action := RevertRestored
+	if len(c.earlierValue) > 0 {
+		// The observer hides the links that are blocked now.
+		if earlier, err = schema.DecodeOriginalPage(c.URL, c.earlierValue); err != nil {
+			return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
+		}
+	} else if revoked == nil || revoked.DeletionReason == crawl.DeletionReverted {
+		return nil, nil
+	} else {
+		earlier, action = newTombstone(revoked, crawl.DeletionReverted), RevertRemoved
+	}
+	if c.isBlocked && earlier.Kind != crawl.KindDeleted {
+		earlier, action = newTombstone(earlier, crawl.DeletionBlocked), RevertBlocked
+	}
+	if revoked != nil {
+		if isSameFetch(earlier, revoked) {
+			return nil, nil
+		}
+		earlier.Revoke(revoked)
+	}
+	value, _, err := schema.EncodeValidatedPage(earlier)
+	if err != nil {
+		return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
+	}
+	earlier.Links = nil
+	return &replacement{c, action, value, earlier}, nil
+}
+
+func newTombstone(page *crawl.Change, reason crawl.DeletionReason) *crawl.Change {
+	return &crawl.Change{URL: page.URL, FetchedAt: page.FetchedAt, Revision: page.Revision, Revocation: page.Revocation, Kind: crawl.KindDeleted, DeletionReason: reason}
+}
+
+// isSameFetch reports whether current is earlier apart from a revocation, or is the version whose
+// content a block had erased in earlier.
+func isSameFetch(earlier, current *crawl.Change) bool {
+	unrevoked := *current
+	unrevoked.Revocation = earlier.Revocation
+	if earlier.DeletionReason == crawl.DeletionBlocked {
+		return crawl.CompareRanks(earlier, &unrevoked) == 0
+	}
+	return crawl.CompareVersions(earlier, &unrevoked) == 0
+}
+
+// revertBatch sets the actions of batch. It returns a timestamp at which their versions are
+// committed, or zero.
+func (s *revertStep) revertBatch(ctx context.Context, batch []revertCandidate) (timestamp client.Timestamp, _ error) {
+	replacements, err := s.buildReplacements(ctx, batch)
+	if err == nil && len(replacements) > 0 {
+		err = indexwait.RetryWhileTooOld(ctx, func() (err error) {
+			timestamp, err = s.writeReplacements(ctx, replacements)
+			return err
+		})
+	}
+	if len(batch) == 1 || !slices.ContainsFunc([]error{client.ErrTooLarge, client.ErrTooLargeForDisk}, func(target error) bool { return errors.Is(err, target) }) {
+		return timestamp, err
+	}
+	first, err := s.revertBatch(ctx, batch[:len(batch)/2])
+	if err == nil {
+		timestamp, err = s.revertBatch(ctx, batch[len(batch)/2:])
+	}
+	return max(first, timestamp), err
+}
+
+func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandidate) (replacements []*replacement, _ error) {
+	if s.earlier != nil {
+		keys := make([]client.Key, len(batch))
+		for index := range batch {
+			keys[index] = batch[index].getKey()
+		}
+		if len(batch) > 1 {
+			ctx = client.WithBatchReadLimit(ctx, revertBatchBytes)
+		}
+		cells, err := s.earlier.BatchGet(ctx, keys)
+		if err != nil {
+			return nil, err
+		}
+		for index, cell := range cells {
+			batch[index].earlierValue = cell.Value
+			// The step bounds only its start values.
+			defer func() { batch[index].earlierValue = nil }()
+		}
+	}
+	for index := range batch {
+		if built, err := batch[index].buildReplacement(); err != nil {
+			return nil, err
+		} else if built != nil {
+			replacements = append(replacements, built)
+		}
+	}
+	return replacements, nil
+}
+
+// writeReplacements writes each version that outranks the stored one. A crawler's write conflicts
+// with at most one attempt, since the page is kept from then on.
+func (s *revertStep) writeReplacements(ctx context.Context, replacements []*replacement) (timestamp client.Timestamp, _ error) {
+	keys := make([]client.Key, len(replacements))
+	for index, page := range replacements {
+		keys[index] = page.candidate.getKey()
+	}
+	commitTimestamp, err := s.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		cells, err := schema.ReadSummaryCells(ctx, transaction, keys)
+		var decoder schema.PageDecoder
+		for index, cell := range cells {
+			page, stored := replacements[index], &crawl.Change{}
+			if cell.Exists {
+				if err := decoder.ReadSummary(page.header.URL, cell.Value); err != nil {
+					return &MalformedRowError{Key: cell.Key, Cause: err}
+				}
+				stored = decoder.GetChange(page.header.URL)
+			}
+			page.candidate.Action = page.action
+			switch order := crawl.CompareRanks(page.header, stored); {
+			case order < 0:
+				page.candidate.Action = RevertKept
+			case s.IsDryRun:
+			case order == 0:
+				// An earlier attempt of the step has written it.
+				timestamp = max(timestamp, cell.Timestamp)
+			default:
+				transaction.Set(keys[index], page.value)
+			}
+		}
+		return err
+	})
+	return max(timestamp, commitTimestamp), err
+}
