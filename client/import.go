@@ -51,3 +51,11 @@ func (i internals) ImportWrites(ctx context.Context, command *pb.ImportCommand, 
 		return i.client.router.CallRows(ctx, call)
 	})
 }
+
+// EncodeWrites is encodeWrites for one batch.
+func (i internals) EncodeWrites(write func(ReadWriter) error, use func(rowcodec.Batch)) error {
+	return i.encodeWrites(1, write, func(rows *encodedRows) error {
+		use(rows.batch)
+		return nil
+	})
+}

@@ -76,15 +76,20 @@ type WriteResult struct {
 // nothing, so the call is safe to repeat after any error. A call with only deletions
 // may use the disk reserve.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
+	result, err := x.writeVersions(ctx, client.WriteOptions{}, listCellVersions(versions))
+	result.IsWritten = result.IsWritten[:min(len(result.IsWritten), len(versions))]
+	return result, err
+}
+
+// listCellVersions returns versions, followed by the not-modified records that they include.
+func listCellVersions(versions []Version) []Version {
 	cellVersions := slices.Clip(versions)
 	for _, version := range versions {
 		if version.notModified != nil {
 			cellVersions = append(cellVersions, version.getNotModifiedRecord())
 		}
 	}
-	result, err := x.writeVersions(ctx, client.WriteOptions{}, cellVersions)
-	result.IsWritten = result.IsWritten[:min(len(result.IsWritten), len(versions))]
-	return result, err
+	return cellVersions
 }
 
 // writeVersions writes one cell for each version.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/sealed"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -35,6 +36,7 @@ type transactionClient interface {
 type clientInternals interface {
 	ConvertError(error) error
 	ValidateTable(string) error
+	EncodeWrites(write func(client.ReadWriter) error, use func(rowcodec.Batch)) error
 	GetSpan(client.Range) (start, end []byte, err error)
 	ImportWrites(ctx context.Context, command *pb.ImportCommand, write func(client.ReadWriter) error) error
 	ValidateSubscription(client.Subscription) error

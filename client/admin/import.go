@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"slices"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -14,6 +15,9 @@ import (
 // An initial load is a restore without a backup. Between BeginRestore and FinishRestore it calls
 // ImportCandidates with its input, then SealCandidates, and then ImportBatch with what it derives
 // from ScanCandidates. Each call may be repeated, and may run concurrently with others of its step.
+
+// InitialLoadPrefix starts the BackupID of an initial load. Error messages show that ID as a noun phrase.
+const InitialLoadPrefix = pb.InitialLoadPrefix
 
 // ImportTimestamp is the timestamp that a Copy in ImportBatch gives a source that the batch sets.
 const ImportTimestamp client.Timestamp = math.MaxUint64
@@ -35,6 +39,23 @@ func (c *Client) SealCandidates(ctx context.Context, backupID string) error {
 // count once. The StartTimestamp of the writer is batchNumber plus one.
 func (c *Client) ImportBatch(ctx context.Context, backupID string, batchNumber uint64, write func(client.ReadWriter) error) error {
 	return c.convertRestoreError(c.internals.ImportWrites(ctx, &pb.ImportCommand{BackupId: backupID, BatchNumber: batchNumber}, write))
+}
+
+// CutCandidates returns the first rows of ranges that cover table: up to maxRangesPerShard in
+// each shard, of at least minRangeBytes.
+func (c *Client) CutCandidates(ctx context.Context, backupID, table string, minRangeBytes, maxRangesPerShard int64) (startRows []string, _ error) {
+	start, end, err := c.internals.GetSpan(client.Range{Table: table})
+	if err != nil {
+		return nil, err
+	}
+	request := &pb.CutRangeRequest{BackupId: backupID, MinPieceBytes: minRangeBytes, MaxPieceCount: maxRangesPerShard}
+	err = c.router.CallSpan(ctx, start, end, &pb.Request{Body: &pb.Request_CutRange{CutRange: request}}, func(response *pb.Response) {
+		for _, piece := range response.CutRange.Pieces {
+			startRows = append(startRows, string(piece.Start[len(start):]))
+		}
+	})
+	slices.Sort(startRows)
+	return startRows, c.convertRestoreError(err)
 }
 
 // ScanCandidates yields the distinct candidates of all columns of rows, by cell and then in an order

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"github.com/cutwater/cutwater/client"
@@ -14,8 +15,8 @@ import (
 
 const progressColumn = "v"
 
-func (o RestoreOptions) getProgressRows() client.Range {
-	rows := client.NewPrefixRange(o.MetadataTable, "restore/"+o.BackupID+"\x00")
+func (o RestoreOptions) getProgressRows(namePrefix string) client.Range {
+	rows := client.NewPrefixRange(o.MetadataTable, "restore/"+o.BackupID+"\x00"+namePrefix)
 	// This also keeps a store from remembering the rows as empty while they are imported.
 	rows.IncludesReserved = true
 	return rows
@@ -24,16 +25,34 @@ func (o RestoreOptions) getProgressRows() client.Range {
 // AddRestoreRecord is allowed whenever ImportBackupChunk is. A name must always have the same value.
 func (c *Client) AddRestoreRecord(ctx context.Context, options RestoreOptions, name, value string) error {
 	mutations := rowcodec.Mutations(nil).Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(progressColumn), Value: []byte(value)})
-	cells := rowcodec.Batch(nil).Append(nil, rowcodec.EncodeRowKey(options.MetadataTable, options.getProgressRows().Start+name), mutations)
+	cells := rowcodec.Batch(nil).Append(nil, rowcodec.EncodeRowKey(options.MetadataTable, options.getProgressRows(name).Start), mutations)
 	return c.ImportBackupChunk(ctx, options.BackupID, pb.MustMarshal(&pb.BackupChunk{Cells: cells}), false)
 }
 
 // ListRestoreRecords returns the values by name. It omits those of an earlier restore.
 func (c *Client) ListRestoreRecords(ctx context.Context, options RestoreOptions) (map[string]string, error) {
-	rows, valueByName := options.getProgressRows(), map[string]string{}
+	return c.FindRestoreRecords(ctx, options, "")
+}
+
+// getMetadataState returns that of the shard of the first record, or nil.
+func (c *Client) getMetadataState(ctx context.Context, options RestoreOptions) (*pb.RestoreState, error) {
+	rows := options.getProgressRows("")
 	shard, err := c.router.CallRow(ctx, rowcodec.EncodeRowKey(rows.Table, rows.Start), &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{}}})
+	return shard.GetOccupancy().GetRestore(), c.internals.ConvertError(err)
+}
+
+// HasFinishedRestore reports whether FinishRestore has reached the shard of the records.
+func (c *Client) HasFinishedRestore(ctx context.Context, options RestoreOptions) (bool, error) {
+	state, err := c.getMetadataState(ctx, options)
+	return state.GetPhase() == pb.RestoreState_FINISHED && state.BackupId == options.BackupID, err
+}
+
+// FindRestoreRecords is ListRestoreRecords for the names with namePrefix, which it removes.
+func (c *Client) FindRestoreRecords(ctx context.Context, options RestoreOptions, namePrefix string) (map[string]string, error) {
+	rows, valueByName := options.getProgressRows(namePrefix), map[string]string{}
+	state, err := c.getMetadataState(ctx, options)
 	if err != nil {
-		return nil, c.internals.ConvertError(err)
+		return nil, err
 	}
 	snapshot, err := c.cluster.NewSnapshot(ctx)
 	if err != nil {
@@ -43,17 +62,33 @@ func (c *Client) ListRestoreRecords(ctx context.Context, options RestoreOptions)
 		if err != nil {
 			return nil, err
 		}
-		if uint64(cell.Timestamp) == shard.Occupancy.Restore.GetTimestamp() {
+		if uint64(cell.Timestamp) == state.GetTimestamp() {
 			valueByName[strings.TrimPrefix(cell.Row, rows.Start)] = string(cell.Value)
 		}
 	}
 	return valueByName, nil
 }
 
+// ProposeRestoreRecord adds a candidate for the value of a record, as ImportCandidates does.
+func (c *Client) ProposeRestoreRecord(ctx context.Context, options RestoreOptions, name string, value []byte) error {
+	return c.ImportCandidates(ctx, options.BackupID, func(writer client.ReadWriter) error {
+		writer.Set(client.Key{Table: options.MetadataTable, Row: options.getProgressRows(name).Start, Column: progressColumn}, value)
+		return nil
+	})
+}
+
+// GetChosenRestoreRecord must follow SealCandidates. It gives all callers the same one of the proposed values.
+func (c *Client) GetChosenRestoreRecord(ctx context.Context, options RestoreOptions, name string) ([]byte, error) {
+	for cell, err := range c.ScanCandidates(ctx, options.BackupID, options.getProgressRows(name)) {
+		return cell.Value, err
+	}
+	return nil, fmt.Errorf("%w: the %s has no record %q", ErrRestoreRefused, pb.DescribeImport(options.BackupID), name)
+}
+
 // DeleteRestoreRecords deletes all in one transaction. It must follow FinishRestore.
 func (c *Client) DeleteRestoreRecords(ctx context.Context, options RestoreOptions) error {
 	_, err := c.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		for cell, err := range transaction.Scan(ctx, options.getProgressRows()) {
+		for cell, err := range transaction.Scan(ctx, options.getProgressRows("")) {
 			if err != nil {
 				return err
 			}

@@ -89,6 +89,8 @@ type Options struct {
 	Seed     uint64 `json:"seed,string"`
 	// PreloadPages is the number of live pages indexed before the measurement.
 	PreloadPages int `json:"preload_pages"`
+	// PreloadMethod may be empty, which stands for PreloadIngest.
+	PreloadMethod PreloadMethod `json:"preload_method,omitempty"`
 	// Duration is how long changes are sent. The backlog drains after it.
 	Duration time.Duration `json:"duration_ns"`
 	// Rate is the scheduled number of changes per second. Zero saturates the

@@ -170,7 +170,7 @@ func (s *session) preloadIndex(ctx context.Context, changeCount int64) error {
 	})
 	group.Go(func() error {
 		defer stopProgress()
-		if err := preload.sendChanges(groupContext); err != nil {
+		if err := s.sendPreload(groupContext, preload); err != nil {
 			return err
 		}
 		return s.waitForIndex(groupContext)

@@ -50,6 +50,8 @@ type load struct {
 	firstIndex, endIndex int64
 	// isPreload omits the changes that a later one in the range supersedes.
 	isPreload bool
+	// isInitialLoad imports the changes instead of ingesting them.
+	isInitialLoad bool
 	// rate is the scheduled number of changes per second from startTime. Zero
 	// sends without pause.
 	rate      int
@@ -178,6 +180,9 @@ func (l *load) sendRequest(ctx context.Context, start, end int64) error {
 	}
 	priorTimestamp := l.getLastCommitTimestamp()
 	response, retryCount, err := retryRequest(ctx, func(ctx context.Context) (*api.IngestResponse, error) {
+		if l.isInitialLoad {
+			return l.gateway.ImportPages(ctx, l.partition.getLoadPartition(), body)
+		}
 		return l.gateway.Ingest(ctx, bytes.NewReader(body))
 	})
 	if err != nil {

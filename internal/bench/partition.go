@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 const (
@@ -107,7 +108,12 @@ func (s *session) compareOptions(ctx context.Context) error {
 }
 
 func (s *session) getExchangeKey(step string, partitionIndex int) client.Key {
-	return client.Key{Table: exchangeTable, Row: fmt.Sprintf("%q/%s/%d", s.Partition.RunName, step, partitionIndex), Column: "v"}
+	key := client.Key{Table: exchangeTable, Row: fmt.Sprintf("%q/%s/%d", s.Partition.RunName, step, partitionIndex), Column: "v"}
+	if s.PreloadMethod == PreloadInitialLoad {
+		// An initial load refuses a cluster with a cell in any other table.
+		key.Table, key.Row = linkindex.MetadataTable, exchangeTable+"/"+key.Row
+	}
+	return key
 }
 
 func (s *session) publish(ctx context.Context, step string, value []byte) error {

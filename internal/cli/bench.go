@@ -67,6 +67,8 @@ is the headline figure. A run that fails a check exits with 1.
 	flags.BoolVar(&isSaturating, "saturate", false, "send as fast as the cluster accepts, to find the peak throughput")
 	addDurationFlag(command, &options.Duration, "duration", "how long to send changes")
 	addIntegerFlag(command, &options.PreloadPages, 0, "preload", "live pages to index before the measurement")
+	options.PreloadMethod = bench.PreloadIngest
+	addChoiceFlag(command, &options.PreloadMethod, "preload-method", "presplit first places the shards from a sample, and so does initial-load", bench.PreloadIngest, bench.PreloadPresplit, bench.PreloadInitialLoad)
 	flags.BoolVar(&isSustained, "sustained", false, fmt.Sprintf("use --preload %d --duration %s", bench.SustainedPreloadPages, bench.SustainedDuration))
 	addIntegerFlag(command, &options.QueryRate, 0, "query-rate", "background queries per second")
 	addUnsignedFlag(command, &options.Seed, "seed", "seed of the synthetic crawl")

@@ -37,6 +37,7 @@ type ingestOptions struct {
 	checkpointPath string
 	overrides      input.Overrides
 	printsAcks     bool
+	isInitialLoad  bool
 }
 
 func newIngestCommand() *cobra.Command {
@@ -52,7 +53,11 @@ s3://BUCKET/KEY is an object, or a prefix that is read like a directory.
 Exit code 0 means that every valid record is committed and none was rejected. An
 invalid record is reported with its file, position and cause, the others are
 ingested, and the exit code is 1. Submitting a record again has no effect, so an
-ingest is always safe to repeat.`,
+ingest is always safe to repeat.
+
+--initial-load fills an empty cluster several times faster. The cluster answers no
+query and accepts no write until that is complete. If the command is interrupted,
+run it again. With --partition, all N commands must run at the same time.`,
 		Example: "  cutwater ingest crawl.warc.gz\n  cutwater generate --seed 1 --changes 10000 | cutwater ingest -\n" +
 			"  cutwater ingest crawls/ --partition 3/16 --checkpoint load.checkpoint --priority bulk",
 		Args: func(_ *cobra.Command, arguments []string) error {
@@ -70,6 +75,9 @@ ingest is always safe to repeat.`,
 		},
 		ValidArgsFunction: cobra.FixedCompletions(nil, cobra.ShellCompDirectiveDefault),
 	}, func(ctx context.Context, connection *connection, arguments []string) error {
+		if options.isInitialLoad && !command.Flags().Changed("concurrency") {
+			options.concurrency = loader.InitialLoadConcurrency
+		}
 		return ingestFiles(ctx, connection, arguments, command.InOrStdin(), options)
 	})
 	addIntegerFlag(command, &options.concurrency, 1, "concurrency", "requests in flight, each of about 1 MiB")
@@ -80,25 +88,43 @@ ingest is always safe to repeat.`,
 	command.Flags().BoolVar(&options.overrides.AssumesGET, "assume-get", false, "read a WARC response whose request is missing or ambiguous as a response to a GET")
 	command.Flags().BoolVar(&options.overrides.IgnoresDigests, "ignore-digests", false, "read WARC records that do not match their digests, or follow many zero bytes")
 	command.Flags().BoolVar(&options.printsAcks, "print-acks", false, "print the number of leading records of stdin that are committed or rejected, as it grows")
+	command.Flags().BoolVar(&options.isInitialLoad, "initial-load", false, "fill an empty cluster from sorted files; it serves nothing until that is complete")
+	command.MarkFlagsMutuallyExclusive("initial-load", "priority")
+	command.MarkFlagsMutuallyExclusive("initial-load", "print-acks")
 	return command
 }
 
 // sendIngestRequest implements loader.Config.Send.
-func sendIngestRequest(ctx context.Context, connection *connection, body []byte, priority api.Priority) (*api.IngestResponse, int, error) {
-	attemptCount := 0
-	response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestResponse, error) {
-		attemptCount++
-		requestContext, cancel := withResponseTimeout(ctx, ingestRequestTimeout)
-		defer cancel()
-		response, err := connection.gateway.IngestWithPriority(requestContext, body, priority)
-		if err != nil && requestContext.Err() != nil {
-			err = fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
-		} else if priority == api.PriorityBulk && hasErrorCode(err, api.CodeUnavailable) {
-			err = pauseError{err}
+func sendIngestRequest(ctx context.Context, connection *connection, body []byte, options ingestOptions) (response *api.IngestResponse, attemptCount int, _ error) {
+	err := connection.sendLoaderRequest(ctx, func(ctx context.Context) (err error) {
+		if attemptCount++; options.isInitialLoad {
+			response, err = connection.gateway.ImportPages(ctx, options.partition, body)
+		} else {
+			response, err = connection.gateway.IngestWithPriority(ctx, body, options.priority)
 		}
-		return response, err
+		if options.priority == api.PriorityBulk && hasErrorCode(err, api.CodeUnavailable) {
+			return pauseError{err}
+		}
+		return err
 	})
 	return response, attemptCount, err
+}
+
+// sendLoaderRequest is sendRequest with ingestRequestTimeout for each attempt.
+func (c *connection) sendLoaderRequest(ctx context.Context, attempt func(context.Context) error) error {
+	return c.sendRequest(ctx, func(ctx context.Context) error {
+		requestContext, cancel := withResponseTimeout(ctx, ingestRequestTimeout)
+		defer cancel()
+		err := attempt(requestContext)
+		if err != nil && requestContext.Err() != nil {
+			return fmt.Errorf("%w within %s", errRequestTimeout, ingestRequestTimeout)
+		}
+		return err
+	})
+}
+
+func (c *connection) newLoaderGateway() loader.Gateway {
+	return loader.Gateway{Client: c.gateway, Retry: c.sendLoaderRequest}
 }
 
 // withResponseTimeout returns a context that ends if timeout passes after a request has been
@@ -134,7 +160,7 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 			return callGateway(ctx, connection, connection.gateway.GetIndexID)
 		},
 		Send: func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
-			return sendIngestRequest(api.WithCheckpointCreation(ctx), connection, body, options.priority)
+			return sendIngestRequest(api.WithCheckpointCreation(ctx), connection, body, options)
 		},
 		CheckCommits: func(ctx context.Context, checkpoint client.Token) error {
 			_, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestCheckResponse, error) {
@@ -149,12 +175,10 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	}
 	defer func() { err = errors.Join(err, load.Close()) }()
 
-	stopProgress := connection.stderr.showProgress(func() string {
-		progress := load.GetProgress()
-		return formatIngestProgress(progress.CommittedCount, progress.SettledBytes, progress.TotalBytes, progress.Elapsed)
-	})
-	summary, err := load.Run(ctx)
-	stopProgress()
+	summary, err := runLoader(ctx, connection, load, options)
+	if summary == nil {
+		return err
+	}
 	if count := summary.SkippedByReason[warc.SkipUnresolvedRevisit]; count > 0 {
 		connection.stderr.printLine("%s: the content of %s is in none of these files, so those pages may be stale or missing; "+
 			"ingest them again together with the files of the earlier crawls", warc.SkipUnresolvedRevisit, formatCount(count, "revisit record"))
@@ -166,12 +190,49 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 
 	printErr := connection.printResult(summary, func(rows table) { addIngestRows(rows, summary) })
 	if err != nil {
-		if ctx.Err() != nil {
-			err = errInterrupted
-		}
-		return fmt.Errorf("ingest is incomplete and safe to repeat: %w", err)
+		return err
 	}
 	return errors.Join(describeIngestFailures(summary), printErr)
+}
+
+// runLoader returns no summary if it has failed before it read any input.
+func runLoader(ctx context.Context, connection *connection, load *loader.Loader, options ingestOptions) (*loader.Summary, error) {
+	// A mistyped path must not close the cluster.
+	if err := load.CheckPaths(); err != nil && options.isInitialLoad {
+		return nil, err
+	}
+	if load.CountAllBytes() >= loader.MinPresplitBytes {
+		presplitShards(ctx, connection, load)
+	}
+	if options.isInitialLoad {
+		return runInitialLoad(ctx, connection, load, options)
+	}
+	defer connection.stderr.showProgress(func() string { return describeIngestProgress(load) })()
+	summary, err := load.Run(ctx)
+	if err != nil {
+		return summary, fmt.Errorf("ingest is incomplete and safe to repeat: %w", explainInterruption(ctx, err))
+	}
+	return summary, nil
+}
+
+// presplitShards only reports a failure, since the cluster also balances itself under the load.
+func presplitShards(ctx context.Context, connection *connection, load *loader.Loader) {
+	defer connection.stderr.showProgress(func() string { return "splitting and placing shards" })()
+	if err := loader.Presplit(ctx, connection.newLoaderGateway(), load.ReadSample); err != nil && ctx.Err() == nil {
+		connection.stderr.printLine("the shards were not split in advance: %s", escapeText(err.Error()))
+	}
+}
+
+func explainInterruption(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return errInterrupted
+	}
+	return err
+}
+
+func describeIngestProgress(load *loader.Loader) string {
+	progress := load.GetProgress()
+	return formatIngestProgress(progress.CommittedCount, progress.SettledBytes, progress.TotalBytes, progress.Elapsed)
 }
 
 // describeIngestFailures returns an error if a record was rejected or a file unreadable.

@@ -41,7 +41,7 @@ func TestOnlyBulkIngestOutlastsAnUnavailableShard(t *testing.T) {
 			defer c.gateway.Close()
 			c.gateway.SetDialer(func(ctx context.Context, _, address string) (net.Conn, error) { return host.Dial(ctx, address) })
 
-			_, _, err = sendIngestRequest(t.Context(), c, []byte("{}\n"), priority)
+			_, _, err = sendIngestRequest(t.Context(), c, []byte("{}\n"), ingestOptions{priority: priority})
 			require.Equal(t, priority == api.PriorityBulk, err == nil, "priority %s: %v", priority, err)
 		})
 	}

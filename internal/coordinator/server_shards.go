@@ -22,6 +22,15 @@ func (s server) LocateShards(_ context.Context, request *pb.LocateShardsRequest)
 	return response, nil
 }
 
+// ForecastRows implements pb.CoordinatorServer.
+func (s server) ForecastRows(_ context.Context, forecast *pb.RowForecast) (*pb.ForecastStatus, error) {
+	l, err := s.getLeader()
+	if err != nil {
+		return nil, err
+	}
+	return l.balancer.AddForecast(forecast), nil
+}
+
 // AllocateShardID implements pb.CoordinatorServer.
 func (s server) AllocateShardID(context.Context, *pb.Empty) (*pb.AllocateShardIDResponse, error) {
 	l, err := s.getLeader()

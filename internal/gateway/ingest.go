@@ -122,9 +122,16 @@ func (s *service) ingestBody(ctx context.Context, incoming *request, batcher *in
 	return response, nil
 }
 
+// pageSink takes the pages of one request. ingest.Submission documents its methods.
+type pageSink interface {
+	SubmitPage(context.Context, linkindex.Version) error
+	RunWithExpansionSlot(ctx context.Context, submit func() error) error
+	GetError() error
+}
+
 // submitRecords parses the body into submission and releases the ingest slot. It
 // continues past a page on an unavailable shard, so that the other pages commit.
-func (s *service) submitRecords(ctx context.Context, incoming *request, submission *ingest.Submission) (*api.IngestResponse, error) {
+func (s *service) submitRecords(ctx context.Context, incoming *request, submission pageSink) (*api.IngestResponse, error) {
 	defer s.ingestSlots.Release(1)
 	overrides, err := parseInputOverrides(incoming)
 	if err != nil {
@@ -204,7 +211,7 @@ func (s *service) countSkippedRecord(reason string, response *api.IngestResponse
 	response.SkippedByReason[reason]++
 }
 
-func (s *service) submitVersion(ctx context.Context, held heldVersion, isBlocked bool, submission *ingest.Submission, response *api.IngestResponse) error {
+func (s *service) submitVersion(ctx context.Context, held heldVersion, isBlocked bool, submission pageSink, response *api.IngestResponse) error {
 	if isBlocked {
 		s.countSkippedRecord(api.SkipBlocked, response)
 		return nil

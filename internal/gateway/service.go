@@ -27,16 +27,17 @@ type service struct {
 
 	watermarks atomic.Pointer[watermarks]
 
-	limits           ingestLimits
-	liveBatcher      *ingest.Batcher
-	bulkBatcher      *ingest.Batcher
-	bulkBodyBytes    *semaphore.Weighted
-	ingestSlots      *semaphore.Weighted
-	parserSlots      chan struct{}
-	largeRecordSlots *semaphore.Weighted
-	readMemory       *semaphore.Weighted
-	feedMemory       *changefeed.Memory
-	counters         ingestCounters
+	limits              ingestLimits
+	liveBatcher         *ingest.Batcher
+	bulkBatcher         *ingest.Batcher
+	bulkBodyBytes       *semaphore.Weighted
+	ingestSlots         *semaphore.Weighted
+	parserSlots         chan struct{}
+	largeRecordSlots    *semaphore.Weighted
+	batchExpansionSlots *semaphore.Weighted
+	readMemory          *semaphore.Weighted
+	feedMemory          *changefeed.Memory
+	counters            ingestCounters
 
 	cursorPins *cursorPins
 	sampler    sampler
@@ -71,7 +72,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 			FindShardID: func(row string) uint64 { return routes.FindCachedShardID(pageTable, row) },
 		}
 	}
-	s.parserSlots = newParserSlots()
+	s.parserSlots, s.batchExpansionSlots = newParserSlots(), semaphore.NewWeighted(limits.maxLargeRecordRequests)
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())
 	s.feedMemory = changefeed.NewMemory(s.readMemory, limits.maxReservedBytes)
 	s.watermarks.Store(&watermarks{timeline: cluster.GetTimeline()})

@@ -65,13 +65,18 @@ func (r *inputReader) visitFiles(ctx context.Context, files []*inputFile, read f
 				return context.Cause(ctx)
 			}
 			file.err = err
-			if pathError, ok := errors.AsType[*fs.PathError](err); ok && !errors.Is(err, input.ErrTemporaryFile) {
-				err = pathError.Err
-			}
-			return r.pipeline.addProblem(ctx, problem{source: recordSource{file: file}, cause: err.Error()})
+			return r.pipeline.addProblem(ctx, problem{source: recordSource{file: file}, cause: unwrapPathError(err).Error()})
 		})
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
+}
+
+// unwrapPathError removes the path of an input file from err, since its report starts with that.
+func unwrapPathError(err error) error {
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok && !errors.Is(err, input.ErrTemporaryFile) {
+		return pathError.Err
+	}
+	return err
 }
 
 func (r *inputReader) visitFile(ctx context.Context, file *inputFile, read func(*inputFile, io.Reader) error) error {

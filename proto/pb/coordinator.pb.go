@@ -3494,6 +3494,115 @@ func (x *CoordinatorCommand) GetCollector() *CollectorState {
 	return nil
 }
 
+// RowForecast describes the writes that a nearly empty cluster is about to get. One without
+// rows only reads the status.
+type RowForecast struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each list is ascending, and its rows start equal parts of the load or of the bytes.
+	LoadRows      [][]byte `protobuf:"bytes,1,rep,name=load_rows,json=loadRows,proto3" json:"load_rows,omitempty"`
+	ByteRows      [][]byte `protobuf:"bytes,2,rep,name=byte_rows,json=byteRows,proto3" json:"byte_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RowForecast) Reset() {
+	*x = RowForecast{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RowForecast) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RowForecast) ProtoMessage() {}
+
+func (x *RowForecast) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RowForecast.ProtoReflect.Descriptor instead.
+func (*RowForecast) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RowForecast) GetLoadRows() [][]byte {
+	if x != nil {
+		return x.LoadRows
+	}
+	return nil
+}
+
+func (x *RowForecast) GetByteRows() [][]byte {
+	if x != nil {
+		return x.ByteRows
+	}
+	return nil
+}
+
+type ForecastStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of live stores if a forecast would start a layout now, and otherwise zero.
+	StoreCount uint32 `protobuf:"varint,1,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
+	// The layout of a forecast is being planned or carried out.
+	IsInProgress  bool `protobuf:"varint,2,opt,name=is_in_progress,json=isInProgress,proto3" json:"is_in_progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForecastStatus) Reset() {
+	*x = ForecastStatus{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForecastStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForecastStatus) ProtoMessage() {}
+
+func (x *ForecastStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForecastStatus.ProtoReflect.Descriptor instead.
+func (*ForecastStatus) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *ForecastStatus) GetStoreCount() uint32 {
+	if x != nil {
+		return x.StoreCount
+	}
+	return 0
+}
+
+func (x *ForecastStatus) GetIsInProgress() bool {
+	if x != nil {
+		return x.IsInProgress
+	}
+	return false
+}
+
 // Sample is a timestamp that had been allocated at elapsed_ns.
 type CollectorState_Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3506,7 +3615,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[45]
+	mi := &file_cutwater_coordinator_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3518,7 +3627,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[45]
+	mi := &file_cutwater_coordinator_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3569,7 +3678,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	mi := &file_cutwater_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3690,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[46]
+	mi := &file_cutwater_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3990,12 +4099,20 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11legacy_checkpoint\x18\xf1\x01 \x01(\x04R\x10legacyCheckpoint\x12\x18\n" +
 	"\aterm_id\x18\x8e\x02 \x01(\x06R\x06termId\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
-	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollectorJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x012\xc4\v\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollectorJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
+	"\vRowForecast\x12\x1b\n" +
+	"\tload_rows\x18\x01 \x03(\fR\bloadRows\x12\x1b\n" +
+	"\tbyte_rows\x18\x02 \x03(\fR\bbyteRows\"W\n" +
+	"\x0eForecastStatus\x12\x1f\n" +
+	"\vstore_count\x18\x01 \x01(\rR\n" +
+	"storeCount\x12$\n" +
+	"\x0eis_in_progress\x18\x02 \x01(\bR\fisInProgress2\x85\f\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
 	"\fLocateShards\x12\x1d.cutwater.LocateShardsRequest\x1a\x1e.cutwater.LocateShardsResponse\x12E\n" +
-	"\x0fAllocateShardID\x12\x0f.cutwater.Empty\x1a!.cutwater.AllocateShardIDResponse\x12D\n" +
+	"\x0fAllocateShardID\x12\x0f.cutwater.Empty\x1a!.cutwater.AllocateShardIDResponse\x12?\n" +
+	"\fForecastRows\x12\x15.cutwater.RowForecast\x1a\x18.cutwater.ForecastStatus\x12D\n" +
 	"\tHeartbeat\x12\x1a.cutwater.HeartbeatRequest\x1a\x1b.cutwater.HeartbeatResponse\x12I\n" +
 	"\fAssignStores\x12\x1b.cutwater.AssignmentRequest\x1a\x1c.cutwater.AssignmentResponse\x124\n" +
 	"\vPinSnapshot\x12\x14.cutwater.PinRequest\x1a\x0f.cutwater.Empty\x12<\n" +
@@ -4027,7 +4144,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -4070,161 +4187,165 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*CollectorState)(nil),                // 38: cutwater.CollectorState
 	(*Rebuild)(nil),                       // 39: cutwater.Rebuild
 	(*CoordinatorCommand)(nil),            // 40: cutwater.CoordinatorCommand
-	nil,                                   // 41: cutwater.HeartbeatRequest.EventsEntry
-	nil,                                   // 42: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 43: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 44: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 45: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 46: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 47: cutwater.CollectorState.Feed
-	(*CoordinatorGroup)(nil),              // 48: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 49: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 50: cutwater.ShardLocation
-	(*History)(nil),                       // 51: cutwater.History
-	(*ShardDescriptor)(nil),               // 52: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 53: cutwater.Membership
-	(*FeedStatus)(nil),                    // 54: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 55: cutwater.LinkFault
-	(*Timeline)(nil),                      // 56: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 57: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 58: cutwater.TermCommand
-	(*RegisterCommitsRequest)(nil),        // 59: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 60: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 61: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 62: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 63: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 64: cutwater.LinkReport
-	(*TimestampResponse)(nil),             // 65: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 66: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 67: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 68: cutwater.RegisterCommitsResponse
+	(*RowForecast)(nil),                   // 41: cutwater.RowForecast
+	(*ForecastStatus)(nil),                // 42: cutwater.ForecastStatus
+	nil,                                   // 43: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 44: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 45: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 46: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 47: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 48: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 49: cutwater.CollectorState.Feed
+	(*CoordinatorGroup)(nil),              // 50: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 51: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 52: cutwater.ShardLocation
+	(*History)(nil),                       // 53: cutwater.History
+	(*ShardDescriptor)(nil),               // 54: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 55: cutwater.Membership
+	(*FeedStatus)(nil),                    // 56: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 57: cutwater.LinkFault
+	(*Timeline)(nil),                      // 58: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 59: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 60: cutwater.TermCommand
+	(*RegisterCommitsRequest)(nil),        // 61: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 62: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 63: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 64: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 65: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 66: cutwater.LinkReport
+	(*TimestampResponse)(nil),             // 67: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 68: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 69: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 70: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
-	3,  // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
-	31, // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	4,  // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	48, // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	49, // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	6,  // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	4,  // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	50, // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	7,  // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	51, // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	52, // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,  // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	12, // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	49, // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,  // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	11, // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	41, // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	42, // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,  // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	31, // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	12, // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,  // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	48, // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	6,  // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	49, // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,  // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	52, // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	52, // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13, // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	48, // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17, // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,  // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,  // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	51, // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	52, // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	53, // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	43, // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	34, // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	35, // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	36, // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	33, // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19, // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	54, // 42: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	55, // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	51, // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	53, // 45: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	3,  // 46: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,  // 47: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,  // 48: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	44, // 49: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12, // 50: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,  // 51: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11, // 52: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	53, // 53: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,  // 54: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	52, // 55: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	52, // 56: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	45, // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39, // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	56, // 59: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	57, // 60: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	58, // 61: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	52, // 62: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 63: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	46, // 64: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	47, // 65: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	4,  // 66: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	52, // 67: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	52, // 68: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	59, // 69: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39, // 70: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	56, // 71: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	56, // 72: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	57, // 73: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	52, // 74: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38, // 75: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	60, // 76: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	46, // 77: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,  // 78: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	61, // 79: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,  // 80: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,  // 81: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	14, // 82: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16, // 83: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19, // 84: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	62, // 85: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20, // 86: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	56, // 87: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	63, // 88: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21, // 89: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22, // 90: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24, // 91: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23, // 92: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	59, // 93: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26, // 94: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,  // 95: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	64, // 96: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28, // 97: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,  // 98: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,  // 99: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	65, // 100: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,  // 101: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10, // 102: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	15, // 103: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18, // 104: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,  // 105: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	66, // 106: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,  // 107: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,  // 108: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	67, // 109: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,  // 110: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,  // 111: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25, // 112: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,  // 113: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	68, // 114: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26, // 115: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27, // 116: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,  // 117: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29, // 118: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32, // 119: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	99, // [99:120] is the sub-list for method output_type
-	78, // [78:99] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
+	31,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
+	4,   // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
+	50,  // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	51,  // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,   // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	4,   // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	52,  // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	7,   // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	53,  // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	54,  // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,   // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	12,  // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
+	51,  // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,   // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11,  // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	43,  // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	44,  // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,   // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	31,  // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12,  // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,   // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	50,  // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	6,   // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	51,  // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,   // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	54,  // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	54,  // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13,  // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	50,  // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17,  // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,   // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	53,  // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	54,  // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	55,  // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	45,  // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34,  // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35,  // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36,  // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33,  // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19,  // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	56,  // 42: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	57,  // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	53,  // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	55,  // 45: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	3,   // 46: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 47: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 48: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	46,  // 49: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 50: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 51: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 52: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	55,  // 53: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 54: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	54,  // 55: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	54,  // 56: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	47,  // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39,  // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	58,  // 59: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	59,  // 60: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	60,  // 61: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	54,  // 62: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 63: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	48,  // 64: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	49,  // 65: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	4,   // 66: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	54,  // 67: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	54,  // 68: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	61,  // 69: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 70: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	58,  // 71: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	58,  // 72: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	59,  // 73: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	54,  // 74: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 75: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	62,  // 76: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	48,  // 77: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 78: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	63,  // 79: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 80: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 81: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 82: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 83: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 84: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 85: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	64,  // 86: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 87: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	58,  // 88: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	65,  // 89: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 90: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 91: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 92: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 93: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	61,  // 94: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 95: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 96: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	66,  // 97: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 98: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 99: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	2,   // 100: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	67,  // 101: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 102: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 103: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 104: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 105: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 106: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 107: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	68,  // 108: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 109: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 110: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	69,  // 111: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 112: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 113: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 114: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 115: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	70,  // 116: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 117: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 118: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 119: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 120: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 121: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	100, // [100:122] is the sub-list for method output_type
+	78,  // [78:100] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -4245,7 +4366,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,6 +23,7 @@ const (
 	Coordinator_AllocateTimestamps_FullMethodName      = "/cutwater.Coordinator/AllocateTimestamps"
 	Coordinator_LocateShards_FullMethodName            = "/cutwater.Coordinator/LocateShards"
 	Coordinator_AllocateShardID_FullMethodName         = "/cutwater.Coordinator/AllocateShardID"
+	Coordinator_ForecastRows_FullMethodName            = "/cutwater.Coordinator/ForecastRows"
 	Coordinator_Heartbeat_FullMethodName               = "/cutwater.Coordinator/Heartbeat"
 	Coordinator_AssignStores_FullMethodName            = "/cutwater.Coordinator/AssignStores"
 	Coordinator_PinSnapshot_FullMethodName             = "/cutwater.Coordinator/PinSnapshot"
@@ -54,6 +55,8 @@ type CoordinatorClient interface {
 	AllocateTimestamps(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[TimestampRequest, TimestampResponse], error)
 	LocateShards(ctx context.Context, in *LocateShardsRequest, opts ...grpc.CallOption) (*LocateShardsResponse, error)
 	AllocateShardID(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*AllocateShardIDResponse, error)
+	// Starts a layout for the expected rows, unless the cluster has data, load or such a layout.
+	ForecastRows(ctx context.Context, in *RowForecast, opts ...grpc.CallOption) (*ForecastStatus, error)
 	Heartbeat(ctx context.Context, in *HeartbeatRequest, opts ...grpc.CallOption) (*HeartbeatResponse, error)
 	AssignStores(ctx context.Context, in *AssignmentRequest, opts ...grpc.CallOption) (*AssignmentResponse, error)
 	PinSnapshot(ctx context.Context, in *PinRequest, opts ...grpc.CallOption) (*Empty, error)
@@ -129,6 +132,16 @@ func (c *coordinatorClient) AllocateShardID(ctx context.Context, in *Empty, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AllocateShardIDResponse)
 	err := c.cc.Invoke(ctx, Coordinator_AllocateShardID_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ForecastRows(ctx context.Context, in *RowForecast, opts ...grpc.CallOption) (*ForecastStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForecastStatus)
+	err := c.cc.Invoke(ctx, Coordinator_ForecastRows_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -317,6 +330,8 @@ type CoordinatorServer interface {
 	AllocateTimestamps(grpc.BidiStreamingServer[TimestampRequest, TimestampResponse]) error
 	LocateShards(context.Context, *LocateShardsRequest) (*LocateShardsResponse, error)
 	AllocateShardID(context.Context, *Empty) (*AllocateShardIDResponse, error)
+	// Starts a layout for the expected rows, unless the cluster has data, load or such a layout.
+	ForecastRows(context.Context, *RowForecast) (*ForecastStatus, error)
 	Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error)
 	AssignStores(context.Context, *AssignmentRequest) (*AssignmentResponse, error)
 	PinSnapshot(context.Context, *PinRequest) (*Empty, error)
@@ -366,6 +381,9 @@ func (UnimplementedCoordinatorServer) LocateShards(context.Context, *LocateShard
 }
 func (UnimplementedCoordinatorServer) AllocateShardID(context.Context, *Empty) (*AllocateShardIDResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AllocateShardID not implemented")
+}
+func (UnimplementedCoordinatorServer) ForecastRows(context.Context, *RowForecast) (*ForecastStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForecastRows not implemented")
 }
 func (UnimplementedCoordinatorServer) Heartbeat(context.Context, *HeartbeatRequest) (*HeartbeatResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Heartbeat not implemented")
@@ -496,6 +514,24 @@ func _Coordinator_AllocateShardID_Handler(srv interface{}, ctx context.Context, 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CoordinatorServer).AllocateShardID(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ForecastRows_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RowForecast)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ForecastRows(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ForecastRows_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ForecastRows(ctx, req.(*RowForecast))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -824,6 +860,10 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AllocateShardID",
 			Handler:    _Coordinator_AllocateShardID_Handler,
+		},
+		{
+			MethodName: "ForecastRows",
+			Handler:    _Coordinator_ForecastRows_Handler,
 		},
 		{
 			MethodName: "Heartbeat",

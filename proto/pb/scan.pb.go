@@ -203,6 +203,8 @@ type CutRangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MinPieceBytes int64                  `protobuf:"varint,1,opt,name=min_piece_bytes,json=minPieceBytes,proto3" json:"min_piece_bytes,omitempty"`
 	MaxPieceCount int64                  `protobuf:"varint,2,opt,name=max_piece_count,json=maxPieceCount,proto3" json:"max_piece_count,omitempty"`
+	// A shard that is restoring serves only a request with the ID of its import.
+	BackupId      string `protobuf:"bytes,500,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +251,13 @@ func (x *CutRangeRequest) GetMaxPieceCount() int64 {
 		return x.MaxPieceCount
 	}
 	return 0
+}
+
+func (x *CutRangeRequest) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
 }
 
 type CutRangeResponse struct {
@@ -370,10 +379,11 @@ const file_cutwater_scan_proto_rawDesc = "" +
 	"is_reduced\x18\x04 \x01(\bR\tisReduced\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x03R\tbyteCount\x12%\n" +
-	"\x0eneeds_argument\x18\x06 \x01(\bR\rneedsArgument\"a\n" +
+	"\x0eneeds_argument\x18\x06 \x01(\bR\rneedsArgument\"\x7f\n" +
 	"\x0fCutRangeRequest\x12&\n" +
 	"\x0fmin_piece_bytes\x18\x01 \x01(\x03R\rminPieceBytes\x12&\n" +
-	"\x0fmax_piece_count\x18\x02 \x01(\x03R\rmaxPieceCount\"?\n" +
+	"\x0fmax_piece_count\x18\x02 \x01(\x03R\rmaxPieceCount\x12\x1c\n" +
+	"\tbackup_id\x18\xf4\x03 \x01(\tR\bbackupId\"?\n" +
 	"\x10CutRangeResponse\x12+\n" +
 	"\x06pieces\x18\x01 \x03(\v2\x13.cutwater.RangeSizeR\x06pieces\"@\n" +
 	"\tRangeSize\x12\x14\n" +

@@ -37,6 +37,7 @@ type Balancer struct {
 	diskQuota    atomic.Pointer[pb.DiskQuota]
 	// slowCauses has an entry for each slow store's node ID. The map is replaced, never modified.
 	slowCauses atomic.Pointer[map[uint64]string]
+	forecast   forecastState
 
 	// Run owns the remaining fields.
 	tasks         sync.WaitGroup
@@ -96,6 +97,7 @@ func (b *Balancer) planOperations() {
 	b.stores.RemoveMergedReports(indexes)
 	b.addDiskSpace(stores, shards)
 	b.cancelMovesWithoutSpace(stores)
+	b.planForecast(stores, shards, running)
 	operations, survey := b.planner.Plan(time.Now(), stores, shards, running)
 	for _, operation := range operations {
 		b.startOperation(operation, statuses[indexes[operation.Shard]:])

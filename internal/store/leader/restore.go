@@ -29,6 +29,10 @@ func admitDuringRestore(c Call, state *pb.ShardState) error {
 		if body.Progress.GetObserver() == "" {
 			return nil
 		}
+	case *pb.Request_CutRange:
+		if body.CutRange.GetBackupId() == state.Restore.BackupId {
+			return nil
+		}
 	case *pb.Request_Read:
 		if prefix := state.Restore.MetadataPrefix; bytes.HasPrefix(c.Start, prefix) && bytes.HasPrefix(c.End, prefix) {
 			return nil

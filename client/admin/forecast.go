@@ -1,0 +1,76 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// maxForecastBytes bounds each list of rows of a forecast.
+	maxForecastBytes = 4 << 20
+	// rowLoadBytes is how many written bytes load a store as much as one row.
+	rowLoadBytes = 512
+)
+
+// Forecast collects a sample of the writes that an empty cluster is about to get.
+type Forecast struct {
+	client             *Client
+	loadRows, byteRows rowSampler
+}
+
+// ForecastStatus tells a loader what to do before its first write.
+type ForecastStatus struct {
+	// StoreCount is zero unless the cluster would use a Forecast.
+	StoreCount int
+	// IsInProgress is set while shards are being split and moved for one.
+	IsInProgress bool
+}
+
+// NewForecast returns an empty forecast.
+func (c *Client) NewForecast() *Forecast { return &Forecast{client: c} }
+
+// AddWrites samples the rows of write, which must not read. Nothing is written.
+func (f *Forecast) AddWrites(write func(client.ReadWriter) error) error {
+	return f.client.internals.EncodeWrites(write, func(rows rowcodec.Batch) {
+		for row, mutations := range rows.All() {
+			f.loadRows.addRow(row, rowLoadBytes+len(mutations))
+			f.byteRows.addRow(row, len(row)+len(mutations))
+		}
+	})
+}
+
+// Send has the coordinators split and place the shards for the sampled rows, unless the cluster is in
+// use. It does not wait for that. An empty forecast only reads the status.
+func (f *Forecast) Send(ctx context.Context) (ForecastStatus, error) {
+	status, err := routing.CallCoordinator(ctx, f.client.router, pb.CoordinatorClient.ForecastRows, &pb.RowForecast{LoadRows: f.loadRows.rows, ByteRows: f.byteRows.rows})
+	return ForecastStatus{int(status.GetStoreCount()), status.GetIsInProgress()}, f.client.internals.ConvertError(err)
+}
+
+// rowSampler selects rows in proportion to their weights. It halves its rate whenever it has maxForecastBytes.
+type rowSampler struct {
+	rows                                       [][]byte
+	byteCount, halvingCount, weightUntilSample int
+}
+
+func (s *rowSampler) addRow(row []byte, weight int) {
+	for s.weightUntilSample -= weight; s.weightUntilSample < 0; s.weightUntilSample += 1 + rand.N(2*rowLoadBytes<<s.halvingCount) {
+		if s.rows, s.byteCount = append(s.rows, bytes.Clone(row)), s.byteCount+len(row); s.byteCount > maxForecastBytes {
+			s.halveRate()
+		}
+	}
+}
+
+func (s *rowSampler) halveRate() {
+	s.byteCount, s.halvingCount = 0, s.halvingCount+1
+	for index := range len(s.rows) / 2 {
+		s.rows[index] = s.rows[2*index]
+		s.byteCount += len(s.rows[index])
+	}
+	s.rows = s.rows[:len(s.rows)/2]
+}

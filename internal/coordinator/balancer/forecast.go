@@ -1,0 +1,80 @@
+package balancer
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// A cluster with more than these in all its shards has better samples than a forecast.
+	maxForecastBytes = 64 << 20
+	maxForecastLoad  = 10_000
+	// A forecast expires after forecastLifetime if the shards do not settle. Until then, those of
+	// the other partitions of a load are ignored.
+	forecastLifetime = time.Minute
+)
+
+// forecastState has the last forecast that the balancer has accepted.
+type forecastState struct {
+	mutex sync.Mutex
+	// pending is nil once the planner has its layout.
+	pending      *placement.Sample
+	isInProgress bool
+	expiryTime   time.Time
+}
+
+// AddForecast serves pb.CoordinatorServer.ForecastRows.
+func (b *Balancer) AddForecast(forecast *pb.RowForecast) *pb.ForecastStatus {
+	storeCount, f := b.countStoresForForecast(), &b.forecast
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.isInProgress || storeCount == 0 || time.Now().Before(f.expiryTime) {
+		return &pb.ForecastStatus{IsInProgress: f.isInProgress}
+	}
+	if len(forecast.LoadRows) == 0 || len(forecast.ByteRows) == 0 {
+		return &pb.ForecastStatus{StoreCount: uint32(storeCount)}
+	}
+	slices.SortFunc(forecast.LoadRows, bytes.Compare)
+	slices.SortFunc(forecast.ByteRows, bytes.Compare)
+	f.pending, f.isInProgress, f.expiryTime = &placement.Sample{LoadRows: forecast.LoadRows, ByteRows: forecast.ByteRows}, true, time.Now().Add(forecastLifetime)
+	return &pb.ForecastStatus{IsInProgress: true}
+}
+
+// countStoresForForecast returns zero if the cluster is in use, or if every store has every row.
+func (b *Balancer) countStoresForForecast() int {
+	var byteCount int64
+	var load float64
+	for _, status := range b.stores.ListShardStatuses(nil, math.MaxInt) {
+		byteCount, load = byteCount+status.Report.ByteCount, load+status.Report.Load
+	}
+	live := slices.DeleteFunc(b.stores.ListPlacementStores(), func(store placement.Store) bool { return store.State != placement.StoreLive })
+	if byteCount > maxForecastBytes || load > maxForecastLoad || len(live) <= b.replicaCount {
+		return 0
+	}
+	return len(live)
+}
+
+// planForecast precedes each call of Plan, and has its arguments.
+func (b *Balancer) planForecast(stores []placement.Store, shards []placement.Shard, running []placement.Operation) {
+	f, now := &b.forecast, time.Now()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case !f.isInProgress:
+	case f.pending == nil:
+		f.isInProgress, f.expiryTime = b.planner.HasLayout(), now.Add(forecastLifetime)
+	case now.After(f.expiryTime):
+		f.pending = nil
+	default:
+		if shardCount := b.planner.SetForecast(now, stores, shards, running, *f.pending); shardCount > 0 {
+			b.term.Logger.Info("rebalancing shards", "cause", "a sample of the first load", "shard_count", len(shards), "target_shard_count", shardCount)
+			f.pending = nil
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package loader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/crawl/jsonl"
+)
+
+// minFileSampleBytes is the least part of a sample that one file provides: about ten pages.
+const minFileSampleBytes = 64 << 10
+
+var errSampleComplete = errors.New("the sample of the file is complete")
+
+// listRegularFiles returns those of all partitions.
+func (l *Loader) listRegularFiles() []*inputFile {
+	return slices.DeleteFunc(slices.Clone(l.allFiles), func(file *inputFile) bool { return file.info == nil })
+}
+
+// CountAllBytes returns the size of the regular files of all partitions.
+func (l *Loader) CountAllBytes() int64 { return sumInputBytes(l.listRegularFiles()) }
+
+// ReadSample returns the first changes of evenly spaced files of all partitions, as JSON lines of at most
+// maxBytes. A file's share follows its size. It must precede Run, which reports any invalid input.
+func (l *Loader) ReadSample(ctx context.Context, maxBytes int) []byte {
+	files, budget := l.listRegularFiles(), input.NewBudget(0)
+	parts, sampledShare := make([][]byte, len(files)), float64(maxBytes)/float64(sumInputBytes(files)+1)
+	var group errgroup.Group
+	group.SetLimit(maxParallelFiles)
+	dueBytes := 0.0
+	for index, file := range files {
+		if dueBytes += sampledShare * float64(file.info.Size()); dueBytes >= minFileSampleBytes {
+			partBytes := int(dueBytes)
+			dueBytes = 0
+			group.Go(func() error {
+				parts[index] = l.readFileSample(ctx, file, budget, partBytes)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait()
+	return slices.Concat(parts...)
+}
+
+func (l *Loader) readFileSample(ctx context.Context, file *inputFile, budget *input.Budget, maxBytes int) (lines []byte) {
+	// No response then waits for its request.
+	options := input.Options{Overrides: input.Overrides{AssumesGET: true, IgnoresDigests: l.config.Overrides.IgnoresDigests}, Budget: budget}
+	_ = new(inputReader).visitFile(ctx, file, func(_ *inputFile, stream io.Reader) error {
+		return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
+			if record.Change == nil {
+				return nil
+			}
+			extended := jsonl.AppendLine(lines, record.Change)
+			if len(extended) > maxBytes {
+				return errSampleComplete
+			}
+			lines = extended
+			return nil
+		})
+	})
+	return lines
+}
+
+// CheckPaths fails if a path of the partition could not be listed.
+func (l *Loader) CheckPaths() error {
+	var errs []error
+	for _, file := range l.files {
+		if file.err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", file.getName(), unwrapPathError(file.err)))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// HashFiles identifies the partition's files by their base names and sizes. It returns zero if one is a stream.
+func (l *Loader) HashFiles() (sum uint64) {
+	for _, file := range l.allFiles {
+		if !isInPartition(file.path, l.config.Partition) {
+			continue
+		} else if file.info == nil {
+			return 0
+		}
+		sum += xxh3.HashStringSeed(filepath.Base(file.path), uint64(file.info.Size()))
+	}
+	return sum | 1
+}

@@ -1,0 +1,74 @@
+package linkindex
+
+import (
+	"context"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/linkindex/internal/indexer"
+	"github.com/cutwater/cutwater/linkindex/internal/initialload"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+type (
+	// LoadStatus tells one partition of an InitialLoad what to do next.
+	LoadStatus = initialload.Status
+	// LoadCursor is a range of pages whose views an InitialLoad has yet to derive.
+	LoadCursor = initialload.Cursor
+)
+
+// InitialLoad is one partition of a load that fills an empty cluster without transactions. The cluster
+// serves nothing until that is complete. docs/bulk-load.md has its stages. Any call may be repeated.
+type InitialLoad struct{ load *initialload.Load }
+
+// NewInitialLoad sends no request.
+func (x *Index) NewInitialLoad(partition client.Partition) InitialLoad {
+	return InitialLoad{initialload.New(x.cluster, x.metadata, x.ranking, partition)}
+}
+
+// Advance begins or continues the load. inputID is empty until all ImportPages calls of the partition
+// have succeeded. It fails with admin.ErrRestoreRefused if the cluster has data or another import.
+func (l InitialLoad) Advance(ctx context.Context, inputID string) (LoadStatus, error) {
+	return l.load.Advance(ctx, inputID)
+}
+
+// ImportPages stores versions in the stage "input". Their winners are chosen across all partitions.
+func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error {
+	versions = listCellVersions(versions)
+	return l.load.ImportCandidates(ctx, func(writer client.ReadWriter) error {
+		keys, winners, err := selectWinners(versions)
+		for index, key := range keys {
+			writer.Set(key, versions[winners[index]].value)
+		}
+		return err
+	})
+}
+
+// DeriveViews advances a cursor of the stage "views" by one batch. next is nil at the end of its range.
+func (l InitialLoad) DeriveViews(ctx context.Context, cursor LoadCursor) (next *LoadCursor, pageCount int, _ error) {
+	return l.load.DeriveViews(ctx, cursor)
+}
+
+// ForecastPages adds the rows that versions and their views would have to forecast. It omits the
+// versions after those that would fill a transaction.
+func (x *Index) ForecastPages(ctx context.Context, forecast *admin.Forecast, versions []Version) error {
+	state, err := x.ranking.GetState(ctx)
+	if err != nil {
+		return err
+	}
+	return forecast.AddWrites(func(writer client.ReadWriter) error {
+		deriver := indexer.NewDeriver(writer, x.metadata.GetDomains(), state.Phase.IsEnabled())
+		defer deriver.Flush()
+		for _, version := range versions {
+			if version.getColumn() != schema.SourceColumn || deriver.CountBytes() > schema.MaxBatchWriteBytes {
+				continue
+			}
+			source := client.Cell{Key: client.Key{Table: schema.PageTable, Row: version.row, Column: schema.SourceColumn}, Value: version.value, Timestamp: admin.ImportTimestamp, Exists: true}
+			writer.Set(source.Key, source.Value)
+			if err := deriver.AddPage(source); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,108 @@
+package initialload
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/linkindex/internal/indexer"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// A batch ends with the page at which its writes reach maxBatchBytes, if each page counts as
+// pageOverheadBytes beside its versions and links. A repeated batch must end at the same page, so a
+// release that changes either constant cannot continue the load of another.
+const (
+	maxBatchBytes     = 24 << 20
+	pageOverheadBytes = 1 << 10
+)
+
+// DeriveViews imports the views of the next batch of pages at cursor. next is nil at the end of the range.
+func (l *Load) DeriveViews(ctx context.Context, cursor Cursor) (next *Cursor, pageCount int, _ error) {
+	timeline := l.cluster.GetTimeline()
+	state, err := l.ranking.GetState(ctx)
+	if err == nil && !cursor.Checkpoint.IsZero() {
+		err = l.cluster.CheckToken(ctx, cursor.Checkpoint)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	var b batch
+	var resumeRow string
+	err = l.admin.ImportBatch(ctx, l.options.BackupID, cursor.getBatchNumber(), func(writer client.ReadWriter) (err error) {
+		b = batch{writer: writer, deriver: indexer.NewDeriver(writer, l.metadata.GetDomains(), state.Phase.IsEnabled())}
+		defer b.deriver.Flush()
+		resumeRow, err = l.fillBatch(ctx, &b, client.Range{Table: schema.PageTable, Start: string(cursor.Start), End: string(cursor.End)})
+		return err
+	})
+	if err == nil {
+		cursor.Checkpoint, err = l.cluster.CheckpointCommits(ctx, timeline)
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	if resumeRow == "" {
+		return nil, b.pageCount, l.recordRange(ctx, cursor.RangeIndex)
+	}
+	cursor.Start, cursor.BatchCount = []byte(resumeRow), cursor.BatchCount+1
+	return &cursor, b.pageCount, nil
+}
+
+// fillBatch returns the first of rows that b has no room for, or "".
+func (l *Load) fillBatch(ctx context.Context, b *batch, rows client.Range) (resumeRow string, _ error) {
+	for candidate, err := range l.admin.ScanCandidates(ctx, l.options.BackupID, rows) {
+		if err != nil {
+			return "", err
+		}
+		if candidate.Key == b.winner.Key {
+			err = b.compareCandidate(candidate)
+		} else if err = b.writeWinner(); err == nil && candidate.Row != b.winner.Row && b.isFull() {
+			return candidate.Row, nil
+		} else {
+			b.winner = candidate
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return "", b.writeWinner()
+}
+
+// batch chooses the winners of consecutive cells, and derives their views.
+type batch struct {
+	writer  client.ReadWriter
+	deriver indexer.Deriver
+	// winner is the best candidate of the current cell so far. Unless it is the first, which the
+	// store keeps, it has admin.ImportTimestamp.
+	winner               client.Cell
+	pageCount, byteCount int
+}
+
+func (b *batch) isFull() bool { return b.byteCount+b.deriver.CountBytes() >= maxBatchBytes }
+
+func (b *batch) compareCandidate(candidate client.Cell) error {
+	url := schema.GetRowURL(candidate.Row)
+	order, err := schema.CompareEncodedPages(url, candidate.Value, b.winner.Value)
+	if err != nil {
+		return fmt.Errorf("compare the versions of page %s: %w", url, err)
+	}
+	if order > 0 {
+		b.winner.Value, b.winner.Timestamp = candidate.Value, admin.ImportTimestamp
+	}
+	return nil
+}
+
+func (b *batch) writeWinner() error {
+	if b.byteCount += len(b.winner.Value) + pageOverheadBytes; b.winner.Timestamp == admin.ImportTimestamp {
+		b.writer.Set(b.winner.Key, b.winner.Value)
+	}
+	if b.winner.Column != schema.SourceColumn {
+		return nil
+	}
+	b.pageCount++
+	if err := b.deriver.AddPage(b.winner); err != nil {
+		return fmt.Errorf("index page %s: %w", schema.GetRowURL(b.winner.Row), err)
+	}
+	return nil
+}
