@@ -58,7 +58,11 @@ func (a *applier) openImportedRuns(list *pb.RunList) (table.Runs, error) {
 		partitions, err := receiver.OpenPartitions(manifest.Partitions)
 		return partitions.ListRuns(), err
 	}
-	return a.fetchImportedRuns(receiver, list)
+	runs, err := a.fetchImportedRuns(receiver, list)
+	if err == nil {
+		a.lacksImportedFiles.Store(false)
+	}
+	return runs, err
 }
 
 func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunList) (table.Runs, error) {
@@ -78,6 +82,7 @@ func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunLis
 		for _, nodeID := range a.listPeers() {
 			partitions, err := a.set.FetchRuns(ctx, receiver, list, nodeID)
 			if errors.Is(err, transfer.ErrFileNotFound) {
+				a.lacksImportedFiles.Store(true)
 				err = a.restartFromPeer(ctx, checkpointReceiver, nodeID)
 			}
 			if err == nil || (ctx.Err() == nil && !errors.Is(err, table.ErrIncompleteTransfer) && !errors.Is(err, diskspace.ErrNoSpace)) {

@@ -57,7 +57,8 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 	})
 	for _, r := range replaced {
 		isOlderCopy := r.ID.Group == id.Group && r.ID.Replica <= id.Replica
-		if r.ID == id {
+		// A replica that lacks imported files is no copy of the right shard's rows, and may never reach the split.
+		if r.ID == id && !r.lacksImportedFiles.Load() {
 			if err := r.requireSplitApplied(state.PendingSplit); err != nil {
 				return nil, err
 			}

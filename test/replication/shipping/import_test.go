@@ -63,6 +63,11 @@ func (f *importFixture) importBatches(count int) error {
 }
 
 func (f *importFixture) finishAndVerify() {
+	f.finishAndReadRows()
+	f.Workload.VerifyReplicas()
+}
+
+func (f *importFixture) finishAndReadRows() {
 	f.RetryUntilSuccess("finish the import", func() error { return f.admin.FinishRestore(f.Ctx, importID, nil) })
 	snapshot, err := f.Client.NewSnapshot(f.Ctx)
 	require.NoError(f.T, err)
@@ -78,7 +83,6 @@ func (f *importFixture) finishAndVerify() {
 	counter, err := snapshot.Sum(f.Ctx, importCounter)
 	require.NoError(f.T, err)
 	require.EqualValues(f.T, f.batchCount, counter.GetValue(0))
-	f.Workload.VerifyReplicas()
 }
 
 func (f *importFixture) withholdStaging(node *clustertest.Node) (resume func()) {

@@ -1,0 +1,68 @@
+package shipping
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// importWithoutNode commits imports whose entries node has and cannot apply, and whose files its peers have merged.
+func (f *importFixture) importWithoutNode(node *clustertest.Node) (resumeFiles func()) {
+	resumeFiles = f.AddFilter(func(m fixture.Message) bool {
+		return m.To == node.Name && m.Request.GetStageImport() != nil || m.From == node.Name && m.FileRequest != nil
+	})
+	require.NoError(f.T, f.importBatches(20))
+	time.Sleep(5 * time.Second)
+	return resumeFiles
+}
+
+func TestReplicaWithoutImportedFilesCompletesQuorumAfterSplit(t *testing.T) {
+	for _, isSplitPending := range []bool{false, true} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("isSplitPending=%t,isRestarted=%t", isSplitPending, isRestarted), func(t *testing.T) {
+				runImportTest(t, func(t *testing.T, f *importFixture) {
+					resumeFiles := f.importWithoutNode(f.StoreNodes[2])
+					resumeRightShard := f.AddFilter(func(m fixture.Message) bool {
+						return isSplitPending && m.Raft != nil && !m.IsInGroup(fixture.FirstShardID) && !m.IsInGroup(fixture.CoordinatorGroupID)
+					})
+					require.NoError(t, f.CallRow("row10", fixture.NewSplit("row10")))
+					time.Sleep(2 * time.Second)
+					f.StoreNodes[0].Kill()
+					if isRestarted {
+						fixture.StopNodes(f.StoreNodes[1:])
+						fixture.StartNodes(f.StoreNodes[1:])
+					}
+					resumeRightShard()
+					resumeFiles()
+					f.finishAndReadRows()
+				})
+			})
+		}
+	}
+}
+
+func TestReplicaWithoutImportedFilesCompletesQuorumAfterMoves(t *testing.T) {
+	for _, moveCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("moveCount=", moveCount), func(t *testing.T) {
+			runImportTest(t, func(t *testing.T, f *importFixture) {
+				resumeFiles := f.importWithoutNode(f.StoreNodes[2])
+				peers := []*clustertest.Node{f.StoreNodes[1], f.StoreNodes[0]}
+				for index := range moveCount {
+					added := f.AddStore()
+					f.MoveReplica(fixture.LeftRow, peers[index], added)
+					peers[index] = added
+				}
+				time.Sleep(5 * time.Second)
+				peers[1].Kill()
+				time.Sleep(5 * time.Second)
+				resumeFiles()
+				f.finishAndReadRows()
+			})
+		})
+	}
+}
