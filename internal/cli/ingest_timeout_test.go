@@ -48,7 +48,7 @@ func TestIngestTimeoutStartsAfterTheUpload(t *testing.T) {
 					return slowUploadConnection{opened}, err
 				})
 
-				_, attemptCount, err := sendIngestRequest(t.Context(), &connection{gateway: gateway}, make([]byte, 300*uploadBytesPerSecond), api.PriorityLive)
+				_, attemptCount, err := sendIngestRequest(t.Context(), &connection{gateway: gateway}, make([]byte, 300*uploadBytesPerSecond), ingestOptions{priority: api.PriorityLive})
 				require.Equal(t, 1, attemptCount)
 				if isAnswered {
 					require.NoError(t, err)

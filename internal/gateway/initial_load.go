@@ -57,11 +57,7 @@ func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any
 	}
 	response := api.LoadStatus{Stage: string(status.Stage), InputID: status.InputID, AwaitedPartitions: status.AwaitedPartitions, RangeCount: status.RangeCount}
 	for _, cursor := range status.Cursors {
-		encoded, err := json.Marshal(cursor)
-		if err != nil {
-			return nil, err
-		}
-		response.Cursors = append(response.Cursors, encoded)
+		response.Cursors = append(response.Cursors, api.LoadCursor(cursor))
 	}
 	if response.Stage == api.LoadStageComplete {
 		var now client.Timestamp
@@ -101,7 +97,7 @@ func (s *service) handleDeriveViews(ctx context.Context, incoming *request) (any
 	if err != nil {
 		return nil, err
 	}
-	var cursor linkindex.LoadCursor
+	var cursor api.LoadCursor
 	if err := json.Unmarshal(body, &cursor); err != nil || cursor.RangeIndex >= cursor.RangeCount {
 		return nil, newInvalidRequestError("request body is %.100q, expected a cursor of an initial load", body)
 	}
@@ -111,12 +107,9 @@ func (s *service) handleDeriveViews(ctx context.Context, incoming *request) (any
 	}
 	defer release()
 	timeline := s.cluster.GetTimeline()
-	next, pageCount, err := load.DeriveViews(ctx, cursor)
-	response := api.DerivationResponse{PageCount: pageCount}
+	next, pageCount, err := load.DeriveViews(ctx, linkindex.LoadCursor(cursor))
 	if err != nil && s.cluster.GetTimeline() != timeline {
 		return nil, newTimelineChangeError()
-	} else if err == nil && next != nil {
-		response.NextCursor, err = json.Marshal(next)
 	}
-	return response, convertLoadError(err)
+	return api.DerivationResponse{PageCount: pageCount, NextCursor: (*api.LoadCursor)(next)}, convertLoadError(err)
 }

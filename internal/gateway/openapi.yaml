@@ -924,6 +924,105 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/initial-load/advance:
+    post:
+      operationId: advanceInitialLoad
+      tags: [ingest]
+      security: [{token: [admin]}]
+      summary: Begin or continue one partition of an initial load
+      description: Partition 1 closes the cluster, which serves again once all partitions have passed every stage. A cluster with data gets 409.
+      parameters:
+        - $ref: "#/components/parameters/partition"
+        - {name: input_id, in: query, description: Ends the input of the partition. Send it from then on., schema: {type: string, minLength: 1, maxLength: 128}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: What the partition does next.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LoadStatus"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/initial-load/pages:
+    post:
+      operationId: importPages
+      tags: [ingest]
+      security: [{token: [admin]}]
+      summary: Import page changes in the stage `input`
+      description: The body is that of `/v1/ingest`.
+      parameters:
+        - $ref: "#/components/parameters/partition"
+        - {name: create_checkpoint, in: query, description: As in `/v1/ingest`., schema: {type: boolean}}
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: {"*/*": {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: Every valid record is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/IngestResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/initial-load/derive:
+    post:
+      operationId: deriveViews
+      tags: [ingest]
+      security: [{token: [admin]}]
+      summary: Derive one batch of the views in the stage `views`
+      description: Repeat it with each `next_cursor`. Different ranges may run concurrently.
+      parameters:
+        - $ref: "#/components/parameters/partition"
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/LoadCursor"}}}
+      responses:
+        "200":
+          description: The batch is stored.
+          content: {application/json: {schema: {$ref: "#/components/schemas/DerivationResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/presplit:
+    get:
+      operationId: getPresplitStatus
+      tags: [ingest]
+      security: [{token: [write]}]
+      summary: Tell whether the cluster would place its shards for a sample
+      description: It would only while it has neither data nor load.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PresplitStatus"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/presplit/sample:
+    post:
+      operationId: sendPresplitSample
+      tags: [ingest]
+      security: [{token: [write]}]
+      summary: Start to split and place the shards for pages like those of the body
+      description: The body is that of `/v1/ingest`, with a Content-Length of at most 48 MiB. No page is stored.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content: {"*/*": {schema: {type: string, format: binary}}}
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PresplitStatus"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -1963,6 +2062,43 @@ components:
         schema_version: {type: string}
         range: {type: string, description: "The cursor of all rows of a partition, or `end`."}
         segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+
+    LoadCursor:
+      type: object
+      description: The rest of one range of an initial load. Send it back unchanged.
+      required: [range_index, range_count, batch_count]
+      properties:
+        range_index: {type: integer}
+        range_count: {type: integer}
+        batch_count: {type: integer}
+        start: {type: string}
+        end: {type: string}
+        checkpoint: {type: string}
+
+    LoadStatus:
+      type: object
+      required: [stage]
+      properties:
+        stage: {type: string, enum: [input, views, waiting, complete]}
+        input_id: {type: string, description: The ID with which the partition has ended its input.}
+        awaited_partitions: {type: array, items: {type: string}}
+        cursors: {type: array, items: {$ref: "#/components/schemas/LoadCursor"}}
+        range_count: {$ref: "#/components/schemas/Count"}
+        commit_timestamp: {type: string, description: A token that covers all pages of a complete load.}
+
+    DerivationResponse:
+      type: object
+      required: [page_count]
+      properties:
+        page_count: {$ref: "#/components/schemas/Count"}
+        next_cursor: {$ref: "#/components/schemas/LoadCursor"}
+
+    PresplitStatus:
+      type: object
+      required: [store_count, in_progress]
+      properties:
+        store_count: {type: integer, description: "The number of live stores, or 0 if a sample would have no effect."}
+        in_progress: {type: boolean}
 
     RestoreProgress:
       type: object

@@ -44,6 +44,10 @@ var typeBySchemaName = map[string]any{
 	"Empty":                struct{}{},
 	"ExportPlan":           api.ExportPlan{},
 	"BackupPlan":           api.BackupPlan{},
+	"LoadCursor":           api.LoadCursor{},
+	"LoadStatus":           api.LoadStatus{},
+	"DerivationResponse":   api.DerivationResponse{},
+	"PresplitStatus":       api.PresplitStatus{},
 	"RestoreProgress":      api.RestoreProgress{},
 	"ErrorResponse":        api.ErrorResponse{},
 	"IngestCheckResponse":  api.IngestCheckResponse{},
@@ -166,6 +170,17 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	send(http.MethodPost, "/v1/restore/receipt?backup=b&name=step", "text/plain", "value")
 	require.Contains(t, send(http.MethodGet, "/v1/restore/progress?backup=b", "", ""), `{"step":"value"}`)
 	send(http.MethodPost, "/v1/restore/finish?backup=b", "application/json", `{"observers":[{"name":"links","table":"pg","column_base64":"cw=="}]}`)
+
+	send(http.MethodGet, "/v1/presplit", "", "")
+	send(http.MethodPost, "/v1/presplit/sample", jsonLinesMediaType, sampleLines[0])
+	send(http.MethodPost, "/v1/initial-load/advance", "", "")
+	send(http.MethodPost, "/v1/initial-load/pages", jsonLinesMediaType, sampleLines[0])
+	var load struct{ Cursors []json.RawMessage }
+	require.NoError(t, json.Unmarshal([]byte(send(http.MethodPost, "/v1/initial-load/advance?input_id=a", "", "")), &load))
+	for _, cursor := range load.Cursors {
+		send(http.MethodPost, "/v1/initial-load/derive", "application/json", string(cursor))
+	}
+	send(http.MethodPost, "/v1/initial-load/advance?input_id=a", "", "")
 
 	send(http.MethodPost, "/v1/ingest", "application/octet-stream", "not JSON\n")
 	var ingested api.IngestResponse

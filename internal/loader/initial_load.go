@@ -3,7 +3,6 @@ package loader
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -70,19 +69,19 @@ func (l *InitialLoad) Run(ctx context.Context) (*api.LoadStatus, error) {
 	}
 }
 
-func (l *InitialLoad) deriveRanges(ctx context.Context, cursors []json.RawMessage) error {
+func (l *InitialLoad) deriveRanges(ctx context.Context, cursors []api.LoadCursor) error {
 	l.rangeCount.Store(0)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(max(l.Concurrency/requestsPerDerivation, 1))
 	// Neighboring ranges are in one shard.
 	for _, index := range rand.Perm(len(cursors)) {
-		group.Go(func() error { return l.deriveRange(ctx, cursors[index]) })
+		group.Go(func() error { return l.deriveRange(ctx, &cursors[index]) })
 	}
 	return group.Wait()
 }
 
-func (l *InitialLoad) deriveRange(ctx context.Context, cursor json.RawMessage) error {
-	for len(cursor) > 0 {
+func (l *InitialLoad) deriveRange(ctx context.Context, cursor *api.LoadCursor) error {
+	for cursor != nil {
 		response, err := callGateway(ctx, l.Gateway, func(ctx context.Context) (*api.DerivationResponse, error) {
 			return l.Gateway.DeriveViews(ctx, l.Partition, cursor)
 		})

@@ -30,7 +30,10 @@ func (p *Planner) SetForecast(now time.Time, stores []Store, shards []Shard, run
 		shard.SizeBytes = sample.FileBytes
 	}
 	r := newRound(stores, shards, running, p.config.ReplicaCount)
-	if len(running) > 0 || len(r.liveStores) == 0 || !r.isSettled() {
+	if len(running) > 0 || len(r.liveStores) == 0 {
+		return 0
+	}
+	if r.planOperations(nil, 0, false); !r.isSettled() {
 		return 0
 	}
 	s := newSurvey(r, p.config, false)

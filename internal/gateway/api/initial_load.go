@@ -18,6 +18,16 @@ const (
 	LoadStageComplete = "complete"
 )
 
+// LoadCursor is the rest of one range of an initial load. A client sends it back unchanged.
+type LoadCursor struct {
+	RangeIndex uint32       `json:"range_index"`
+	RangeCount uint32       `json:"range_count"`
+	BatchCount uint32       `json:"batch_count"`
+	Start      []byte       `json:"start,omitempty"`
+	End        []byte       `json:"end,omitempty"`
+	Checkpoint client.Token `json:"checkpoint,omitzero"`
+}
+
 // LoadStatus tells one partition of an initial load what to do next.
 type LoadStatus struct {
 	Stage string `json:"stage"`
@@ -25,8 +35,8 @@ type LoadStatus struct {
 	InputID           string             `json:"input_id,omitempty"`
 	AwaitedPartitions []client.Partition `json:"awaited_partitions,omitempty"`
 	// Cursors has the starts of the ranges that remain of the partition's RangeCount.
-	Cursors    []json.RawMessage `json:"cursors,omitempty"`
-	RangeCount int               `json:"range_count,omitempty"`
+	Cursors    []LoadCursor `json:"cursors,omitempty"`
+	RangeCount int          `json:"range_count,omitempty"`
 	// CommitTimestamp covers all pages of a complete load.
 	CommitTimestamp client.Token `json:"commit_timestamp,omitzero"`
 }
@@ -35,7 +45,7 @@ type LoadStatus struct {
 type DerivationResponse struct {
 	PageCount int `json:"page_count"`
 	// NextCursor is absent at the end of the range.
-	NextCursor json.RawMessage `json:"next_cursor,omitempty"`
+	NextCursor *LoadCursor `json:"next_cursor,omitempty"`
 }
 
 // AdvanceInitialLoad begins or continues an initial load. inputID is empty until all pages of the
@@ -55,6 +65,10 @@ func (c *Client) ImportPages(ctx context.Context, partition client.Partition, bo
 }
 
 // DeriveViews advances a cursor of LoadStageViews by one batch.
-func (c *Client) DeriveViews(ctx context.Context, partition client.Partition, cursor json.RawMessage) (*DerivationResponse, error) {
-	return call[DerivationResponse](ctx, c, http.MethodPost, "/v1/initial-load/derive", url.Values{"partition": {partition.String()}}, bytes.NewReader(cursor))
+func (c *Client) DeriveViews(ctx context.Context, partition client.Partition, cursor *LoadCursor) (*DerivationResponse, error) {
+	body, err := json.Marshal(cursor)
+	if err != nil {
+		return nil, err
+	}
+	return call[DerivationResponse](ctx, c, http.MethodPost, "/v1/initial-load/derive", url.Values{"partition": {partition.String()}}, bytes.NewReader(body))
 }

@@ -26,15 +26,15 @@ const (
 
 // Cursor is the rest of one range of the plan.
 type Cursor struct {
-	RangeIndex uint32 `json:"range_index"`
-	RangeCount uint32 `json:"range_count"`
+	RangeIndex uint32
+	RangeCount uint32
 	// BatchCount is the number of batches of the range before Start.
-	BatchCount uint32 `json:"batch_count"`
-	Start      []byte `json:"start"`
+	BatchCount uint32
+	Start      []byte
 	// End is empty in the last range.
-	End []byte `json:"end"`
+	End []byte
 	// Checkpoint covers the earlier batches. It is zero if there are none.
-	Checkpoint client.Token `json:"checkpoint,omitzero"`
+	Checkpoint client.Token
 }
 
 // getBatchNumber is positive, and unique to the batch at the cursor.
