@@ -289,12 +289,18 @@ func (b Batch) Exclude(other Batch) (kept Batch, hasCommonRow bool) {
 // Validate checks a batch that came from a client: every other method assumes
 // a well-formed batch. Its rows must lie in [start, end).
 func (b Batch) Validate(start, end []byte) (RowSpan, error) {
+	return b.ValidateAndVisit(start, end, func([]byte, Mutations, int) {})
+}
+
+// ValidateAndVisit is Validate, and saves further passes over a large batch: visit gets each
+// well-formed row, as from All, with its size in the batch. The batch may still prove invalid.
+func (b Batch) ValidateAndVisit(start, end []byte, visit func(row []byte, mutations Mutations, encodedBytes int)) (RowSpan, error) {
 	if len(b) == 0 {
 		return RowSpan{}, errors.New("batch has no rows")
 	}
 	var span RowSpan
 	c, byteCount := batchCursor{rest: b}, 0
-	for ; c.advance(); span.RowCount++ {
+	for remainingBytes := len(b); c.advance(); span.RowCount++ {
 		if len(c.row) == 0 || len(c.mutations) == 0 {
 			return RowSpan{}, fmt.Errorf("row %q is malformed or has no mutations", c.row)
 		}
@@ -311,6 +317,8 @@ func (b Batch) Validate(start, end []byte) (RowSpan, error) {
 		if err := c.mutations.validateMutations(); err != nil {
 			return RowSpan{}, fmt.Errorf("row %q has %w", c.row, err)
 		}
+		visit(c.row, c.mutations, remainingBytes-len(c.rest))
+		remainingBytes = len(c.rest)
 	}
 	if bytes.Compare(c.row, end) >= 0 {
 		return RowSpan{}, fmt.Errorf("row %q is above the request's range", c.row)

@@ -16,7 +16,13 @@ type cellHash uint64
 var cellSeed = maphash.MakeSeed()
 
 func hashCell(row, column []byte) cellHash {
-	return cellHash(maphash.Bytes(cellSeed, row) + 0x9e3779b97f4a7c15*maphash.Bytes(cellSeed, column))
+	var columnHash uint64
+	if len(column) == 1 {
+		columnHash = uint64(column[0])
+	} else {
+		columnHash = maphash.Bytes(cellSeed, column)
+	}
+	return cellHash(maphash.Bytes(cellSeed, row) + 0x9e3779b97f4a7c15*columnHash)
 }
 
 // asReadLock returns the entry of the commit cache that represents the cell's read locks.
@@ -40,20 +46,32 @@ func listLockedCells(lock *mvcc.Lock) iter.Seq2[[]byte, rowcodec.Mutation] {
 	}
 }
 
-func hashLockedCells(lock *mvcc.Lock) (cells lockedCells) {
-	for row, mutations := range lock.Rows.All() {
-		for offset := 0; offset < len(mutations); {
-			mutation := rowcodec.Mutation{Operation: rowcodec.Operation(mutations[offset])}
-			columnStart, columnEnd, _, end := mutations.LocateMutation(offset)
-			if offset = end; mutation.Operation == rowcodec.OperationReadLock {
-				cells.readCells = append(cells.readCells, hashCell(row, mutations[columnStart:columnEnd]))
-			} else if mutation.WritesCell() {
-				if cells.writtenCells == nil {
-					cells.writtenCells = make([]cellHash, 0, lock.RowCount)
-				}
-				cells.writtenCells = append(cells.writtenCells, hashCell(row, mutations[columnStart:columnEnd]))
-			}
+// CellHasher collects the cells of a lock, one row at a time.
+type CellHasher struct{ cells lockedCells }
+
+// NewCellHasher returns a hasher for the rows of batch.
+func NewCellHasher(batch rowcodec.Batch) CellHasher {
+	const usualCellBytes = 96
+	return CellHasher{lockedCells{writtenCells: make([]cellHash, 0, len(batch)/usualCellBytes)}}
+}
+
+// AddRow takes the next row of the batch.
+func (h *CellHasher) AddRow(row []byte, mutations rowcodec.Mutations) {
+	for offset := 0; offset < len(mutations); {
+		mutation := rowcodec.Mutation{Operation: rowcodec.Operation(mutations[offset])}
+		columnStart, columnEnd, _, end := mutations.LocateMutation(offset)
+		if offset = end; mutation.Operation == rowcodec.OperationReadLock {
+			h.cells.readCells = append(h.cells.readCells, hashCell(row, mutations[columnStart:columnEnd]))
+		} else if mutation.WritesCell() {
+			h.cells.writtenCells = append(h.cells.writtenCells, hashCell(row, mutations[columnStart:columnEnd]))
 		}
 	}
-	return cells
+}
+
+func hashLockedCells(lock *mvcc.Lock) lockedCells {
+	hasher := CellHasher{lockedCells{writtenCells: make([]cellHash, 0, lock.RowCount)}}
+	for row, mutations := range lock.Rows.All() {
+		hasher.AddRow(row, mutations)
+	}
+	return hasher.cells
 }

@@ -67,6 +67,10 @@ func (h *commitCache) isComplete(startTimestamp uint64) bool {
 	return startTimestamp > h.lowWaterMark
 }
 
+func (h *commitCache) getMaxTimestamp() uint64 {
+	return max(h.current.maxTimestamp, h.previous.maxTimestamp)
+}
+
 // findSince returns the last timestamp recorded for cell if it is at or above
 // minTimestamp, and otherwise zero.
 func (h *commitCache) findSince(cell cellHash, minTimestamp uint64) uint64 {

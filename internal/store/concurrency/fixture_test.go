@@ -115,7 +115,12 @@ func (f *fixture) prewrite(startTimestamp uint64, primaryRow string, rows ...str
 	for _, row := range rows {
 		batch = batch.Append(nil, []byte(row[1:]), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: operations[row[0]], Column: []byte(testColumn)}))
 	}
-	return &request{fixture: f, operation: NewPrewrite(mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte(primaryRow), Rows: batch}), 0)}
+	return f.prewriteBatch(startTimestamp, primaryRow, batch)
+}
+
+func (f *fixture) prewriteBatch(startTimestamp uint64, primaryRow string, batch rowcodec.Batch) *request {
+	lock := mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte(primaryRow), Rows: batch})
+	return &request{fixture: f, operation: NewPrewrite(lock, CellHasher{hashLockedCells(lock)}, 0)}
 }
 
 func (f *fixture) decide(startTimestamp uint64, primaryRow string, action pb.DecideRequest_Action) *request {

@@ -27,8 +27,10 @@ type Lock struct {
 	expiry, nextCheck time.Time
 }
 
-func newLock(record *mvcc.Lock) *Lock {
-	return &Lock{Lock: record, lockedCells: hashLockedCells(record), settled: make(chan struct{}), released: make(chan struct{})}
+func newLock(record *mvcc.Lock) *Lock { return newLockOfCells(record, hashLockedCells(record)) }
+
+func newLockOfCells(record *mvcc.Lock, cells lockedCells) *Lock {
+	return &Lock{Lock: record, lockedCells: cells, settled: make(chan struct{}), released: make(chan struct{})}
 }
 
 // Released returns a channel that is closed once some or all rows are released.

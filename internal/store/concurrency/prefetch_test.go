@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/patch"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -33,8 +32,7 @@ func (f *fixture) startPrefetchingWrite() *request {
 
 func (f *fixture) lockColumn(startTimestamp uint64, column string) {
 	rows := rowcodec.Batch{}.Append(nil, []byte("a"), rowcodec.Mutations{}.Append(rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: []byte(column)}))
-	lock := mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte("p"), Rows: rows})
-	(&request{fixture: f, operation: NewPrewrite(lock, 0)}).expectSteps("lock a-a").applyChange()
+	f.prewriteBatch(startTimestamp, "p", rows).expectSteps("lock a-a").applyChange()
 }
 
 func (f *fixture) commitColumn(startTimestamp uint64, column string) {

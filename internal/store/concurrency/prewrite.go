@@ -34,12 +34,12 @@ type prewrite struct {
 
 // NewPrewrite returns the operation that locks the rows of record, which are either the
 // primary row alone or secondary rows. Rows that the transaction holds already stay as
-// they are, so the request can be repeated, whole or in parts. NewPrewrite hashes every
-// cell, and needs no manager. firstStartTimestamp is zero unless the transaction is a retry.
-func NewPrewrite(record *mvcc.Lock, firstStartTimestamp uint64) Operation {
+// they are, so the request can be repeated, whole or in parts. hasher must have all
+// those rows. firstStartTimestamp is zero unless the transaction is a retry.
+func NewPrewrite(record *mvcc.Lock, hasher CellHasher, firstStartTimestamp uint64) Operation {
 	return &prewrite{
 		primaryAccess: primaryAccess{primaryRow: record.PrimaryRow, startTimestamp: record.StartTimestamp},
-		requested:     newLock(record), firstStartTimestamp: cmp.Or(firstStartTimestamp, record.StartTimestamp),
+		requested:     newLockOfCells(record, hasher.cells), firstStartTimestamp: cmp.Or(firstStartTimestamp, record.StartTimestamp),
 	}
 }
 
@@ -107,8 +107,8 @@ func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 		return m.recentCommits.findSince(cell, p.startTimestamp+1) != 0 ||
 			(isWrite && mayMeetReadLocks && m.recentCommits.findSince(cell.asReadLock(), p.startTimestamp+1) != 0)
 	}
-	if slices.ContainsFunc(lock.writtenCells, func(cell cellHash) bool { return isCommitted(cell, true) }) ||
-		slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return isCommitted(cell, false) }) {
+	if m.recentCommits.getMaxTimestamp() > p.startTimestamp && (slices.ContainsFunc(lock.writtenCells, func(cell cellHash) bool { return isCommitted(cell, true) }) ||
+		slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return isCommitted(cell, false) })) {
 		return newFailureStep(newConflict(laterCommitReason, lock, isCommitted))
 	}
 	isReserved := func(cell cellHash) bool { return m.isReserved(cell, p.firstStartTimestamp) }

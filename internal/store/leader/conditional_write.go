@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/store/replica"
@@ -14,7 +13,8 @@ import (
 
 // newConditionalWrite validates and admits a request.
 func (l *Leader) newConditionalWrite(c *Call, request *pb.ConditionalWriteRequest) (concurrency.Operation, error) {
-	span, err := rowcodec.Batch(request.Rows).Validate(c.Start, c.End)
+	sampler := newWriteSampler(request.Rows)
+	span, err := rowcodec.Batch(request.Rows).ValidateAndVisit(c.Start, c.End, sampler.addRow)
 	if err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: %v", err)
 	}
@@ -25,7 +25,7 @@ func (l *Leader) newConditionalWrite(c *Call, request *pb.ConditionalWriteReques
 	if err != nil {
 		return nil, err
 	}
-	l.sampleWrites(&mvcc.Lock{Rows: request.Rows, RowSpan: span})
+	l.reads.recordWrite(&sampler)
 	return operation, nil
 }
 

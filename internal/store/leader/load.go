@@ -105,32 +105,54 @@ func (l *Leader) SampleRows(request *pb.SampleRequest) (*pb.SampleResponse, erro
 	return &pb.SampleResponse{LoadRows: selectQuantiles(rows, int(request.QuantileCount)), ByteRows: byteRows, FileBytes: fileBytes}, l.set.Engine.CheckError(err)
 }
 
-// sampleWrites feeds a prewrite to the load meter and the rollup trigger. It samples
-// without the mutex of readState, for which stable reads would wait.
-func (l *Leader) sampleWrites(lock *mvcc.Lock) {
-	var samples [][]byte
+// writeSampler samples the rows of one write for the load meter and the rollup trigger. It
+// does so without the mutex of readState, for which stable reads would wait.
+type writeSampler struct {
 	// The load is counted in bytes here, so that the bytes of small rows add up.
-	rowCost := bytesPerLoad + requestLoad*bytesPerLoad/max(1, lock.RowCount)
-	bytesUntilSample, rowsUntilRollup := rand.N(loadSampleInterval*bytesPerLoad), rand.N(rollupSampleInterval)
-	for row, mutations := range lock.Rows.All() {
-		for bytesUntilSample -= rowCost + len(mutations); bytesUntilSample < 0; bytesUntilSample += loadSampleInterval * bytesPerLoad {
-			samples = append(samples, bytes.Clone(row))
-		}
-		if rowsUntilRollup--; rowsUntilRollup >= 0 {
-			continue
-		}
-		rowsUntilRollup = rollupSampleInterval - 1
-		for mutation := range mutations.All() {
-			if mutation.Operation == rowcodec.OperationAdd {
-				l.reads.sampleDelta(row, mutation.Column)
-			}
+	bytesUntilSample float64
+	// requestShare is the part of requestLoad, in bytes, that falls on each byte of the batch.
+	requestShare    float64
+	rowsUntilRollup int
+	load            int
+	rows            [][]byte
+	counters        []*pb.Cell
+}
+
+func newWriteSampler(batch rowcodec.Batch) writeSampler {
+	return writeSampler{
+		bytesUntilSample: rand.Float64() * loadSampleInterval * bytesPerLoad, requestShare: requestLoad * bytesPerLoad / float64(max(len(batch), 1)),
+		rowsUntilRollup: rand.N(rollupSampleInterval), load: requestLoad + len(batch)/bytesPerLoad,
+	}
+}
+
+// addRow is a visitor for rowcodec.Batch.ValidateAndVisit.
+func (s *writeSampler) addRow(row []byte, mutations rowcodec.Mutations, encodedBytes int) {
+	s.load++
+	s.bytesUntilSample -= float64(bytesPerLoad+len(mutations)) + s.requestShare*float64(encodedBytes)
+	for ; s.bytesUntilSample < 0; s.bytesUntilSample += loadSampleInterval * bytesPerLoad {
+		s.rows = append(s.rows, bytes.Clone(row))
+	}
+	if s.rowsUntilRollup--; s.rowsUntilRollup >= 0 {
+		return
+	}
+	s.rowsUntilRollup = rollupSampleInterval - 1
+	for mutation := range mutations.All() {
+		if mutation.Operation == rowcodec.OperationAdd {
+			s.counters = append(s.counters, &pb.Cell{Row: bytes.Clone(row), Column: mutation.Column})
 		}
 	}
-	l.reads.mutex.Lock()
-	defer l.reads.mutex.Unlock()
-	l.reads.load.windowLoad += requestLoad + lock.RowCount + len(lock.Rows)/bytesPerLoad
-	for _, row := range samples {
-		l.reads.load.addSample(row)
+}
+
+// recordWrite counts the samples of a write that has been admitted.
+func (s *readState) recordWrite(sampler *writeSampler) {
+	for _, counter := range sampler.counters {
+		s.sampleDelta(counter.Row, counter.Column)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.load.windowLoad += sampler.load
+	for _, row := range sampler.rows {
+		s.load.addSample(row)
 	}
 }
 

@@ -11,8 +11,12 @@ import (
 func (l *Leader) newPrewrite(c *Call, request *pb.PrewriteRequest) (concurrency.Operation, error) {
 	var span rowcodec.RowSpan
 	rows, err := rowcodec.DecodeRows(request)
+	sampler, hasher := newWriteSampler(rows), concurrency.NewCellHasher(rows)
 	if err == nil {
-		span, err = rows.Validate(c.Start, c.End)
+		span, err = rows.ValidateAndVisit(c.Start, c.End, func(row []byte, mutations rowcodec.Mutations, encodedBytes int) {
+			hasher.AddRow(row, mutations)
+			sampler.addRow(row, mutations, encodedBytes)
+		})
 	}
 	if err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "prewrite: %v", err)
@@ -24,7 +28,7 @@ func (l *Leader) newPrewrite(c *Call, request *pb.PrewriteRequest) (concurrency.
 	if err := l.admitWrite(c, lock.Rows, span.RowCount); err != nil {
 		return nil, err
 	}
-	l.sampleWrites(lock)
+	l.reads.recordWrite(&sampler)
 	lock.SummarizeVersions()
-	return concurrency.NewPrewrite(lock, request.FirstStartTimestamp), nil
+	return concurrency.NewPrewrite(lock, hasher, request.FirstStartTimestamp), nil
 }
