@@ -14,9 +14,18 @@ import (
 // A run on disk is then searched only when the iterator has come down to the run's greatest
 // timestamp. So a read of the newest versions does not pay for the older ones.
 func (it *Iterator) SeekVersion(key []byte, prefixLength int) bool {
+	return it.SeekVersionAfter(key, prefixLength, 0)
+}
+
+// SeekVersionAfter is SeekVersion, except that the iterator may omit any keys with a timestamp
+// at or below afterTimestamp, unless that is zero.
+func (it *Iterator) SeekVersionAfter(key []byte, prefixLength int, afterTimestamp uint64) bool {
 	it.versionKey = append(it.versionKey[:0], key...)
 	target := it.newPrefixTarget(it.versionKey, prefixLength)
 	target.DefersOlderRuns = !it.options.hasInterval()
+	if afterTimestamp != 0 {
+		target.MinTimestamp = afterTimestamp + 1
+	}
 	return it.seekTarget(target)
 }
 
@@ -46,7 +55,7 @@ func (it *Iterator) seekDeferredRuns() {
 	it.hasDeferredRuns, it.deferredTimestamp = false, 0
 	for index := range slices.Backward(it.fileCursors) {
 		switch c := &it.fileCursors[index]; {
-		case !c.IsDeferred:
+		case !c.IsDeferred || c.Run.File.MaxTimestamp < it.target.MinTimestamp:
 		case !it.mayPrecedeEntry(c.Run.File.MaxTimestamp):
 			it.hasDeferredRuns, it.deferredTimestamp = true, max(it.deferredTimestamp, c.Run.File.MaxTimestamp)
 		default:

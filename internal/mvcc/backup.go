@@ -137,7 +137,7 @@ func (b *chunkBuilder) addCounter() {
 			return
 		}
 	}
-	r.sumDeltas()
+	r.sumDeltas(0)
 	if b.encodedSum = r.sum.AppendEncoded(b.encodedSum[:0]); len(b.encodedSum) > 0 {
 		b.addMutation(&b.counters, rowcodec.OperationAdd, b.encodedSum)
 	} else if b.options.Base != 0 {

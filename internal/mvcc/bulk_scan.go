@@ -91,7 +91,7 @@ func (s *rowScan) addColumn(family rowcodec.Family, escapedColumn []byte) {
 	s.ByteCount += int64(len(key) + len(r.getValue()))
 	switch {
 	case family == rowcodec.FamilyCounter:
-		r.sumDeltas()
+		r.sumDeltas(0)
 		if s.encodedSum = r.sum.AppendEncoded(s.encodedSum[:0]); len(s.encodedSum) > 0 {
 			s.mutations = s.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationAdd, Column: column, Value: s.encodedSum})
 		}

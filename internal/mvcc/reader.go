@@ -35,6 +35,8 @@ type Reader struct {
 	OnLongSum func(row, column []byte)
 	// MaxValueBytes, if not zero, cuts the values of cells before they are copied.
 	MaxValueBytes int
+	// Sums applies to Get and ComputeRollup.
+	Sums SumOptions
 
 	iterator *lsm.Iterator
 	// While isScanning, referenceIterator follows references without moving iterator.
@@ -46,6 +48,7 @@ type Reader struct {
 	isOneGroup   bool
 	err          error
 	foundGaps    []foundGap
+	foundSums    []foundSum
 	columnPrefix []byte
 	seekKey      []byte
 	sum          rowcodec.Vector
@@ -80,6 +83,9 @@ func (r *Reader) Close() error {
 		for _, found := range r.foundGaps {
 			found.gaps.addFound(found)
 		}
+		for _, found := range r.foundSums {
+			found.slot.Store(found.sum)
+		}
 	}
 	return err
 }
@@ -87,6 +93,9 @@ func (r *Reader) Close() error {
 // Get returns the value of a cell or the encoded sum of a counter at timestamp.
 // The result has no address, and a zero Timestamp if there is nothing to return.
 func (r *Reader) Get(family rowcodec.Family, row, column []byte, timestamp uint64) *pb.Cell {
+	if family == rowcodec.FamilyCounter {
+		return r.getSum(row, column, timestamp)
+	}
 	if r.seekVersion(family, row, column, timestamp) {
 		if cell := r.readColumn(family); cell != nil {
 			return cell
@@ -111,20 +120,6 @@ func (r *Reader) GetOutcome(primaryRow []byte, startTimestamp uint64) (commitTim
 		return 0, false
 	}
 	return binary.BigEndian.Uint64(r.getValue()), true
-}
-
-// ComputeRollup returns the engine entry that records the sum of a counter at
-// timestamp, or nil if that is not a long sum. Nothing may
-// commit to the counter at or below timestamp any more.
-func (r *Reader) ComputeRollup(row, column []byte, timestamp uint64) *pb.KeyValue {
-	if !r.seekVersion(rowcodec.FamilyCounter, row, column, timestamp) {
-		return nil
-	}
-	newest := r.getKey().getTimestamp()
-	if r.sumDeltas() < LongSumLength {
-		return nil
-	}
-	return &pb.KeyValue{Key: appendVersion(bytes.Clone(r.columnPrefix), newest, kindRollup), Value: r.sum.AppendEncoded(nil)}
 }
 
 // Position is where a scan that stopped early continues. Row is nil after a complete scan.
@@ -263,9 +258,14 @@ func (r *Reader) seek(target []byte) {
 
 // seekVersion moves to the newest version of a column at or below timestamp.
 func (r *Reader) seekVersion(family rowcodec.Family, row, column []byte, timestamp uint64) bool {
+	r.selectVersion(family, row, column, timestamp)
+	return r.iterator.SeekVersion(r.seekKey, len(r.columnPrefix))
+}
+
+// selectVersion sets the current column, and r.seekKey for seekVersion.
+func (r *Reader) selectVersion(family rowcodec.Family, row, column []byte, timestamp uint64) {
 	r.isScanning, r.columnPrefix = false, appendColumnPrefix(r.columnPrefix[:0], row, family, column)
 	r.seekKey = appendVersion(append(r.seekKey[:0], r.columnPrefix...), timestamp, kindRollup)
-	return r.iterator.SeekVersion(r.seekKey, len(r.columnPrefix))
 }
 
 func (r *Reader) isInColumn() bool {
@@ -291,7 +291,7 @@ func (r *Reader) readColumn(family rowcodec.Family) *pb.Cell {
 			return r.results.newCell(r.cloneValue(value), timestamp)
 		}
 	}
-	deltaCount := r.sumDeltas()
+	deltaCount, _ := r.sumDeltas(0)
 	if r.OnLongSum != nil && deltaCount >= LongSumLength {
 		row, rest := cutEscaped(r.columnPrefix[1:])
 		column, _ := cutEscaped(rest[1:])
@@ -308,23 +308,6 @@ func (r *Reader) cloneValue(value []byte) []byte {
 		value = value[:min(len(value), r.MaxValueBytes)]
 	}
 	return r.results.copyBytes(value)
-}
-
-// sumDeltas sets r.sum to the current and older entries down to the first
-// rollup, and returns their number.
-func (r *Reader) sumDeltas() (entryCount int) {
-	r.sum = r.sum[:0]
-	for {
-		r.sum = r.sum.AddEncoded(r.getValue())
-		entryCount++
-		if r.getKey().getKind() == kindRollup {
-			return entryCount
-		}
-		r.iterator.Next()
-		if !r.isInColumn() {
-			return entryCount
-		}
-	}
 }
 
 func (r *Reader) getKey() dataKey { return r.iterator.GetKey() }

@@ -18,6 +18,8 @@ type SeekTarget struct {
 	GroupHash uint64
 	// DefersOlderRuns is set by Iterator.SeekVersion.
 	DefersOlderRuns bool
+	// A run may be omitted if all its timestamps are below MinTimestamp.
+	MinTimestamp uint64
 }
 
 // Cursor is a position in one run. Both methods report whether it has an entry. It has

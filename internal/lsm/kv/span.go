@@ -38,6 +38,9 @@ func NewTimestampRange(minTimestamp, maxTimestamp uint64) TimestampRange {
 	return TimestampRange{^minTimestamp, maxTimestamp}
 }
 
+// GetMax returns the greatest timestamp.
+func (r TimestampRange) GetMax() uint64 { return r.max }
+
 // Extend makes r cover other.
 func (r *TimestampRange) Extend(other TimestampRange) {
 	r.invertedMin, r.max = max(r.invertedMin, other.invertedMin), max(r.max, other.max)

@@ -64,7 +64,9 @@ func AppendInputs(inputs []kv.MergeInput, cursors []Cursor, target *kv.SeekTarge
 	// This loop is short enough for the cache misses of several runs to overlap.
 	for index := range cursors {
 		c := &cursors[index]
-		if c.missingFilterBits = 0; target.Group != nil {
+		if c.missingFilterBits = 0; c.run.timestamps.GetMax() < target.MinTimestamp {
+			c.missingFilterBits = 1
+		} else if target.Group != nil {
 			c.missingFilterBits = c.run.groups.findMissingBits(uint32(target.GroupHash))
 		}
 	}

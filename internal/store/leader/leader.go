@@ -33,7 +33,9 @@ type Leader struct {
 	// Context ends when this leader is replaced or steps down.
 	Context context.Context
 
-	set      *Set
+	set *Set
+	// id is unique within set.
+	id       uint64
 	target   commit.Target
 	isFrozen bool
 	cancel   context.CancelFunc
@@ -66,11 +68,11 @@ type Leader struct {
 func (s *Set) NewLeader(r *replica.Replica, term uint64, queues *notification.Queues) *Leader {
 	state := r.GetState()
 	l := &Leader{
-		set: s, Replica: r, Term: term, Shard: state.Shard, isFrozen: state.Freeze != nil,
+		set: s, id: s.lastLeaderID.Add(1), Replica: r, Term: term, Shard: state.Shard, isFrozen: state.Freeze != nil,
 		minFirstTimestamp:   state.MaxTimestamp,
 		hasStable:           make(chan struct{}),
 		splitMergeSemaphore: make(chan struct{}, 1),
-		reads:               readState{stableSums: map[counterAddress]*pb.Cell{}, rollups: map[counterAddress]struct{}{}, load: newLoadMeter()},
+		reads:               readState{rollups: map[counterAddress]struct{}{}, load: newLoadMeter()},
 		indexes:             replica.Indexes{Locks: concurrency.NewManager(state, r.GetWriter().DecodeLocks(), time.Now()), Notifications: queues, Events: s.Events},
 		bulkWindows:         map[string]*notification.BulkWindow{},
 	}

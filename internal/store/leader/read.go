@@ -10,7 +10,6 @@ import (
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/store/events"
-	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -20,8 +19,6 @@ const (
 	MaxResponseBytes = 2 << 20
 	// maxChangeBytes is that size for a scan of changes, of which a client holds several.
 	maxChangeBytes = 512 << 10
-	// maxStableSums bounds the cached sums of one shard.
-	maxStableSums = 256
 )
 
 // ServeRead serves an admitted get or scan.
@@ -94,14 +91,6 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 			}
 		}
 	}
-	isStableSum := request.IsCounter && len(request.Keys) == 1 && response.Timestamp == stable
-	if isStableSum {
-		if cell := l.reads.findStableSum(request.Keys[0], stable); cell != nil {
-			response.Cells = []*pb.Cell{cell}
-			return response, nil
-		}
-	}
-	var isLongSum atomic.Bool
 	var valueBytes atomic.Int64
 	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots, task: timeslice.Task{Scheduler: l.set.Admission.Scheduler, IsBackground: !c.IsClaim}}
 	if c.IsClaim {
@@ -115,10 +104,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	response.Cells = make([]*pb.Cell, len(request.Keys))
 	read.readItems = func(claim concurrency.ClaimItem) error {
 		return l.ReadEngine(c.Start, c.End, cmp.Or(request.SinceTimestamp, response.Timestamp), func(reader *mvcc.Reader) {
-			reader.OnLongSum = func(row, column []byte) {
-				isLongSum.Store(true)
-				l.reads.requestRollup(row, column)
-			}
+			reader.OnLongSum, reader.Sums = l.reads.requestRollup, l.getSumOptions(stable, gapGeneration)
 			if len(request.Keys) > 0 {
 				readKeys(reader, request, response, claim, &valueBytes)
 			} else {
@@ -130,13 +116,9 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if valueBytes.Load() >= MaxResponseBytes {
 		response.Cells = truncateCells(response.Cells)
 	}
-	isPartial := replica.IsRestoring(l.Replica.GetState())
 	if l.Replica.Gaps.GetGeneration() != gapGeneration {
 		// A restore has finished, and the view may have had only part of the backup.
 		return nil, pb.ErrPending
-	}
-	if err == nil && isStableSum && isLongSum.Load() && !isPartial {
-		l.reads.storeStableSum(request.Keys[0], stable, response.Cells[0])
 	}
 	return response, err
 }

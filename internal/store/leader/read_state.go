@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/store/concurrency"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // readState is all that a read at the stable timestamp needs, so that it does not wait while the
@@ -16,10 +15,7 @@ type readState struct {
 	mutex sync.Mutex
 	// These are copies of the concurrency.Timestamps, written with both mutexes held.
 	stableTimestamp, confirmedTimestamp uint64
-	// stableSums has long sums at stableTimestamp, where they cannot change. A hot
-	// counter has thousands of deltas above its last rollup.
-	stableSums map[counterAddress]*pb.Cell
-	rollups    map[counterAddress]struct{}
+	rollups                             map[counterAddress]struct{}
 	// sampledCounters has the hashes of the counters of recent samples, each in one possible slot.
 	sampledCounters [256]atomic.Uint32
 	load            loadMeter
@@ -30,30 +26,7 @@ type readState struct {
 func (s *readState) publishTimestamps(timestamps concurrency.Timestamps) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if timestamps.Stable != s.stableTimestamp {
-		clear(s.stableSums)
-	}
 	s.stableTimestamp, s.confirmedTimestamp = timestamps.Stable, timestamps.Confirmed
-}
-
-// findStableSum returns the cached sum of a counter at timestamp, or nil.
-func (s *readState) findStableSum(counter *pb.Cell, timestamp uint64) *pb.Cell {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if timestamp != s.stableTimestamp {
-		return nil
-	}
-	return s.stableSums[counterAddress{string(counter.Row), string(counter.Column)}]
-}
-
-// storeStableSum caches sum, which must not be modified afterwards, while timestamp
-// is the stable timestamp.
-func (s *readState) storeStableSum(counter *pb.Cell, timestamp uint64, sum *pb.Cell) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if timestamp == s.stableTimestamp && len(s.stableSums) < maxStableSums {
-		s.stableSums[counterAddress{string(counter.Row), string(counter.Column)}] = sum
-	}
 }
 
 // sampleDelta requests a rollup from the second recent sample of a counter on. Most samples are of

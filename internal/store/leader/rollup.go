@@ -13,6 +13,16 @@ const maxPendingRollups = 1024
 
 type counterAddress struct{ row, column string }
 
+// getSumOptions is for a view that was opened after its arguments were read, and before the call.
+func (l *Leader) getSumOptions(stableTimestamp, gapGeneration uint64) mvcc.SumOptions {
+	state := l.Replica.GetState()
+	// The view may have part of a backup. The end of a restore changes the generation.
+	if replica.IsRestoring(state) {
+		return mvcc.SumOptions{}
+	}
+	return mvcc.SumOptions{Cache: l.set.sums, Scope: mvcc.SumScope{LeaderID: l.id, RestoreGeneration: gapGeneration}, StableTimestamp: stableTimestamp, SafePoint: state.SafePoint}
+}
+
 // writeRollups records the sums of the requested counters at the stable timestamp. Those
 // that exceed one entry wait for the next call.
 func (l *Leader) writeRollups() {
@@ -28,8 +38,10 @@ func (l *Leader) writeRollups() {
 	if replica.IsRestoring(l.Replica.GetState()) {
 		return
 	}
+	gapGeneration := l.Replica.Gaps.GetGeneration()
 	command := &pb.MaintenanceCommand{ReadTimestamp: stable}
 	err := l.ReadEngine(l.Shard.Start, l.Shard.End, stable, func(reader *mvcc.Reader) {
+		reader.Sums = l.getSumOptions(stable, gapGeneration)
 		byteCount := 0
 		for _, counter := range requested {
 			if byteCount >= commit.MaxSharedEntryBytes {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/events"
@@ -20,6 +21,9 @@ import (
 // maxConcurrentSweeps bounds the checks of old locks. When a shard stalls, every
 // store has locks whose primary is there, and their retries would keep it stalled.
 const maxConcurrentSweeps = 16
+
+// maxCachedSumCount sums take 12 MiB with keys of the usual length, and 32 MiB at most.
+const maxCachedSumCount = 1 << 16
 
 // Config has the dependencies of a Set.
 type Config struct {
@@ -41,6 +45,8 @@ type Set struct {
 	ctx          context.Context
 	sweepSlots   chan struct{}
 	stableSignal chan struct{}
+	sums         *mvcc.SumCache
+	lastLeaderID atomic.Uint64
 	// leaderList is current while its changeCount is that of Replicas.
 	leaderList atomic.Pointer[leaderList]
 	// activePassesLeft is the greatest of the leaders' counts.
@@ -51,7 +57,8 @@ type Set struct {
 
 // NewSet returns a set whose leaders stop with ctx.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{Config: config, ctx: ctx, sweepSlots: make(chan struct{}, maxConcurrentSweeps), stableSignal: make(chan struct{}, 1)}
+	sums := mvcc.NewSumCache(int(config.Admission.MemoryBudget.Scale(maxCachedSumCount)))
+	return &Set{Config: config, ctx: ctx, sums: sums, sweepSlots: make(chan struct{}, maxConcurrentSweeps), stableSignal: make(chan struct{}, 1)}
 }
 
 // FindByReplica returns nil unless r leads.
