@@ -90,8 +90,7 @@ func (w *Writer) CommitWrite(command *pb.WriteCommand, observed []*pb.ObservedCo
 	release := Release{Released: &Lock{Rows: command.Rows}}
 	w.commitRows(&release, command.CommitTimestamp, observed)
 	if command.CallTimestamp != 0 {
-		outcome := binary.BigEndian.AppendUint64(make([]byte, 0, 2*timestampLength), command.CommitTimestamp)
-		w.Tree.Add(encodeOutcomeKey(command.PrimaryRow, command.CommitTimestamp), binary.BigEndian.AppendUint64(outcome, command.CallTimestamp))
+		w.addOutcome(command.PrimaryRow, command.CommitTimestamp, command.CommitTimestamp, command.CallTimestamp)
 	}
 	return release.Notifications
 }

@@ -200,10 +200,6 @@ func (k dataKey) hasSameColumn(other dataKey) bool {
 	return len(k) == len(other) && bytes.Equal(k.getColumnPrefix(), other.getColumnPrefix())
 }
 
-func encodeOutcomeKey(primaryRow []byte, startTimestamp uint64) []byte {
-	return appendVersion(appendColumnPrefix(nil, primaryRow, familyOutcome, nil), startTimestamp, kindValue)
-}
-
 // EncodeNotificationKey returns the engine key of a notification.
 func EncodeNotificationKey(notification Notification) []byte {
 	return appendNotificationKey(make([]byte, 0, len(notification.Row)+len(notification.Observer)+2*timestampLength), notification)

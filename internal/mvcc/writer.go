@@ -146,7 +146,7 @@ func (w *Writer) ReleaseLocks(command *pb.ReleaseCommand, observed []*pb.Observe
 	}
 	w.Locks.setLocks(command.StartTimestamp, kept)
 	if command.IsDecision {
-		w.Tree.Add(encodeOutcomeKey(command.Start, command.StartTimestamp), binary.BigEndian.AppendUint64(nil, command.CommitTimestamp))
+		w.addOutcome(command.Start, command.StartTimestamp, command.CommitTimestamp)
 	}
 	return releases
 }
@@ -157,6 +157,16 @@ func (w *Writer) setVersion(family rowcodec.Family, mutation rowcodec.Mutation, 
 		checkDataKey(w.key)
 	}
 	w.Tree.Add(w.key, mutation.Value)
+}
+
+// addOutcome writes an outcome record whose value is timestamps.
+func (w *Writer) addOutcome(primaryRow []byte, startTimestamp uint64, timestamps ...uint64) {
+	w.key = appendVersion(appendColumnPrefix(w.key[:0], primaryRow, familyOutcome, nil), startTimestamp, kindValue)
+	keyLength := len(w.key)
+	for _, timestamp := range timestamps {
+		w.key = binary.BigEndian.AppendUint64(w.key, timestamp)
+	}
+	w.Tree.Add(w.key[:keyLength], w.key[keyLength:])
 }
 
 // IsObserved reports whether committing the mutation notifies column's observer.

@@ -12,8 +12,8 @@ import (
 type Lock struct {
 	*mvcc.Lock
 	lockedCells
-	// settled is closed once the lock is applied or withdrawn; released, once it has
-	// left the index.
+	// settled is nil until someone waits, and closed once the lock is applied or withdrawn.
+	// released is closed once it has left the index.
 	settled, released chan struct{}
 	// remainder, set before released is closed, has the rows that are still locked.
 	remainder *Lock
@@ -30,7 +30,22 @@ type Lock struct {
 func newLock(record *mvcc.Lock) *Lock { return newLockOfCells(record, hashLockedCells(record)) }
 
 func newLockOfCells(record *mvcc.Lock, cells lockedCells) *Lock {
-	return &Lock{Lock: record, lockedCells: cells, settled: make(chan struct{}), released: make(chan struct{})}
+	return &Lock{Lock: record, lockedCells: cells, released: make(chan struct{})}
+}
+
+// getSettledSignal is for a lock in the index that is not applied.
+func (l *Lock) getSettledSignal() <-chan struct{} {
+	if l.settled == nil {
+		l.settled = make(chan struct{})
+	}
+	return l.settled
+}
+
+func (l *Lock) signalSettled() {
+	if l.settled != nil {
+		close(l.settled)
+		l.settled = nil
+	}
 }
 
 // Released returns a channel that is closed once some or all rows are released.

@@ -41,9 +41,7 @@ func (x *lockIndex) remove(held *Lock) {
 			delete(x.readers, cell)
 		}
 	}
-	if !held.isApplied {
-		close(held.settled)
-	}
+	held.signalSettled()
 	close(held.released)
 }
 

@@ -80,7 +80,7 @@ func (m *Manager) addAppliedLock(lock *Lock, now time.Time) {
 // ApplyLock reports that the log has applied the lock of a Change. Its TTL starts now.
 func (m *Manager) ApplyLock(lock *Lock, now time.Time) {
 	lock.isApplied, lock.expiry, lock.nextCheck = true, now.Add(timing.LockTTL), now.Add(firstLockCheckDelay)
-	close(lock.settled)
+	lock.signalSettled()
 }
 
 // ApplyRelease reports that the log has applied command, with the effects releases.

@@ -95,7 +95,7 @@ func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 		switch rest, hasCommonRow := lock.Rows.Exclude(own.Rows); {
 		case !hasCommonRow:
 		case !own.isApplied:
-			return newWaitStep(own.settled)
+			return newWaitStep(own.getSettledSignal())
 		case len(rest) == 0:
 			return Step{Action: ActionReply}
 		default:

@@ -32,7 +32,7 @@ func (l *Leader) resolveLock(ctx context.Context, lock *concurrency.Lock) {
 		return
 	}
 	request, done := &pb.ResolveRequest{StartTimestamp: lock.StartTimestamp, CommitTimestamp: response.CommitTimestamp}, make(chan struct{})
-	l.runOperation(Call{}, concurrency.NewResolve(l.Shard.Start, l.Shard.End, request), func(concurrency.Step) { close(done) })
+	(&execution{leader: l, operation: concurrency.NewResolve(l.Shard.Start, l.Shard.End, request), done: done}).runOperation()
 	<-done
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
-	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -32,19 +30,7 @@ func (l *Leader) ServeWrite(c Call) {
 		c.Stream.Respond(c, nil, err)
 		return
 	}
-	l.runOperation(c, operation, newWriteResponder(c, operation, l.set.Events))
-}
-
-// newWriteResponder takes a copy of c, which would otherwise move to the heap.
-func newWriteResponder(c Call, operation concurrency.Operation, counters *events.Counters) func(concurrency.Step) {
-	return func(last concurrency.Step) {
-		recordWriteEvent(counters, c.Request, last)
-		response := &pb.Response{Decide: last.Outcome}
-		if write, isConditional := operation.(*concurrency.ConditionalWrite); isConditional {
-			response.ConditionalWrite = write.Response
-		}
-		c.Stream.Respond(c, response, last.Err)
-	}
+	(&execution{Call: c, leader: l, operation: operation}).runOperation()
 }
 
 func (l *Leader) newOperation(c *Call) (concurrency.Operation, error) {
@@ -96,83 +82,6 @@ func (c Call) getPriority(change concurrency.Change) commit.Priority {
 	default:
 		return commit.Immediate
 	}
-}
-
-func recordWriteEvent(counters *events.Counters, request *pb.Request, last concurrency.Step) {
-	code, _ := routing.GetFailureCode(last.Err)
-	switch action := request.GetDecide().GetAction(); {
-	case code == pb.Failure_CONFLICT:
-		counters.Record(events.Conflict, 1)
-	case last.Err == nil && last.Change.Write != nil:
-		counters.Record(events.Commit, 1)
-	case last.Err != nil || !last.Change.Release.GetIsDecision():
-	case last.Outcome.Outcome == pb.DecideResponse_COMMITTED:
-		counters.Record(events.Commit, 1)
-	case action == pb.DecideRequest_CHECK || action == pb.DecideRequest_CHECK_OVERDUE:
-		counters.Record(events.RollBack, 1)
-	}
-}
-
-// runOperation executes the steps of operation. onDone, which must not block, gets the
-// last one, with any error in its Err. An inline call moves to a goroutine of its own at
-// its first step that can block.
-func (l *Leader) runOperation(c Call, operation concurrency.Operation, onDone func(last concurrency.Step)) {
-	for {
-		inputs := concurrency.Inputs{Now: time.Now(), SafePoint: l.Replica.GetState().SafePoint, LastTimestamp: l.set.Router.GetLastTimestamp()}
-		l.mutex.Lock()
-		step := operation.Advance(l.indexes.Locks, inputs)
-		l.mutex.Unlock()
-		switch {
-		case step.Action == concurrency.ActionReply:
-			onDone(step)
-		case step.Action == concurrency.ActionPropose:
-			l.set.Pipeline.Submit(&l.target, &commit.Change{Change: step.Change, OnDone: func(err error) {
-				step.Err = err
-				onDone(step)
-			}}, c.getPriority(step.Change))
-		case step.Action == concurrency.ActionConfirm:
-			step.Err = l.ConfirmLeadership()
-			onDone(step)
-		case c.IsInline:
-			l.continueInBackground(c, operation, step, onDone)
-		case l.runStep(c, operation, step, onDone):
-			continue
-		}
-		return
-	}
-}
-
-func (l *Leader) continueInBackground(c Call, operation concurrency.Operation, step concurrency.Step, onDone func(concurrency.Step)) {
-	c.IsInline = false
-	c.Stream.StartTask(func() {
-		if l.runStep(c, operation, step, onDone) {
-			l.runOperation(c, operation, onDone)
-		}
-	})
-}
-
-// runStep executes a step that can block. If that fails, it ends the operation.
-func (l *Leader) runStep(c Call, operation concurrency.Operation, step concurrency.Step, onDone func(concurrency.Step)) (mayAdvance bool) {
-	switch step.Action {
-	case concurrency.ActionWait:
-		step.Err = l.waitForSignal(c, step.Signal)
-	case concurrency.ActionRead:
-		step.Err = l.readForStep(step, 0)
-	case concurrency.ActionReadAndAllocate:
-		step.Err = l.readAndAllocate(c, step)
-	case concurrency.ActionCheckHolder:
-		ctx, cancel := context.WithDeadline(c.Context, c.Deadline)
-		defer cancel()
-		l.resolveLock(ctx, step.Holder)
-	}
-	if step.Err == nil {
-		return true
-	}
-	l.mutex.Lock()
-	operation.Abort(l.indexes.Locks)
-	l.mutex.Unlock()
-	onDone(step)
-	return false
 }
 
 // RunWriteBatch calls serveWrites without the inline writes of another stream in between. Streams
