@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +18,8 @@ const (
 	slowDuration = 3 * time.Second
 	// slowLinkDuration is that for the mean delay of its links, and spans two heartbeats.
 	slowLinkDuration = 2 * timing.PlacementInterval
+	// Undelayed time counts against that at 1/scoreDecayDivisor, so frequent stalls add up.
+	scoreDecayDivisor = 3
 	// minSlowBackoff is how long it stays slow afterwards. Without its leaders it may only
 	// seem to have recovered.
 	minSlowBackoff = 30 * time.Second
@@ -40,6 +41,8 @@ type StoreSample struct {
 	// IsOverdue marks an old sample, whose delays are ignored. A delayed link also delays
 	// heartbeats, so the peers' samples still count for the store.
 	IsOverdue bool
+	// FormerSlowCause is a recent StoreStatus.SlowCause from the monitor of an earlier leader.
+	FormerSlowCause string
 }
 
 // StoreStatus is the result of a ClusterMonitor for one store. Its zero value is a healthy store.
@@ -80,6 +83,12 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 		}
 		statuses[nodeID] = StoreStatus{IsBalancingSuspended: sample.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
 	}
+	for _, nodeID := range slices.Sorted(maps.Keys(ownDelays)) {
+		if cause := samples[nodeID].FormerSlowCause; cause != "" && !m.slowStores.isActive(now, nodeID) && len(m.slowCauses) < len(ownDelays)/slowStoreDivisor {
+			m.slowCauses[nodeID] = cause
+			m.slowStores.startBackoff(now, nodeID)
+		}
+	}
 	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples), slowLinkDuration, "its network link")
 	m.markOutliers(now, &m.ownDelays, ownDelays, slowDuration, "its disk, CPU or link to the coordinators")
 	for nodeID, cause := range m.slowCauses {
@@ -98,7 +107,7 @@ func (m *ClusterMonitor) RecordTransfer(now time.Time, nodeID uint64, duration t
 }
 
 func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, delays map[uint64]time.Duration, duration time.Duration, subject string) {
-	for _, nodeID := range tracker.listOutliers(now, delays, duration) {
+	for _, nodeID := range tracker.listOutliers(now, delays, duration, m.slowCauses) {
 		if m.slowCauses[nodeID] == "" {
 			// A displaced store displaces none during its backoff, so that a delay which follows the
 			// leaders does not keep them moving.
@@ -114,7 +123,7 @@ func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, de
 // unmarkRecoveredStore ends the slow status of one store that is no longer an outlier, if there is one.
 func (m *ClusterMonitor) unmarkRecoveredStore() bool {
 	for _, nodeID := range slices.Sorted(maps.Keys(m.slowCauses)) {
-		if m.ownDelays[nodeID].IsZero() && m.linkDelays[nodeID].IsZero() {
+		if !m.ownDelays[nodeID].isOutlier && !m.linkDelays[nodeID].isOutlier {
 			delete(m.slowCauses, nodeID)
 			return true
 		}
@@ -122,17 +131,34 @@ func (m *ClusterMonitor) unmarkRecoveredStore() bool {
 	return false
 }
 
-// outlierTracker has the time since which each store's delay has been far above the median.
-type outlierTracker map[uint64]time.Time
+// outlierTracker is keyed by node ID.
+type outlierTracker map[uint64]outlierRecord
 
-// listOutliers takes the delay of each store, and returns those that have been outliers for duration.
-func (t *outlierTracker) listOutliers(now time.Time, delays map[uint64]time.Duration, duration time.Duration) (nodeIDs []uint64) {
+// outlierRecord is as of sampleTime. score is the time for which the store's delay has been far above
+// the median, less 1/scoreDecayDivisor of the other time.
+type outlierRecord struct {
+	isOutlier  bool
+	score      time.Duration
+	sampleTime time.Time
+}
+
+// listOutliers takes the delay of each store, and returns the outliers whose score has reached maxScore.
+// The stores in slowCauses have half the threshold, since a follower has less to do.
+func (t *outlierTracker) listOutliers(now time.Time, delays map[uint64]time.Duration, maxScore time.Duration, slowCauses map[uint64]string) (nodeIDs []uint64) {
 	sorted, next := slices.Sorted(maps.Values(delays)), outlierTracker{}
 	for nodeID, delay := range delays {
-		if delay > max(minSlowDelay, slowDelayFactor*sorted[len(sorted)/2]) {
-			if next[nodeID] = cmp.Or((*t)[nodeID], now); now.Sub(next[nodeID]) >= duration {
-				nodeIDs = append(nodeIDs, nodeID)
-			}
+		if slowCauses[nodeID] != "" {
+			delay *= 2
+		}
+		last := (*t)[nodeID]
+		record := outlierRecord{delay > max(minSlowDelay, slowDelayFactor*sorted[len(sorted)/2]), last.score, now}
+		if elapsed := now.Sub(last.sampleTime); !record.isOutlier {
+			record.score = max(last.score-elapsed/scoreDecayDivisor, 0)
+		} else if last.isOutlier {
+			record.score = min(last.score+elapsed, maxScore)
+		}
+		if next[nodeID] = record; record.isOutlier && record.score == maxScore {
+			nodeIDs = append(nodeIDs, nodeID)
 		}
 	}
 	*t = next

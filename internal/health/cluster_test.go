@@ -35,7 +35,7 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 	require.Empty(t, listSlowAfter(time.Minute, 200, 300, 900), "all stores are busy")
 	for range 3 {
 		require.Empty(t, listSlowAfter(slowDuration, 1, 1, 900), "one stall")
-		require.Empty(t, listSlowAfter(time.Second, 1, 1, 1))
+		require.Empty(t, listSlowAfter(scoreDecayDivisor*slowDuration, 1, 1, 1))
 	}
 	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900))
 	require.Equal(t, []uint64{3}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 1))
@@ -49,6 +49,23 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 	require.Equal(t, []uint64{3}, listSlowAfter(time.Minute, 1, 900, 900, 1, 1), "two of five stores cannot both be slow")
 	require.Equal(t, []uint64{2}, listSlowAfter(slowDuration+time.Second, 1, 900, 1), "a delayed store displaces one that has recovered")
 	require.Equal(t, []uint64{2}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 900), "a displaced store displaces none")
+
+	monitor = NewClusterMonitor()
+	for range 4 {
+		listSlowAfter(slowDuration/2, 1, 1, 300)
+		listSlowAfter(time.Second, 1, 1, 1)
+	}
+	require.Equal(t, []uint64{3}, listSlowAfter(time.Second, 1, 1, 1), "frequent stalls")
+	require.Equal(t, []uint64{3}, listSlowAfter(time.Hour, 1, 1, 90), "a slow store has half the threshold")
+}
+
+func TestNewMonitorAdoptsSlowStatus(t *testing.T) {
+	t.Parallel()
+	monitor, now := NewClusterMonitor(), time.Unix(1, 0)
+	require.Equal(t, []uint64{2}, listSlowStores(monitor, now, map[uint64]StoreSample{1: {}, 2: {FormerSlowCause: "disk"}, 3: {FormerSlowCause: "disk"}}))
+	healthy := map[uint64]StoreSample{1: {}, 2: {}, 3: {}}
+	require.Equal(t, []uint64{2}, listSlowStores(monitor, now.Add(minSlowBackoff), healthy))
+	require.Empty(t, listSlowStores(monitor, now.Add(minSlowBackoff+time.Second), healthy))
 }
 
 func TestSlowLinksAreAttributedToTheirCommonStore(t *testing.T) {

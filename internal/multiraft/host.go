@@ -139,6 +139,7 @@ type Host struct {
 	snapshotSlots chan struct{}
 	// entryReadSlots is a semaphore of the reads for lagging followers.
 	entryReadSlots chan struct{}
+	isSlow         atomic.Bool
 
 	// The event loop owns the remaining fields.
 	groups             map[uint64]*Group

@@ -113,3 +113,6 @@ func (h *Host) TakeLongestDelay() time.Duration {
 
 // TakeAppendDelays is transport.Transport.TakeAppendDelays.
 func (h *Host) TakeAppendDelays() map[uint64]int64 { return h.transport.TakeAppendDelays() }
+
+// SetSlow makes the replicas of this node campaign after all other followers of a failed leader.
+func (h *Host) SetSlow(isSlow bool) { h.isSlow.Store(isSlow) }

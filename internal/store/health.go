@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -63,10 +64,21 @@ func (s *store) checkLeadershipOffer(row []byte, commitIndex uint64) error {
 	return pb.NewFailure(code, "store %q cannot lead shard %d: %v", s.node.Name, sample.GroupID, err)
 }
 
-// slowState is the coordinator's health status of this store. It is safe for concurrent use.
+// slowState is the coordinator's health status of this store.
 type slowState struct {
 	// cause is nil unless the store is slow.
 	cause atomic.Pointer[string]
+	// lastResponse, of lastResponseTime, is the last one with a cause. The heartbeater owns both.
+	lastResponse     *pb.HeartbeatResponse
+	lastResponseTime time.Time
+}
+
+// getFormerCause returns the cause of a term before coordinatorTerm, until the new leader compares the stores.
+func (s *slowState) getFormerCause(coordinatorTerm uint64) string {
+	if s.lastResponse.GetTerm() == coordinatorTerm || time.Since(s.lastResponseTime) > 5*timing.StoreSuspectTimeout {
+		return ""
+	}
+	return s.lastResponse.GetSlowCause()
 }
 
 func (s *slowState) publishTo(m *monitor.Monitor) {
@@ -84,7 +96,9 @@ func (s *slowState) publishTo(m *monitor.Monitor) {
 // applySlowStores forces elections in the shards of the slow stores, unless this is one. The
 // coordinator would transfer a few at a time, with messages that cross the slow link.
 func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
+	h.host.SetSlow(response.SlowCause != "" || h.slow.getFormerCause(response.Term) != "")
 	if cause := response.SlowCause; cause != "" {
+		h.slow.lastResponse, h.slow.lastResponseTime = response, time.Now()
 		if h.slow.cause.Swap(&cause) == nil {
 			h.node.Logger.Warn("store is slow; its followers force elections", "cause", cause)
 		}

@@ -119,6 +119,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Usage:            rpc.ReadUsage(),
 		Disk:             h.admission.GetDiskStatus(),
 		Barriers:         barriers,
+		FormerSlowCause:  h.slow.getFormerCause(h.coordinatorTerm),
 	}
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()

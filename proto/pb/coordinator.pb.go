@@ -1191,8 +1191,10 @@ type HeartbeatRequest struct {
 	SafePoint uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The newest that the store knows. Coordinators that do not lead read it too.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A recent slow_cause from an earlier term of the coordinators, which their new leader adopts.
+	FormerSlowCause string `protobuf:"bytes,600,opt,name=former_slow_cause,json=formerSlowCause,proto3" json:"former_slow_cause,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1356,6 +1358,13 @@ func (x *HeartbeatRequest) GetCoordinatorGroup() *CoordinatorGroup {
 		return x.CoordinatorGroup
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetFormerSlowCause() string {
+	if x != nil {
+		return x.FormerSlowCause
+	}
+	return ""
 }
 
 type HeartbeatResponse struct {
@@ -3847,7 +3856,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xac\b\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xd9\b\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -3871,7 +3880,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\bbarriers\x18x \x01(\v2\x12.cutwater.BarriersR\bbarriers\x12\x1e\n" +
 	"\n" +
 	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x1a9\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12+\n" +
+	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +

@@ -368,6 +368,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Barriers = m.Barriers.CloneVT()
 	r.SafePoint = m.SafePoint
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
+	r.FormerSlowCause = m.FormerSlowCause
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -1846,6 +1847,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if !this.CoordinatorPosition.EqualVT(that.CoordinatorPosition) {
+		return false
+	}
+	if this.FormerSlowCause != that.FormerSlowCause {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4164,6 +4168,15 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FormerSlowCause) > 0 {
+		i -= len(m.FormerSlowCause)
+		copy(dAtA[i:], m.FormerSlowCause)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FormerSlowCause)))
+		i--
+		dAtA[i] = 0x25
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.CoordinatorPosition != nil {
 		size, err := m.CoordinatorPosition.MarshalToSizedBufferVT(dAtA[:i])
@@ -7137,6 +7150,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.CoordinatorPosition != nil {
 		l = m.CoordinatorPosition.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FormerSlowCause)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -11118,6 +11135,38 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.CoordinatorPosition.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSlowCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FormerSlowCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -20052,6 +20101,42 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.CoordinatorPosition.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 600:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormerSlowCause", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.FormerSlowCause = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -159,6 +159,9 @@ func (e *election) getSuccessorRank(leaderID uint64) int {
 	if index < 0 {
 		return 0
 	}
+	if e.config.IsSlow != nil && e.config.IsSlow() {
+		return len(voters)
+	}
 	return int((uint64(index) + e.id.Group) % uint64(len(voters)))
 }
 

@@ -61,6 +61,8 @@ type Config struct {
 
 	// OnReady is called once between two calls of Advance, if Ready may have work.
 	OnReady func()
+	// IsSlow, if not nil, reports whether the other followers of a failed leader should campaign first.
+	IsSlow func() bool
 	// IsLost, CheckLostWrites and NewNonce are as in recovery.Config. No nonce is zero.
 	IsLost          func(nodeID uint64) bool
 	CheckLostWrites func() error
