@@ -26,6 +26,8 @@ const (
 	// A survey holds up the planning of repairs, and so has a short timeout.
 	surveyTimeout          = 3 * time.Second
 	maxConcurrentSamplings = 512
+	// One in unsampledShardDivisor shards may fail to answer, as on a slow store. Those are not split.
+	unsampledShardDivisor = 10
 )
 
 // Balancer carries out what package placement plans. Operations are soft state:
@@ -95,6 +97,7 @@ func (b *Balancer) planOperations() {
 	}
 	b.markSplitPieces(shards, indexes)
 	b.stores.RemoveMergedReports(indexes)
+	b.stores.UpdateRebuildDelays(stores, shards)
 	b.addDiskSpace(stores, shards)
 	b.cancelMovesWithoutSpace(stores)
 	b.planForecast(stores, shards, running)
@@ -124,6 +127,7 @@ func (b *Balancer) runSurvey(survey *placement.Survey, shards []placement.Shard)
 	defer cancel()
 	samples := make([]placement.Sample, len(shards))
 	var group errgroup.Group
+	var failureCount atomic.Int64
 	group.SetLimit(maxConcurrentSamplings)
 	for index, shard := range shards {
 		// A single quantile would say no more than the shard's report.
@@ -132,12 +136,15 @@ func (b *Balancer) runSurvey(survey *placement.Survey, shards []placement.Shard)
 				response, err := b.term.Router.CallRow(ctx, shard.Start, &pb.Request{Body: &pb.Request_Sample{Sample: &pb.SampleRequest{Epoch: shard.Epoch, QuantileCount: uint32(count)}}})
 				sample := response.GetSample()
 				samples[index] = placement.Sample{LoadRows: sample.GetLoadRows(), ByteRows: sample.GetByteRows(), FileBytes: sample.GetFileBytes()}
+				if err != nil {
+					failureCount.Add(1)
+				}
 				return err
 			})
 		}
 	}
-	if err := group.Wait(); err != nil {
-		b.term.Logger.Debug("shards were not sampled", "error", err)
+	if err := group.Wait(); int(failureCount.Load()) > len(shards)/unsampledShardDivisor {
+		b.term.Logger.Info("rebalancing is postponed, since shards were not sampled", "shard_count", failureCount.Load(), "error", err)
 		return
 	}
 	b.term.Logger.Info("rebalancing shards", "cause", survey.Cause, "shard_count", len(shards), "target_shard_count", b.planner.SetLayout(survey, samples))

@@ -38,6 +38,8 @@ type Tracker struct {
 	// reports has the last of each shard ID.
 	reports            map[uint64]*pb.ShardStatus
 	lastStoreTimestamp uint64
+	// rebuildDelays is keyed by node ID.
+	rebuildDelays map[uint64]time.Duration
 }
 
 // NewTracker returns a tracker for which a store is dead after deadStoreTimeout without a heartbeat.
@@ -51,7 +53,7 @@ func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) e
 	t.mutex.Lock()
 	t.heartbeats[nodeID] = Heartbeat{
 		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
-		Health: health.StoreSample{Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs, IsCatchingUp: request.IsCatchingUp}, Disk: request.Disk,
+		Health: health.StoreSample{Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs, IsCatchingUp: request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause}, Disk: request.Disk,
 		Generation: request.Generation, TimestampLimit: request.Barriers.GetTimestampLimit(),
 	}
 	t.lastStoreTimestamp = max(t.lastStoreTimestamp, request.LastTimestamp)
@@ -123,7 +125,7 @@ func (t *Tracker) IsAddressTaken(store *pb.StoreRecord) bool {
 // GetStoreState classifies a store by its record and its heartbeats.
 func (t *Tracker) GetStoreState(store *pb.StoreRecord) placement.StoreState {
 	switch age := t.getHeartbeatAge(store.NodeId); {
-	case store.IsLost || age >= timing.StoreSuspectTimeout+t.deadStoreTimeout || t.IsAddressTaken(store):
+	case store.IsLost || age >= timing.StoreSuspectTimeout+t.getDeadStoreTimeout(store.NodeId) || t.IsAddressTaken(store):
 		return placement.StoreDead
 	case age >= timing.StoreSuspectTimeout:
 		return placement.StoreSuspect

@@ -43,9 +43,10 @@ func (s *Survey) listPresentCopysets() (sets []copyset) {
 	return sets
 }
 
-// countMaxPeers returns the most other stores with which one store shares any of sets.
-func (p *round) countMaxPeers(sets []copyset) (peerCount int) {
-	members := make([][]storeIndex, len(p.stores))
+// measurePeers returns the most other stores with which one store shares any of sets, or for
+// large stores the mean.
+func (s *Survey) measurePeers(sets []copyset) float64 {
+	members, maxCount, totalCount := make([][]storeIndex, len(s.stores)), 0, 0
 	for _, set := range sets {
 		for _, store := range set.stores {
 			members[store] = append(members[store], set.stores...)
@@ -53,9 +54,13 @@ func (p *round) countMaxPeers(sets []copyset) (peerCount int) {
 	}
 	for _, stores := range members {
 		slices.Sort(stores)
-		peerCount = max(peerCount, len(slices.Compact(stores))-1)
+		peerCount := max(len(slices.Compact(stores))-1, 0)
+		maxCount, totalCount = max(maxCount, peerCount), totalCount+peerCount
 	}
-	return peerCount
+	if s.hasLargeStores() {
+		return float64(totalCount) / float64(len(s.liveStores))
+	}
+	return float64(maxCount)
 }
 
 // copysetBuilder divides the stores' quotas among copysets. Its invariant is that the

@@ -31,6 +31,9 @@ type targetShard struct {
 // computeLayout assigns rows to copysets, and within those to leaders. Both steps begin
 // with the present state and change little of it.
 func (s *Survey) computeLayout(samples []Sample) (target layout) {
+	if s.singleMoveLayout != nil {
+		return s.singleMoveLayout
+	}
 	segments, sets := s.listSegments(samples), s.listPresentCopysets()
 	if s.movesReplicas {
 		sets = s.chooseCopysets()
@@ -42,10 +45,7 @@ func (s *Survey) computeLayout(samples []Sample) (target layout) {
 	leaders := s.assignLeaders(replicas, sets)
 	leaders.balanceBins(s.scaleShardCount(1), s.scaleShardCount(maxShardFactor))
 	for _, span := range leaders.listSpans() {
-		shard := targetShard{leader: s.stores[span.bin].id}
-		for _, store := range sets[replicas.bins[span.low]].stores {
-			shard.stores = append(shard.stores, s.stores[store].id)
-		}
+		shard := targetShard{leader: s.stores[span.bin].id, stores: s.listStoreIDs(sets[replicas.bins[span.low]].stores)}
 		for _, shard.start = range s.listShardStarts(segments[span.low:span.high]) {
 			target = append(target, shard)
 		}

@@ -142,7 +142,10 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused {
 		p.severeTime = now
 	}
-	isDegraded := replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool {
+	if replicaImbalance > 1 && p.attemptCount == 0 && s.hasLargeStores() && !s.hasSurplusShards() {
+		s.singleMoveLayout = s.computeSingleMoveLayout()
+	}
+	isDegraded := s.singleMoveLayout == nil && replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool {
 		return (store.isSlow || store.isBalancingSuspended) && store.replicaCount > 0
 	})
 	if imbalance <= 1 || (isPaused && imbalance <= pausedImbalance) || isDegraded {

@@ -133,6 +133,13 @@ func (p *round) getStoreID(store storeIndex) uint64 {
 	return p.stores[store].id
 }
 
+func (p *round) listStoreIDs(stores []storeIndex) (ids []uint64) {
+	for _, store := range stores {
+		ids = append(ids, p.stores[store].id)
+	}
+	return ids
+}
+
 func (p *round) addShards(shards []Shard) {
 	p.shards = make([]shardView, len(shards))
 	voters := make([]storeIndex, 0, len(shards)*p.replicaCount)

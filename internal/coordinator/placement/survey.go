@@ -74,6 +74,8 @@ type Survey struct {
 	hasUnusedStore bool
 	// movesReplicas is false if only the leaders are to be balanced.
 	movesReplicas bool
+	// singleMoveLayout, unless nil, is the layout whatever the samples are.
+	singleMoveLayout layout
 }
 
 // isSettled reports whether the shards are contiguous, settled and measured.
@@ -160,6 +162,9 @@ func (s *Survey) normalize(weight vector) vector {
 
 // GetQuantileCount returns how many rows each list in the Sample of the shard at index should have.
 func (s *Survey) GetQuantileCount(index int) int {
+	if s.singleMoveLayout != nil {
+		return 0
+	}
 	shard := &s.shards[index]
 	fraction := max(shard.Load/max(s.total[dimensionLoad], 1), float64(shard.SizeBytes)/max(s.total[dimensionBytes], 1))
 	return 1 + int(quantilesPerShard*max(fraction*float64(shardsPerStore*len(s.liveStores)), shard.Load/s.config.SplitLoad))
@@ -167,11 +172,20 @@ func (s *Survey) GetQuantileCount(index int) int {
 
 // computeReplicaImbalance returns the greatest deviation of a store from its quota. Up to 1 is tolerated.
 func (s *Survey) computeReplicaImbalance() (imbalance float64) {
-	weights := s.sumStoreWeights()
+	deviations := s.computeDeviations()
 	for _, store := range s.liveStores {
-		imbalance = max(imbalance, s.normalize(weights[store].addScaled(-s.quotas[store], s.total)).computeImbalance())
+		imbalance = max(imbalance, deviations[store].computeImbalance())
 	}
 	return imbalance
+}
+
+// computeDeviations returns each store's weight minus its quota, in multiples of the tolerance.
+func (s *Survey) computeDeviations() []vector {
+	deviations := s.sumStoreWeights()
+	for store, weight := range deviations {
+		deviations[store] = s.normalize(weight.addScaled(-s.quotas[store], s.total))
+	}
+	return deviations
 }
 
 // computeLeaderImbalance returns the greatest excess in the load that a store leads, or that
@@ -194,9 +208,11 @@ func (s *Survey) hasSurplusShards() bool {
 	return len(s.shards) > s.scaleShardCount(maxShardFactor)+loadedCount
 }
 
-// hasSurplusPeers reports whether a store has more peers than two copysets would give it,
-// and new copysets would lower that.
+// hasSurplusPeers reports whether the stores have too many peers, and new copysets would lower that.
 func (s *Survey) hasSurplusPeers() bool {
-	peerCount := s.countMaxPeers(s.listPresentCopysets())
-	return peerCount > 2*(s.replicaCount-1) && peerCount > s.countMaxPeers(s.chooseCopysets())
+	peerCount := s.measurePeers(s.listPresentCopysets())
+	return peerCount > s.getPeerLimit() && peerCount > s.measurePeers(s.chooseCopysets())
 }
+
+// getPeerLimit returns the peers that two copysets give a store.
+func (s *Survey) getPeerLimit() float64 { return float64(2 * (s.replicaCount - 1)) }
