@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/singlecore"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -185,6 +186,7 @@ func (s *conditionalSet) countBytes(row conditionalRow) int {
 }
 
 func (s *conditionalSet) buildRequest(rows []conditionalRow) *pb.Request {
+	singlecore.Yield()
 	byteCount := 0
 	for index := range rows {
 		rows[index].unanswered.add(rows[0].Row)

@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/singlecore"
 	"github.com/cutwater/cutwater/internal/store"
 	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/internal/tunnel"
@@ -144,6 +145,13 @@ func newGatewayCommand() *cobra.Command {
 				return explainTLSDirectoryError("gateway", err)
 			}
 			reportExpiry(options, "gateway", config.Credentials.TLS)
+		}
+		if isWholeProcess(ctx) {
+			go func() {
+				if err := singlecore.FollowLoad(ctx); err != nil {
+					options.logger.Warn("GOMAXPROCS does not follow the load", "error", err)
+				}
+			}()
 		}
 		return gateway.Run(ctx, config)
 	})

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"runtime"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
 	"github.com/cutwater/cutwater/crawl/revisit"
+	"github.com/cutwater/cutwater/internal/singlecore"
 )
 
 // maxSequentialBodyBytes is the size up to which one goroutine parses a body of
@@ -39,7 +39,7 @@ var sequentialParserPool = sync.Pool{New: func() any { return &sequentialParser{
 
 // newParserSlots returns the semaphore of the lines that sequential parsers work on. It leaves half of
 // the cores to queries, which under overload would wait in Go's run queue behind all ingest requests.
-func newParserSlots() chan struct{} { return make(chan struct{}, (runtime.GOMAXPROCS(0)+1)/2) }
+func newParserSlots() chan struct{} { return make(chan struct{}, (singlecore.GetCoreCount()+1)/2) }
 
 func parseInputOverrides(incoming *request) (overrides input.Overrides, err error) {
 	if overrides.AssumesGET, err = incoming.getBool("assume_get"); err == nil {
@@ -119,6 +119,7 @@ func (p *sequentialParser) readLines(reader io.Reader, slots chan struct{}, hand
 			return err
 		}
 		record := input.Record{Position: input.Position{Line: lines.GetLineNumber()}}
+		singlecore.Yield()
 		slots <- struct{}{}
 		change, record.LinkStats, record.Err = p.parser.ParseBoundedLine(line, time.Now(), maxUnreservedLinkBytes)
 		<-slots

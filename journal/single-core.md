@@ -1,0 +1,26 @@
+# A gateway on one core
+
+## Problem
+
+At 10,000 changes and 1,000 queries a second, `perf` gave ingest 27% of the gateway's CPU. Most of the rest was queries: Go's scheduler had 23%, and handlers that take tens of µs in a loop took hundreds. A query passes between goroutines six times, three of them in `net/http`. Each handoff can wake a thread, and move the query to a core whose caches are cold.
+
+## Options
+
+The host was too noisy to compare runs, so each process changed its `GOMAXPROCS` every second within one run. µs a change, summed over 11 s each:
+
+| `GOMAXPROCS` | 32 | 2 | 1 |
+|---|---|---|---|
+| Gateway | 87 | 71 | 54 |
+| Workers | 53 | 55 | 50 |
+| Coordinators | 59 | 58 | 45 |
+
+Not built: an HTTP server without the background read of `net/http`. It would remove half of the handoffs, and we would own a parser of untrusted input.
+
+## Design
+
+The gateway uses one core while it needs under 0.7 of it, and all again within 75 ms of a saturation. [An earlier attempt](wake-ups.md#24-stores) in the stores lost, and had no way to yield.
+
+With one core, Go polls the sockets only when nothing is runnable, or after 10 ms, so a query would wait for a whole ingest request. `runtime.Gosched` does not help, since the run queue goes first. The parser therefore writes a byte to a pipe every 300 µs, and waits for the poll that reports it.
+
+## Measurements
+
