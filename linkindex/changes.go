@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -32,6 +33,9 @@ type LinkChange struct {
 	Kind                   LinkChangeKind
 	Target, Source, Anchor []byte
 	Rel                    crawl.Rel
+	// OldAnchor and OldRel are those at the start of the interval, unless Kind is LinkAdded.
+	OldAnchor []byte
+	OldRel    crawl.Rel
 }
 
 // ChangeViews is a set of views, each named after its field of ChangeHandlers.
@@ -44,6 +48,9 @@ const (
 	ClusterChanges
 	DomainChanges
 	PageChanges
+	FeatureChanges
+	DomainLinkChanges
+	ReferrerCountChanges
 )
 
 // ChangeQuery selects changes to the views.
@@ -75,6 +82,10 @@ type ChangeHandlers struct {
 	// OnPage gets the new indexed version of a page. A page that Repair has removed is of
 	// crawl.KindDeleted, and has no fetch time.
 	OnPage func(*crawl.Change) error
+	// These get each row of a ranking view whose values have changed. They are zero if the row is gone.
+	OnFeatures      func(Features) error
+	OnDomainLink    func(DomainLink) error
+	OnReferrerCount func(ReferrerCount) error
 }
 
 // Validate returns the error that VisitChanges would return for the filter.
@@ -84,7 +95,7 @@ func (q *ChangeQuery) Validate() error {
 	if err == nil && q.hasView(ClusterChanges) {
 		_, err = filter.getRange(schema.ClusterSizeTable)
 	}
-	if err == nil && q.hasView(DomainChanges) {
+	if err == nil && q.hasView(DomainChanges|DomainLinkChanges|ReferrerCountChanges) {
 		_, err = filter.getRange(schema.DomainTable)
 	}
 	return err
@@ -106,6 +117,12 @@ func (x *Index) VisitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 	return nil
 }
 
+// CheckChanges returns the error that VisitChanges would return for ranking views that are off or
+// incomplete at either end of the interval.
+func (x *Index) CheckChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) error {
+	return (&changeScan{query: query, index: x, snapshot: snapshot, since: since}).openEarlierSnapshot(ctx)
+}
+
 // ChangePart passes some consecutive changes to handlers.
 type ChangePart func(ctx context.Context, handlers ChangeHandlers) error
 
@@ -116,7 +133,7 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 	pageRows, notModifiedRows := scan.getRange(schema.PageTable), scan.getRange(schema.PageTable)
 	pageRows.Column, notModifiedRows.Column = schema.IndexedColumn, schema.NotModifiedColumn
 	return func(yield func(ChangePart, error) bool) {
-		if err := query.Validate(); err != nil {
+		if err := cmp.Or(query.Validate(), scan.openEarlierSnapshot(ctx)); err != nil {
 			yield(nil, err)
 			return
 		}
@@ -129,6 +146,9 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(schema.DomainTable), scan.visitDomains)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
 			{query.hasView(PageChanges), scan.splitRange(ctx, notModifiedRows, scan.visitNotModifiedRecords)},
+			{query.hasView(FeatureChanges), featureView.splitChanges(ctx, scan)},
+			{query.hasView(DomainLinkChanges), domainLinkView.splitChanges(ctx, scan)},
+			{query.hasView(ReferrerCountChanges), referrerCountView.splitChanges(ctx, scan)},
 		} {
 			if !view.isSelected {
 				continue
@@ -149,6 +169,26 @@ type changeScan struct {
 	index    *Index
 	snapshot *client.Snapshot
 	since    client.Timestamp
+	// earlier is the snapshot at since.
+	earlier *client.Snapshot
+}
+
+func (s *changeScan) openEarlierSnapshot(ctx context.Context) (err error) {
+	if s.earlier, err = s.index.cluster.NewSnapshotAt(ctx, s.since); err != nil {
+		return err
+	}
+	return cmp.Or(checkRankingPhase(ctx, s.earlier, s.query), checkRankingPhase(ctx, s.snapshot, s.query))
+}
+
+// readEarlierCells returns the cell at s.since of each selected change of page.
+func (s *changeScan) readEarlierCells(ctx context.Context, page client.ChangePage, isSelected func(*client.Change) bool) ([]client.Cell, error) {
+	var keys []client.Key
+	for row, change := range page.All() {
+		if isSelected(change) {
+			keys = append(keys, change.GetKey(row))
+		}
+	}
+	return s.earlier.BatchGet(ctx, keys)
 }
 
 // splitRange yields one part for each page of changes.
@@ -170,11 +210,22 @@ func (s *changeScan) visitInlinks(ctx context.Context, page client.ChangePage, h
 	if err != nil {
 		return err
 	}
+	hasOldLink := func(change *client.Change) bool {
+		return change.Delta == nil && s.query.hasView(LinkChanges) && schema.ReplacesLink(change.First)
+	}
+	oldLinks, err := s.readEarlierCells(ctx, page, hasOldLink)
+	if err != nil {
+		return err
+	}
 	var decoder schema.InlinkDecoder
 	var link LinkChange
 	for row, change := range page.All() {
 		switch {
 		case change.Delta == nil && s.query.hasView(LinkChanges):
+			if link.OldAnchor, link.OldRel = nil, 0; hasOldLink(change) {
+				link.OldAnchor, link.OldRel = schema.DecodeLinkValue(oldLinks[0].Value)
+				oldLinks = oldLinks[1:]
+			}
 			var isValid, hasChanged bool
 			if link.Anchor, link.Rel, isValid = decoder.ReadLink(schema.AliasString(row), change.Column, change.Last); !isValid && !change.Last.IsDelete {
 				return &MalformedRowError{Key: change.GetKey(row)}

@@ -35,11 +35,11 @@ func (f Filter) getRange(table string) (client.Range, error) {
 		return client.Range{Table: table}, nil
 	case table == schema.ClusterSizeTable:
 		return client.Range{}, fmt.Errorf("%w: clusters cannot be filtered by domain or URL prefix", ErrInvalidFilter)
-	case (table == schema.DomainTable || table == ranking.PairTable) && f.URLPrefix != "":
+	case (table == schema.DomainTable || table == ranking.ReferrerCountTable || table == ranking.PairTable) && f.URLPrefix != "":
 		return client.Range{}, fmt.Errorf("%w: domains cannot be filtered by URL prefix", ErrInvalidFilter)
 	case table == ranking.PairTable:
 		return ranking.GetReferrerRange(f.Domain), nil
-	case table == schema.DomainTable:
+	case table == schema.DomainTable || table == ranking.ReferrerCountTable:
 		return client.Range{Table: table, Start: f.Domain, End: f.Domain + "\x00"}, nil
 	case f.URLPrefix != "":
 		return schema.GetURLPrefixRange(table, f.URLPrefix), nil

@@ -17,8 +17,10 @@ import (
 )
 
 const (
-	// PageTable and SourceColumn hold the value of a StoredPage.
-	PageTable, SourceColumn = schema.PageTable, schema.SourceColumn
+	// PageTable has the Row of a StoredPage.
+	PageTable = schema.PageTable
+	// SourceColumn has its Value.
+	SourceColumn = schema.SourceColumn
 	// PageRowsEnd is above all rows of PageTable, which are ASCII.
 	PageRowsEnd = "\xff"
 

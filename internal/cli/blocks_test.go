@@ -23,7 +23,7 @@ func TestBlockReachesIngestFeedAndBackup(t *testing.T) {
 	require.Equal(t, "0\n", gateway.requireSuccess(t, "count", spamURL).stdout)
 	require.NotContains(t, gateway.requireSuccess(t, "page", "https://a.com/").stdout, "offer")
 	require.Contains(t, gateway.requireSuccess(t, "watch", "--json", "--since", before.Token.String(), "--until", "now").stdout,
-		`{"type":"link_removed","target":"`+spamURL+`","source":"https://a.com/"}`)
+		`{"type":"link_removed","target":"`+spamURL+`","source":"https://a.com/","old_anchor":"offer","old_rel":[]}`)
 	inputPath := filepath.Join(t.TempDir(), "recrawl.jsonl")
 	require.NoError(t, os.WriteFile(inputPath, []byte(formatChangeLine(spamURL, 2021, `"links":[]`)), 0o600))
 	require.Contains(t, gateway.requireSuccess(t, "ingest", inputPath).stdout, "blocked: 1")

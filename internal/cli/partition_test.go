@@ -154,7 +154,7 @@ func TestFeedPartitionsHaveEachEventOnceAndKeepATargetTogether(t *testing.T) {
 		partitionEvents := listEvents(formatPartition(index))
 		require.NotEmpty(t, partitionEvents)
 		for _, line := range partitionEvents {
-			if target := decodeResult[struct{ Target string }](t, commandResult{stdout: line}).Target; target != "" {
+			if target := decodeResult[struct{ Target string }](t, commandResult{stdout: line}).Target; target != "" && !strings.HasPrefix(line, `{"type":"features"`) {
 				require.Contains(t, []int{0, index + 1}, partitionByTarget[target])
 				partitionByTarget[target] = index + 1
 			}

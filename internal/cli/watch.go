@@ -52,7 +52,7 @@ checkpoint. A lost connection is resumed without losing or repeating a line.`,
 	command.MarkFlagsMutuallyExclusive("since", "since-time", "feed")
 	command.MarkFlagsMutuallyExclusive("until", "until-time")
 	addIndexIDFlag(command, &options.IndexID)
-	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: all but pages)")
+	flags.StringSliceVar(&options.Views, "views", nil, "any of "+strings.Join(api.ListFeedViews(), ", ")+" (default: the first four)")
 	addFilterFlags(command, &options.Domain, &options.URLPrefix)
 	addPartitionFlag(command, &options.Partition, client.MaxPartitionCount, "only share I, from 1, of N; a row always belongs to the same share")
 	flags.BoolVar(&options.HasTotals, "totals", false, "add the new totals to the deltas of counts and domains; costs the stores one read each")

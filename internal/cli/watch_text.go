@@ -15,11 +15,11 @@ type eventFormatter struct {
 	hasCheckpoint bool
 
 	// These describe the current event. totals has the numbers that precede its delta.
-	text                  []byte
-	isBegin, isCheckpoint bool
-	totals                []int64
-	isEmpty               bool
-	deltaLength           int
+	text                                []byte
+	isBegin, isCheckpoint, isRankingRow bool
+	totals                              []int64
+	isEmpty                             bool
+	deltaLength                         int
 }
 
 // appendText omits the starts of batches, and the checkpoints of empty batches but the first.
@@ -38,13 +38,20 @@ func (f *eventFormatter) appendText(buffer, line []byte) ([]byte, error) {
 }
 
 func (f *eventFormatter) appendField(decoder *jx.Decoder, name []byte) (err error) {
+	if f.isRankingRow && decoder.Next() == jx.Number {
+		number, err := decoder.Int64()
+		f.text = fmt.Appendf(f.text, "%s %d\t", escapeText(string(name)), number)
+		return err
+	}
 	var number int64
 	switch string(name) {
 	case "type":
 		start := len(f.text)
 		err = f.appendString(decoder)
-		f.isBegin, f.isCheckpoint = string(f.text[start:]) == api.EventBegin, string(f.text[start:]) == api.EventCheckpoint
-	case "target", "source", "anchor", "content_hash", "canonical_url", "domain", "url", "fetched_at", "redirect_to", "checkpoint":
+		eventType := string(f.text[start:])
+		f.isBegin, f.isCheckpoint = eventType == api.EventBegin, eventType == api.EventCheckpoint
+		f.isRankingRow = eventType == api.EventFeatures || eventType == api.EventDomainLink || eventType == api.EventReferringDomains
+	case "target", "source", "anchor", "content_hash", "canonical_url", "domain", "source_domain", "target_domain", "url", "fetched_at", "redirect_to", "checkpoint":
 		err = f.appendString(decoder)
 	case "rel":
 		separator := ""

@@ -192,7 +192,14 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 
 // checkFirstView is export.CheckRange for the export file that has the name of the first view.
 func (c *changeStream) checkFirstView(ctx context.Context, until *client.Snapshot) error {
-	file := export.FindFile(c.options.Views[0] + "." + string(api.FormatJSONLines))
+	if err := c.index.CheckChanges(ctx, until, c.checkpoint.Timestamp(), c.query); err != nil {
+		return err
+	}
+	view := c.options.Views[0]
+	if view == api.FeedReferringDomains {
+		view = api.FeedDomains
+	}
+	file := export.FindFile(view + "." + string(api.FormatJSONLines))
 	rows, err := file.GetRange(linkindex.Filter{Domain: c.query.Domain, URLPrefix: c.query.URLPrefix})
 	if err != nil {
 		return err

@@ -101,6 +101,10 @@ var changeViewByName = map[string]linkindex.ChangeViews{
 	api.FeedClusters:     linkindex.ClusterChanges,
 	api.FeedDomains:      linkindex.DomainChanges,
 	api.FeedPages:        linkindex.PageChanges,
+
+	api.FeedLinkFeatures:     linkindex.FeatureChanges,
+	api.FeedDomainLinks:      linkindex.DomainLinkChanges,
+	api.FeedReferringDomains: linkindex.ReferrerCountChanges,
 }
 
 func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {

@@ -34,8 +34,8 @@ func TestChangeEventFormats(t *testing.T) {
 	).Token
 	const (
 		added   = `{"type":"link_added","target":"http://www.a.com/b","source":"http://www.a.com/","anchor":"","rel":[]}`
-		changed = `{"type":"link_changed","target":"http://target.com/","source":"http://www.a.com/","anchor":"new\n","rel":[]}`
-		removed = `{"type":"link_removed","target":"http://target.com/","source":"http://b.org/"}`
+		changed = `{"type":"link_changed","target":"http://target.com/","source":"http://www.a.com/","anchor":"new\n","rel":[],"old_anchor":"say \"T\"","old_rel":["nofollow","ugc"]}`
+		removed = `{"type":"link_removed","target":"http://target.com/","source":"http://b.org/","old_anchor":"","old_rel":[]}`
 		gained  = `{"type":"count","target":"http://www.a.com/b","delta":1}`
 		lost    = `{"type":"count","target":"http://target.com/","delta":-1}`
 		domainA = `{"type":"domain","domain":"a.com","delta":{"pages":0,"outlinks":1,"inlinks":1,"external_inlinks":0}}`

@@ -538,11 +538,11 @@ paths:
         - {name: until_time, in: query, description: "Replaces `until` by a token for this past time.", schema: {type: string, format: date-time}}
         - name: views
           in: query
-          description: The default is all but `pages`, as far as the filter applies to them.
+          description: The default is the first four, as far as the filter applies to them.
           explode: false
           schema:
             type: array
-            items: {type: string, enum: [inlinks, inlink_counts, clusters, domains, pages]}
+            items: {type: string, enum: [inlinks, inlink_counts, clusters, domains, pages, link_features, domain_links, referring_domains]}
         - $ref: "#/components/parameters/domain"
         - $ref: "#/components/parameters/url_prefix"
         - $ref: "#/components/parameters/partition"
@@ -573,6 +573,9 @@ paths:
                     - $ref: "#/components/schemas/ClusterEvent"
                     - $ref: "#/components/schemas/DomainEvent"
                     - $ref: "#/components/schemas/PageEvent"
+                    - $ref: "#/components/schemas/FeaturesEvent"
+                    - $ref: "#/components/schemas/DomainLinkEvent"
+                    - $ref: "#/components/schemas/ReferringDomainsEvent"
                     - $ref: "#/components/schemas/ErrorResponse"
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
@@ -1945,12 +1948,19 @@ components:
         events: {$ref: "#/components/schemas/Count", description: The lines between `begin` and this one.}
     LinkEvent:
       allOf:
-        - {type: object, required: [type], properties: {type: {enum: [link_added, link_changed]}}}
+        - type: object
+          required: [type]
+          properties:
+            type: {enum: [link_added, link_changed]}
+            old_anchor: {type: string, description: Only in `link_changed`.}
+            old_rel: {type: array, items: {type: string}}
         - $ref: "#/components/schemas/InlinkRow"
     LinkRemovedEvent:
       type: object
-      required: [type, target, source]
+      required: [type, target, source, old_anchor, old_rel]
       properties:
+        old_anchor: {type: string}
+        old_rel: {type: array, items: {type: string}}
         type: {const: link_removed}
         target: {type: string}
         source: {type: string}
@@ -1986,6 +1996,21 @@ components:
             outlinks: {type: integer, format: int64}
             inlinks: {type: integer, format: int64}
             external_inlinks: {type: integer, format: int64}
+    FeaturesEvent:
+      description: The new values of the row, which are zero if it is gone.
+      allOf:
+        - {type: object, required: [type], properties: {type: {const: features}}}
+        - $ref: "#/components/schemas/LinkFeatures"
+    DomainLinkEvent:
+      description: The new values of the row, which are zero if it is gone.
+      allOf:
+        - {type: object, required: [type], properties: {type: {const: domain_link}}}
+        - $ref: "#/components/schemas/DomainLink"
+    ReferringDomainsEvent:
+      description: The new values of the row, which are zero if it is gone.
+      allOf:
+        - {type: object, required: [type], properties: {type: {const: referring_domains}}}
+        - {type: object, required: [domain, referring_domains], properties: {domain: {type: string}, referring_domains: {$ref: "#/components/schemas/Count"}}}
     PageEvent:
       description: The new indexed version of a page.
       allOf:

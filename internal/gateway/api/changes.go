@@ -25,6 +25,10 @@ const (
 	FeedClusters     = "clusters"
 	FeedDomains      = "domains"
 	FeedPages        = "pages"
+	FeedLinkFeatures = "link_features"
+	FeedDomainLinks  = "domain_links"
+	// FeedReferringDomains is that field of the domains, which changes in other transactions than the rest.
+	FeedReferringDomains = "referring_domains"
 )
 
 // The types of the lines of a change feed. docs/change-feed.md has their fields.
@@ -38,6 +42,10 @@ const (
 	EventCluster     = "cluster"
 	EventDomain      = "domain"
 	EventPage        = "page"
+
+	EventFeatures         = "features"
+	EventDomainLink       = "domain_link"
+	EventReferringDomains = "referring_domains"
 )
 
 // The default and the limits of ChangeOptions.Interval.
@@ -58,7 +66,7 @@ const (
 
 // ListFeedViews returns the names of all views that a feed can follow.
 func ListFeedViews() []string {
-	return []string{FeedInlinks, FeedInlinkCounts, FeedClusters, FeedDomains, FeedPages}
+	return []string{FeedInlinks, FeedInlinkCounts, FeedClusters, FeedDomains, FeedPages, FeedLinkFeatures, FeedDomainLinks, FeedReferringDomains}
 }
 
 // ChangeOptions selects a change feed.
@@ -74,7 +82,7 @@ type ChangeOptions struct {
 	IsUntilNow bool
 	// For SinceTime or UntilTime the gateway chooses a token, unless Since or Until is set.
 	SinceTime, UntilTime time.Time
-	// Views is empty for all but FeedPages, as far as the filter applies to them.
+	// Views is empty for the first four of ListFeedViews, as far as the filter applies to them.
 	Views []string
 	// Domain or URLPrefix filters links and counts by their target.
 	Domain, URLPrefix string

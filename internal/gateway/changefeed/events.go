@@ -31,6 +31,16 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 		OnCluster: func(cluster linkindex.Cluster) error {
 			return e.addEvent(appendRowEvent(e.buffer, api.EventCluster, export.AppendClusterLine, cluster))
 		},
+		OnFeatures: func(features linkindex.Features) error {
+			return e.addEvent(appendRowEvent(e.buffer, api.EventFeatures, export.AppendFeaturesLine, features))
+		},
+		OnDomainLink: func(link linkindex.DomainLink) error {
+			return e.addEvent(appendRowEvent(e.buffer, api.EventDomainLink, export.AppendDomainLinkLine, link))
+		},
+		OnReferrerCount: func(count linkindex.ReferrerCount) error {
+			line := export.AppendStringField(e.buffer, `{"type":"`+api.EventReferringDomains+`","domain":`, count.Domain)
+			return e.addEvent(append(export.AppendNumberField(line, `,"referring_domains":`, count.ReferringDomains), "}\n"...))
+		},
 		OnPage: func(page *crawl.Change) error {
 			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendExportedLine, page))
 		},
@@ -52,11 +62,17 @@ func (e *eventEncoder) addLink(link *linkindex.LinkChange) error {
 		return e.addEvent(export.AppendLinkFields(line, link.Source, link.Anchor, link.Rel))
 	case linkindex.LinkChanged:
 		line := e.appendTarget(`{"type":"`+api.EventLinkChanged+`"`, link.Target)
-		return e.addEvent(export.AppendLinkFields(line, link.Source, link.Anchor, link.Rel))
+		line = export.AppendLinkFields(line, link.Source, link.Anchor, link.Rel)
+		return e.addEvent(appendOldLinkFields(bytes.TrimSuffix(line, []byte("}\n")), link))
 	default:
 		line := e.appendTarget(`{"type":"`+api.EventLinkRemoved+`"`, link.Target)
-		return e.addEvent(append(export.AppendStringField(line, `,"source":`, link.Source), "}\n"...))
+		return e.addEvent(appendOldLinkFields(export.AppendStringField(line, `,"source":`, link.Source), link))
 	}
+}
+
+func appendOldLinkFields(line []byte, link *linkindex.LinkChange) []byte {
+	line = export.AppendStringField(line, `,"old_anchor":`, link.OldAnchor)
+	return export.AppendLastRelField(line, `,"old_rel":`, link.OldRel)
 }
 
 // appendTarget returns e.buffer with the start of a line. Consecutive events share the encoding of their target.

@@ -84,7 +84,12 @@ func appendInlinkLine(line []byte, link linkindex.Inlink) []byte {
 func AppendLinkFields[Text string | []byte](line []byte, source, anchor Text, rel crawl.Rel) []byte {
 	line = AppendStringField(line, `,"source":`, source)
 	line = AppendStringField(line, `,"anchor":`, anchor)
-	line = append(line, `,"rel":[`...)
+	return AppendLastRelField(line, `,"rel":`, rel)
+}
+
+// AppendLastRelField is AppendStringField for a list of flags, and ends the line.
+func AppendLastRelField(line []byte, prefix string, rel crawl.Rel) []byte {
+	line = append(append(line, prefix...), '[')
 	separator := ""
 	for _, name := range rel.ListNames() {
 		line, separator = AppendStringField(line, separator, name), ","

@@ -84,7 +84,16 @@ func (d *InlinkDecoder) ReadLink(row, column string, write client.Write) (anchor
 	if ok = ok && d.decodeSource(relativeSourceKey); write.IsDelete || len(write.Value) == 0 {
 		return nil, 0, ok && write.IsDelete
 	}
-	return write.Value[1:], crawl.Rel(write.Value[0]) &^ updateFlag, ok
+	anchor, rel = DecodeLinkValue(write.Value)
+	return anchor, rel, ok
+}
+
+// DecodeLinkValue is the inverse of EncodeLinkValue. The results are zero for an absent link.
+func DecodeLinkValue(value []byte) (anchor []byte, rel crawl.Rel) {
+	if len(value) == 0 {
+		return nil, 0
+	}
+	return value[1:], crawl.Rel(value[0]) &^ updateFlag
 }
 
 // ReadCount sets d.Target, and reports whether the counter is a valid count.

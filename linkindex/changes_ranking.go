@@ -1,0 +1,91 @@
+package linkindex
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// ReferrerCount is the number of other domains that link to a Domain.
+type ReferrerCount = ranking.ReferrerCount
+
+const rankingChanges = FeatureChanges | DomainLinkChanges | ReferrerCountChanges
+
+// checkRankingPhase fails with ErrInvalidFilter if query has a ranking view, and the snapshot of reader lacks them.
+func checkRankingPhase(ctx context.Context, reader client.Reader, query ChangeQuery) error {
+	if !query.hasView(rankingChanges) {
+		return nil
+	}
+	state, err := ranking.ReadState(ctx, reader)
+	if err == nil && state.Phase != RankingComplete {
+		return fmt.Errorf("%w: the ranking views were off or still being filled at the start or the end of the batch; start from an export that has them", ErrInvalidFilter)
+	}
+	return err
+}
+
+// rankingView describes the rows of one table of the second stage.
+type rankingView[Row any] struct {
+	table string
+	// decodeCell gives an absent cell the values zero.
+	decodeCell func(client.Cell) (Row, error)
+	isEqual    func(first, second Row) bool
+	visitRow   func(*changeScan, ChangeHandlers, Row) error
+}
+
+func isEqual[Row comparable](first, second Row) bool { return first == second }
+
+var (
+	featureView = rankingView[Features]{ranking.TargetTable, ranking.DecodeFeatures, hasEqualFeatures, func(s *changeScan, handlers ChangeHandlers, row Features) error {
+		if !s.filter.isInDomain(s.index, row.Target) {
+			return nil
+		}
+		return handlers.OnFeatures(row)
+	}}
+	domainLinkView = rankingView[DomainLink]{ranking.PairTable, ranking.DecodeDomainLink, isEqual[DomainLink], func(_ *changeScan, handlers ChangeHandlers, row DomainLink) error {
+		return handlers.OnDomainLink(row)
+	}}
+	referrerCountView = rankingView[ReferrerCount]{ranking.ReferrerCountTable, ranking.DecodeReferrerCount, isEqual[ReferrerCount], func(_ *changeScan, handlers ChangeHandlers, row ReferrerCount) error {
+		return handlers.OnReferrerCount(row)
+	}}
+)
+
+func hasEqualFeatures(first, second Features) bool {
+	return first.ExternalInlinks == second.ExternalInlinks && first.FollowedExternalInlinks == second.FollowedExternalInlinks &&
+		first.ReferringDomains == second.ReferringDomains && slices.Equal(first.Anchors, second.Anchors)
+}
+
+// splitChanges compares each written row with its earlier value, since a cell also has fields that
+// are in no view, such as the state of a page.
+func (v rankingView[Row]) splitChanges(ctx context.Context, s *changeScan) iter.Seq2[ChangePart, error] {
+	rows := s.getRange(v.table)
+	rows.Column = schema.ValueColumn
+	return s.splitRange(ctx, rows, func(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
+		isCell := func(change *client.Change) bool { return change.Delta == nil }
+		earlierCells, err := s.readEarlierCells(ctx, page, isCell)
+		for _, change := range page.All() {
+			if err == nil && isCell(change) {
+				err, earlierCells = v.visitChange(s, handlers, earlierCells[0], change.Last), earlierCells[1:]
+			}
+		}
+		return err
+	})
+}
+
+func (v rankingView[Row]) visitChange(s *changeScan, handlers ChangeHandlers, earlierCell client.Cell, last client.Write) error {
+	row, err := v.decodeCell(client.Cell{Key: earlierCell.Key, Value: last.Value, Exists: !last.IsDelete})
+	if err != nil && last.IsDelete {
+		// A repair has deleted a malformed row.
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if earlier, err := v.decodeCell(earlierCell); err == nil && v.isEqual(earlier, row) {
+		return nil
+	}
+	return v.visitRow(s, handlers, row)
+}
