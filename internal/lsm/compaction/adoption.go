@@ -23,6 +23,8 @@ const (
 type Adoption struct {
 	// Needed is the part of the manifest that Check needs opened.
 	Needed lsm.Manifest
+	// Changes are those that Check has found to lead to the adopted partitions.
+	Changes []Change
 
 	tree *lsm.Tree
 	// view has the partitions as they were planned.

@@ -32,7 +32,7 @@ func (c *Compaction) ListChanges() (changes []Change) {
 
 // CheckOptions tell how Adoption.Check compares runs.
 type CheckOptions struct {
-	// Changes are the last ones of the manifest's tree, the oldest first.
+	// Changes are the last ones of the manifest's tree that this tree is not known to have, the oldest first.
 	Changes []Change
 	// Filter has one result for all trees with the same entries apart from garbage.
 	Filter Filter
@@ -118,8 +118,11 @@ func (a *Adoption) isDerived(ctx context.Context, inputs, outputs table.Runs, ch
 	actual, err := outputs.LoadDigest(ctx)
 	for _, change := range slices.Backward(changes) {
 		if actual != expected && change.Overlaps(a.span) {
-			actual += change.Removed
+			actual, a.Changes = actual+change.Removed, append(a.Changes, change)
 		}
+	}
+	if slices.Reverse(a.Changes); actual != expected {
+		a.Changes = nil
 	}
 	return actual == expected, err
 }

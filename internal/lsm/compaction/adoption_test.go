@@ -2,6 +2,7 @@ package compaction_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -160,6 +161,19 @@ func TestAdoptionComparesAllKeysUnlessTimestampOfCollectionIsValid(t *testing.T)
 		require.True(t, hasFound, name)
 		require.ErrorIs(t, err, c.expected, name)
 	}
+}
+
+func TestAdoptionOfCheckedCollectionDecodesNoEntryAndReturnsItsChange(t *testing.T) {
+	t.Parallel()
+	keys, garbage := lsmtest.ListNumberedKeys(100, liveTimestamp), lsmtest.ListNumberedKeys(100, garbageTimestamp)
+	leader, follower := newReplica(t, keys, garbage), newReplica(t, keys, garbage)
+	collection := compaction.PlanCollection(leader.tree, garbageCollector, lsmtest.LowestKey)
+	leader.RunCompaction(collection)
+	adoption := compaction.PlanAdoption(follower.tree, allKeys, leader.tree.GetPartitions().BuildManifest())
+	defer adoption.Close()
+	options := compaction.CheckOptions{Changes: collection.ListChanges(), Timestamp: garbageTimestamp, Filter: func(*lsm.View, lsm.Visitor) error { return errors.ErrUnsupported }}
+	require.NoError(t, adoption.Check(t.Context(), leader.tree.GetPartitions(), options))
+	require.Equal(t, options.Changes, adoption.Changes)
 }
 
 func TestAdoptionRejectsCollectionOfInputThatLacksOneKey(t *testing.T) {

@@ -51,10 +51,14 @@ func (s *Shard) AdoptPartitions(manifest *pb.ShardManifest, isExhaustive bool, f
 	s.compactionMutex.Lock()
 	defer s.compactionMutex.Unlock()
 	var stored *pb.ShardState
+	isKnown := map[uint64]bool{}
 	ctx, planned := planJob(s, func(compaction.Collector) *compaction.Adoption {
 		if stored = s.storedState.Load(); multiraft.GetAppliedPosition(stored) != multiraft.GetAppliedPosition(manifest) {
 			err = ErrOtherPosition
 			return nil
+		}
+		for _, change := range s.recentChanges {
+			isKnown[change.RemovedDigest] = true
 		}
 		offered := DecodeRuns(manifest.Runs)
 		compaction.CopyEstimates(s.Tree, s.getStoredSpan(), offered)
@@ -81,10 +85,13 @@ func (s *Shard) AdoptPartitions(manifest *pb.ShardManifest, isExhaustive bool, f
 	defer adopted.Release()
 	options := compaction.CheckOptions{Filter: NewComparisonFilter(stored.SafePoint), Timestamp: stored.SafePoint, IsExhaustive: isExhaustive}
 	for _, change := range manifest.Changes {
+		if isKnown[change.RemovedDigest] {
+			continue
+		}
 		options.Changes = append(options.Changes, compaction.Change{Span: kv.Span{Lower: change.Lower, Upper: change.Upper}, Removed: kv.Digest(change.RemovedDigest), Timestamp: change.SafePoint})
 	}
 	if err := planned.Check(ctx, adopted, options); err != nil {
 		return err
 	}
-	return s.installRuns(ctx, nil, planned.Install)
+	return s.installRuns(ctx, planned.Changes, planned.Install)
 }

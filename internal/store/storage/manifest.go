@@ -10,9 +10,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// A manifest has the last maxFlushCount flushes and maxChangeCount changes. A follower that is further
-// behind builds its flushes, and compares all entries of the partitions that it adopts.
-const maxFlushCount, maxChangeCount = 4, 64
+// A manifest has the last maxFlushCount flushes and maxChangeCount changes, built or adopted. A follower
+// that is further behind builds its flushes, and compares all entries of the partitions that it adopts.
+const maxFlushCount, maxChangeCount = 4, 256
 
 // publishedManifest is the stored form of a replica between two changes.
 type publishedManifest struct {
