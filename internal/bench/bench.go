@@ -65,6 +65,7 @@ var scenarios = append([]Scenario{
 	{"small-transactions", "read and write two rows per transaction", 0, 1000, "", runSmallTransactions},
 	{"idle-shards", "split a table into many shards, leave them idle, and restart nodes", 0, 0, "", runIdleShards},
 	{"oracle", "allocate timestamps in batches and from separate clients", 400_000, 1000, "", runOracle},
+	{"coordinators", "call the commit registry and the oracle as busy stores do", 50_000, 1000, "", runCoordinators},
 }, emulatedScenarios...)
 
 // emulatedScenarios inject their faults through the emulation of zones, disks and links.

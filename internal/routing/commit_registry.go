@@ -95,15 +95,21 @@ func (s *RegistryRelay) RelayRegistrations(ctx context.Context, request *pb.Rela
 	if listHash := s.router.coordinators.listHash; request.CoordinatorListHash != listHash {
 		return nil, status.Errorf(codes.Unavailable, "coordinator list mismatch: caller_hash=%x relay_hash=%x", request.CoordinatorListHash, listHash)
 	}
-	waiter := &registryWaiter{ctx: ctx, registrations: request.Registrations, done: make(chan struct{})}
-	if slices.ContainsFunc(request.Registrations, (*pb.CommitRegistration).IsWrite) {
+	commits, err := s.ForwardRegistrations(ctx, request.Registrations)
+	return &pb.RegisterCommitsResponse{Commits: commits}, err
+}
+
+// ForwardRegistrations adds registrations to the relay's next call, and returns their records.
+func (s *RegistryRelay) ForwardRegistrations(ctx context.Context, registrations []*pb.CommitRegistration) ([]*pb.ShardCommit, error) {
+	waiter := &registryWaiter{ctx: ctx, registrations: registrations, done: make(chan struct{})}
+	if slices.ContainsFunc(registrations, (*pb.CommitRegistration).IsWrite) {
 		s.writes.Push(waiter)
 	} else {
 		s.reads.Push(waiter)
 	}
 	select {
 	case <-waiter.done:
-		return &pb.RegisterCommitsResponse{Commits: waiter.commits}, waiter.err
+		return waiter.commits, waiter.err
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	case <-s.router.ctx.Done():

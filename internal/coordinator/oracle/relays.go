@@ -18,8 +18,8 @@ const (
 	// There is one relay for so many requests a second, if it has so many clients.
 	requestRatePerRelay = 500
 	minClientsPerRelay  = 8
-	// maxRelayCount bounds the oracle's load, since each relay paces its requests.
-	maxRelayCount = 48
+	// MaxRelayCount bounds the oracle's load, since each relay paces its requests.
+	MaxRelayCount = 48
 )
 
 // relayPlanner measures the load of the oracle's clients, and chooses the stores that
@@ -52,7 +52,7 @@ func (p *relayPlanner) computeRelayCount(requestRate, clientCount float64) int {
 	if loadRatio < 0.5 || (loadRatio < 1 && currentCount == 0) {
 		return 0
 	}
-	neededCount := int(min(requestRate/requestRatePerRelay, clientCount/minClientsPerRelay, maxRelayCount))
+	neededCount := int(min(requestRate/requestRatePerRelay, clientCount/minClientsPerRelay, MaxRelayCount))
 	if 2*neededCount >= currentCount && 3*neededCount < 4*currentCount {
 		return currentCount
 	}

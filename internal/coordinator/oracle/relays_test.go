@@ -32,7 +32,7 @@ func TestRelayCountFollowsLoad(t *testing.T) {
 		{"many active clients", 1000, 10_000, 20},
 		{"a small rise", 1000, 12_000, 20},
 		{"a small fall", 1000, 6000, 20},
-		{"the peak", 1000, 400_000, maxRelayCount},
+		{"the peak", 1000, 400_000, MaxRelayCount},
 		{"a fall below the threshold", 1000, 1500, 3},
 		{"the end of the load", 1000, 900, 0},
 	} {
