@@ -15,4 +15,3 @@ Real processes ran against two models that share no code with the product: one o
 - Not tested: power loss with the log's segment index, TLS under link faults, and the scrubber. The fix of a nil timer in `framing.NewConnection` has no regression test.
 - `cluster-7.zip` predates the columnar blocks and patches. A regenerated one was refused for lost writes: the generator copies the stores, takes the backup, and only then copies the coordinators. It must copy all at one instant before version 7 is released.
 - `TestShortFaultRun` and the benchmark's tests exceed their timeouts on a saturated machine.
-- With 4 s fsyncs on all coordinators, their leader can count as stalled and be moved, and no timestamp comes for 16 s. With 2.5 s, half of the allocations were delayed in 1 of 94 runs. Neither cause is fixed. `TestOracleServesWhileAllCoordinatorDisksAreSlow` marks both as `slow-coordinator-disks-delay-commits`.

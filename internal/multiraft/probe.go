@@ -30,8 +30,17 @@ func (h *Host) ConfirmAll(confirmations []Confirmation) {
 // and everything committed before the call has been applied. With a CommitRegistry, that
 // confirms it too.
 func (g *Group) ConfirmLeadership(term uint64) error {
+	return g.awaitConfirmation(g.replica.Confirm, term)
+}
+
+// ConfirmTerm is ConfirmLeadership, but may return before the commits of the term have been applied.
+func (g *Group) ConfirmTerm(term uint64) error {
+	return g.awaitConfirmation(g.replica.ConfirmTerm, term)
+}
+
+func (g *Group) awaitConfirmation(confirm func(term uint64, done func(error)), term uint64) error {
 	result := make(chan error, 1)
-	g.host.events.Push(func() { g.replica.Confirm(term, func(err error) { result <- err }) })
+	g.host.events.Push(func() { confirm(term, func(err error) { result <- err }) })
 	return g.host.awaitResult(result)
 }
 

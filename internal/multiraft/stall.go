@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,8 @@ import (
 // A leader sends heartbeats without its disk or its state machine, so no follower times it
 // out when one of those hangs. A replica therefore measures how long it has applied nothing
 // while a committed entry was waiting. It applies only what it has written, so that covers
-// its log too. If all disks are equally slow, no entry commits before the replica has it.
+// its log too. If all disks are equally slow, a leader can be one write behind its followers. So its
+// write counts only once that has taken longer than the last commit did.
 
 // minLaggingWriteAge is the age from which a pending log write counts toward lagDuration.
 const minLaggingWriteAge = 50 * time.Millisecond
@@ -30,6 +32,28 @@ type applyProgress struct {
 	// lagDuration grows while only a leader's own log write delays its applies, and shrinks while
 	// no entry waits. A quorum that takes a whole tick to commit resets it.
 	lagDuration atomic.Int64
+	// uncommittedIndexes has a leader's last index at each tick, from the first that is not committed.
+	uncommittedIndexes []uint64
+	// commitDuration is the time from append to commit of the last entry that a tick found uncommitted.
+	commitDuration time.Duration
+}
+
+// updateCommitDuration runs at every tick.
+func (p *applyProgress) updateCommitDuration(current replica.Progress) {
+	if !current.IsLeader {
+		p.uncommittedIndexes, p.commitDuration = nil, 0
+		return
+	}
+	if current.AppliedIndex >= current.CommitIndex {
+		p.commitDuration = 0
+	}
+	if committedCount, _ := slices.BinarySearch(p.uncommittedIndexes, current.CommitIndex+1); committedCount > 0 {
+		p.commitDuration = time.Duration(len(p.uncommittedIndexes)) * tickInterval
+		p.uncommittedIndexes = slices.Delete(p.uncommittedIndexes, 0, committedCount)
+	}
+	if current.LastIndex > current.CommitIndex {
+		p.uncommittedIndexes = append(p.uncommittedIndexes, current.LastIndex)
+	}
 }
 
 // updateLag runs at every tick. writeAge is that of the host's pending log write.
@@ -50,9 +74,10 @@ func (h *Host) updateStalls() {
 	writeAge := h.getPendingWriteAge()
 	for _, g := range h.groups {
 		p, current := &g.progress, g.replica.GetProgress()
+		p.updateCommitDuration(current)
 		if current.AppliedIndex != p.previous.AppliedIndex || current.AppliedIndex >= current.CommitIndex {
 			p.stallDuration.Store(0)
-		} else if p.suspensionCount.Load() == 0 {
+		} else if p.suspensionCount.Load() == 0 && (writeAge == 0 || writeAge > p.commitDuration) {
 			p.stallDuration.Add(int64(tickInterval))
 		}
 		longest = max(longest, p.stallDuration.Load())

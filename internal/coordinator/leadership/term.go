@@ -78,12 +78,21 @@ func (t *Term) ProposeWithAttachment(command *pb.CoordinatorCommand, attachment 
 	// Each response follows a confirmation that began after its result was computed. So a leader
 	// that has resumed from a snapshot confirms nothing if it has forgotten a response.
 	if t.State.GetMembership().ToleratesRollback() {
-		return t.ConfirmLeadership()
+		return t.ConfirmTerm()
 	}
 	return nil
 }
 
-// ConfirmLeadership returns once a quorum has confirmed, after the call, that the term lasts.
+// ConfirmTerm returns once a quorum has confirmed, after the call, that the term lasts. State then has
+// every command whose Propose had returned before the call, in any term.
+func (t *Term) ConfirmTerm() error {
+	if t.Group.ConfirmTerm(t.Number) != nil {
+		return ErrNotLeader
+	}
+	return nil
+}
+
+// ConfirmLeadership is ConfirmTerm, and also waits until State has every command that was committed before the call.
 func (t *Term) ConfirmLeadership() error {
 	if t.Group.ConfirmLeadership(t.Number) != nil {
 		return ErrNotLeader

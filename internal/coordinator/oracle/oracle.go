@@ -74,7 +74,7 @@ func (o *Oracle) Allocate(count uint64) (uint64, error) {
 	}
 	// Without the confirmation, a deposed leader would return timestamps below its successor's. It
 	// follows the reservation, so that a leader that resumes from a snapshot repeats none.
-	return first, o.term.ConfirmLeadership()
+	return first, o.term.ConfirmTerm()
 }
 
 // reserveRange returns the first of count timestamps below a committed ceiling.

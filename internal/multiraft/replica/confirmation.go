@@ -34,6 +34,17 @@ func (r *Replica) Confirm(term uint64, done func(error)) {
 	r.markChanged()
 }
 
+// ConfirmTerm is Confirm for a caller that reads no applied state. Without a registry it waits for no
+// apply, and so for no write of the leader's log.
+func (r *Replica) ConfirmTerm(term uint64, done func(error)) {
+	if l := r.findLeader(term); l != nil && !r.config.HasRegistry {
+		l.queuedTermChecks = append(l.queuedTermChecks, done)
+		r.markChanged()
+	} else {
+		r.Confirm(term, done)
+	}
+}
+
 // ConfirmInNextRound is Confirm for a caller that runs the rounds of probes. It keeps the replica
 // quiescent, and fails if the term has no commit yet.
 func (r *Replica) ConfirmInNextRound(term uint64, done func(error)) {
@@ -47,11 +58,11 @@ func (r *Replica) ConfirmInNextRound(term uint64, done func(error)) {
 // startQueuedReads starts a round for the queued confirmations, unless the last one lacks its quorum.
 func (l *leader) startQueuedReads() {
 	switch {
-	case len(l.queuedReads) == 0:
+	case len(l.queuedReads)+len(l.queuedTermChecks) == 0:
 	case !l.config.HasRegistry:
 		if !l.readRounds.isBlocking {
-			l.node.ReadIndex(l.readRounds.startRound(l.config.NewNonce(), l.queuedReads))
-			l.queuedReads = nil
+			l.node.ReadIndex(l.readRounds.startRound(l.config.NewNonce(), l.queuedReads, l.queuedTermChecks))
+			l.queuedReads, l.queuedTermChecks = nil, nil
 		}
 	case l.hasCommittedInTerm && (len(l.probedReads) == 0 || l.probedReads[len(l.probedReads)-1].hasQuorum):
 		l.requestProbedReads(l.queuedReads...)
@@ -130,6 +141,7 @@ func (l *leader) releaseReads() {
 func (l *leader) failReads() {
 	l.restartReadRounds()
 	callAll(l.queuedReads, ErrNotLeader)
+	callAll(l.queuedTermChecks, ErrNotLeader)
 	for _, reads := range l.probedReads {
 		callAll(reads.callbacks, ErrNotLeader)
 	}

@@ -51,6 +51,8 @@ type leader struct {
 	readRounds     readRounds
 	probedReads    []probedReads
 	confirmedReads []confirmedReads
+	// queuedTermChecks are those of ConfirmTerm, which end with their round.
+	queuedTermChecks []func(error)
 }
 
 func newLeader(state *raftState) *leader {

@@ -66,7 +66,7 @@ func (g probedGroup) ReadProgress(term uint64, progress *probe.Progress) bool {
 	if status.RaftState != raft.StateLeader || status.GetTerm() != term {
 		return false
 	}
-	requestCount := len(l.queued) + len(l.appended) + len(l.queuedReads) + len(l.readRounds.pending)
+	requestCount := len(l.queued) + len(l.appended) + len(l.queuedReads) + len(l.queuedTermChecks) + len(l.readRounds.pending)
 	progress.IsBusy = requestCount > 0 || l.membership.IsJoint() || !l.hasCommittedInTerm || status.LeadTransferee != raft.None
 	progress.CommitIndex, progress.Members = status.GetCommit(), progress.Members[:0]
 	l.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, member tracker.Progress) {

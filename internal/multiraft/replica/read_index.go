@@ -25,14 +25,14 @@ type readRounds struct {
 }
 
 type readRound struct {
-	id        uint64
-	callbacks []func(error)
+	id                    uint64
+	callbacks, termChecks []func(error)
 }
 
 // startRound returns a context that is unique to the round, so that no late response confirms it.
-func (r *readRounds) startRound(nonce uint64, callbacks []func(error)) (context []byte) {
+func (r *readRounds) startRound(nonce uint64, callbacks, termChecks []func(error)) (context []byte) {
 	r.lastID++
-	r.pending, r.isBlocking = append(r.pending, readRound{r.lastID, callbacks}), true
+	r.pending, r.isBlocking = append(r.pending, readRound{r.lastID, callbacks, termChecks}), true
 	r.continuity.StartRound(nonce)
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, r.term), r.lastID)
 }
@@ -41,19 +41,19 @@ func (r *readRounds) startRound(nonce uint64, callbacks []func(error)) (context 
 // delayed link a confirmation would otherwise take two round trips.
 func (r *readRounds) overlapRound() { r.isBlocking = false }
 
-// finishRound returns the callbacks of the round of context, or none if that was abandoned.
-func (r *readRounds) finishRound(context []byte) (callbacks []func(error)) {
+// finishRound returns the round of context, or the zero value if that was abandoned.
+func (r *readRounds) finishRound(context []byte) (finished readRound) {
 	term, roundID := binary.BigEndian.Uint64(context), binary.BigEndian.Uint64(context[8:])
 	if term != r.term {
-		return nil
+		return finished
 	}
 	r.continuity.ConfirmRound(roundID)
 	r.isBlocking = r.isBlocking && roundID != r.lastID
 	if index := slices.IndexFunc(r.pending, func(round readRound) bool { return round.id == roundID }); index >= 0 {
-		callbacks = r.pending[index].callbacks
+		finished = r.pending[index]
 		r.pending = slices.Delete(r.pending, index, index+1)
 	}
-	return callbacks
+	return finished
 }
 
 // restartReadRounds abandons the rounds in flight. Raft completes a round only when a
@@ -61,13 +61,16 @@ func (r *readRounds) finishRound(context []byte) (callbacks []func(error)) {
 func (l *leader) restartReadRounds() {
 	for _, round := range l.readRounds.pending {
 		l.queuedReads = append(l.queuedReads, round.callbacks...)
+		l.queuedTermChecks = append(l.queuedTermChecks, round.termChecks...)
 	}
 	l.readRounds.pending, l.readRounds.isBlocking = nil, false
 }
 
 func (l *leader) receiveReadStates(states []raft.ReadState) {
 	for _, state := range states {
-		l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, l.readRounds.finishRound(state.RequestCtx)})
+		round := l.readRounds.finishRound(state.RequestCtx)
+		callAll(round.termChecks, nil)
+		l.confirmedReads = append(l.confirmedReads, confirmedReads{state.Index, round.callbacks})
 	}
 	l.releaseReads()
 }

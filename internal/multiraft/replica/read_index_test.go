@@ -10,15 +10,16 @@ import (
 // Failure: the late result of an abandoned round confirms reads that began after it.
 func TestResultOfEarlierReadRoundConfirmsNothing(t *testing.T) {
 	t.Parallel()
-	confirmedCount := 0
+	confirmedCount, checkedCount := 0, 0
 	l := &leader{raftState: &raftState{appliedIndex: 5}}
-	earlierContext := l.readRounds.startRound(1, nil)
-	context := l.readRounds.startRound(2, []func(error){func(error) { confirmedCount++ }})
+	earlierContext := l.readRounds.startRound(1, nil, nil)
+	context := l.readRounds.startRound(2, []func(error){func(error) { confirmedCount++ }}, []func(error){func(error) { checkedCount++ }})
 
 	l.receiveReadStates([]raft.ReadState{{Index: 5, RequestCtx: earlierContext}})
-	require.Zero(t, confirmedCount)
+	require.Zero(t, confirmedCount+checkedCount)
 	l.receiveReadStates([]raft.ReadState{{Index: 6, RequestCtx: context}})
 	require.Zero(t, confirmedCount, "the read index is not applied yet")
+	require.Equal(t, 1, checkedCount, "a check of the term waits for no apply")
 	l.appliedIndex = 6
 	l.releaseReads()
 	require.Equal(t, 1, confirmedCount)

@@ -8,20 +8,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
 func requireTimestampWithin(f *fixture.Fixture, timeout time.Duration) {
 	f.T.Helper()
-	require.NoError(f.T, allocateTimestampWithin(f, timeout))
-}
-
-func allocateTimestampWithin(f *fixture.Fixture, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(f.Ctx, timeout)
 	defer cancel()
 	_, err := f.Router.AllocateTimestamp(ctx)
-	return err
+	require.NoError(f.T, err)
 }
 
 // Failure: the leader goes on sending heartbeats, and never raises its ceiling again.
@@ -50,28 +45,18 @@ func TestOracleServesWhileAllCoordinatorDisksAreSlow(t *testing.T) {
 				}
 				leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
 				time.Sleep(2 * time.Second)
-				requireTimestamp := func() {
-					err := allocateTimestampWithin(f, 4*delay)
-					// An fsync of over 3 s can count as a stall, which moves the leader.
-					if err != nil && delay > 3*time.Second {
-						knownbug.ExpectFailure(t, "slow-coordinator-disks-delay-commits", func(t require.TestingT) { require.NoError(t, err) })
-					}
-					require.NoError(t, err)
-				}
-				requireTimestamp()
+				requireTimestampWithin(f, 4*delay)
 				// No allocation waits for a ceiling now. One still waits for an apply if the leader
 				// has taken two writes for entries that its followers synced together.
 				delayedCount := 0
 				for range 100 {
 					startTime := time.Now()
-					if requireTimestamp(); time.Since(startTime) > 100*time.Millisecond {
+					if requireTimestampWithin(f, 4*delay); time.Since(startTime) > 100*time.Millisecond {
 						delayedCount++
 					}
 					time.Sleep(delay / 10)
 				}
-				if delayedCount >= 20 {
-					knownbug.ExpectFailure(t, "slow-coordinator-disks-delay-commits", func(t require.TestingT) { require.Less(t, delayedCount, 20) })
-				}
+				require.Less(t, delayedCount, 20)
 				require.Equal(t, leader.Name, f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes).Name)
 			})
 		})
