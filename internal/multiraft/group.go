@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -59,6 +60,8 @@ type Group struct {
 	// replayIndex is zero once replayed is closed.
 	replayIndex uint64
 	isStopped   bool
+	// fallbackTimer is nil unless the last replica.Ready had NeedsFallback.
+	fallbackTimer *time.Timer
 	// checkpoints has the applied index at the last maxCheckpointCount log checkpoints.
 	checkpoints []uint64
 	// snapshotIndexes has, by replica, the last snapshot begun for it.

@@ -61,7 +61,7 @@ func TestHeartbeatRepairsLostAppendOnlyAfterTick(t *testing.T) {
 		c.takeDelivered()
 		c.setFilter(nil)
 		require.NoError(t, c.groups[1].ConfirmLeadership(c.term))
-		require.Len(t, c.takeDelivered(), 4, "a heartbeat to each follower, and its response")
+		require.Len(t, c.takeDelivered(), 2, "a heartbeat to one follower, and its response")
 		advanceClock(tickInterval)
 		require.NoError(t, c.groups[1].ConfirmLeadership(c.term))
 		require.Equal(t, []int{1}, c.takeAppendSizes())

@@ -217,7 +217,7 @@ func TestConfirmationWaitsForCommittedEntries(t *testing.T) {
 func TestLazyProposalSendsItsCommitIndexWithNextProbe(t *testing.T) {
 	runInCluster(t, func(t *testing.T, c *testCluster) {
 		require.NoError(t, c.groups[1].ProposeLazily(c.term, []byte("lazy"), nil))
-		require.Len(t, c.takeDelivered(), 4, "an append to each follower, and its acknowledgement")
+		require.Len(t, c.takeDelivered(), 2, "an append to one follower, and its acknowledgement")
 		advanceClock(unconfirmedProbeInterval)
 		require.Equal(t, []string{"lazy"}, c.recorders[2].commands)
 

@@ -1,5 +1,11 @@
 package multiraft
 
+import (
+	"time"
+
+	"github.com/cutwater/cutwater/internal/timing"
+)
+
 // handleReady starts the replica's pending work. Messages and writes leave at the end of the loop's iteration.
 func (g *Group) handleReady() {
 	h, ready := g.host, g.replica.Ready()
@@ -19,6 +25,7 @@ func (g *Group) handleReady() {
 	}
 	g.submitRegistryRequests(ready)
 	g.startSnapshots(ready)
+	g.setFallbackTimer(ready.NeedsFallback)
 	if ready.NeedsProbeRound {
 		h.enqueueProbeRound()
 	}
@@ -27,6 +34,21 @@ func (g *Group) handleReady() {
 	}
 	g.progress.appliedIndex.Store(g.getAppliedIndex())
 	g.advanceReplay(g.getAppliedIndex())
+}
+
+func (g *Group) setFallbackTimer(isNeeded bool) {
+	switch {
+	case isNeeded && g.fallbackTimer == nil:
+		g.fallbackTimer = time.AfterFunc(timing.QuorumFallbackTimeout, func() {
+			g.enqueueEvent(func() {
+				g.setFallbackTimer(false)
+				g.replica.SendDeferredMessages()
+			})
+		})
+	case !isNeeded && g.fallbackTimer != nil:
+		g.fallbackTimer.Stop()
+		g.fallbackTimer = nil
+	}
 }
 
 func (g *Group) getAppliedIndex() uint64 { return g.replica.GetProgress().AppliedIndex }

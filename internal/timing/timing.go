@@ -16,6 +16,9 @@ const (
 const (
 	// RaftTick is the resolution of all Raft timers.
 	RaftTick = 100 * time.Millisecond
+	// QuorumFallbackTimeout is how long the coordinators' leader waits for a minimal quorum before it
+	// sends to all followers. That is the most that a slow or failed follower adds to a request.
+	QuorumFallbackTimeout = RaftTick / 10
 	// RaftHeartbeatInterval separates a leader's probes of its followers.
 	RaftHeartbeatInterval = RaftHeartbeatTicks * RaftTick
 	// ElectionTimeout makes a replica without a leader campaign after one to two times its value.

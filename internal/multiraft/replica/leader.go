@@ -32,6 +32,7 @@ type leader struct {
 	// hasCommittedInTerm is set once the term's first, empty entry has committed.
 	hasCommittedInTerm bool
 	gate               registryGate
+	deferral           deferral
 
 	// queued proposals wait to be appended. Every later entry of the term is one of appended, in order.
 	queued, appended []*Proposal

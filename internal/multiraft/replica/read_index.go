@@ -41,6 +41,11 @@ func (r *readRounds) startRound(nonce uint64, callbacks, termChecks []func(error
 // delayed link a confirmation would otherwise take two round trips.
 func (r *readRounds) overlapRound() { r.isBlocking = false }
 
+// includesPending reports whether the rounds of an earlier heartbeat have one that is still in flight.
+func (r *readRounds) includesPending(rounds *pb.PendingRounds) bool {
+	return len(r.pending) > 0 && rounds.ConfirmedRoundId+uint64(len(rounds.Nonces)) >= r.pending[0].id
+}
+
 // finishRound returns the round of context, or the zero value if that was abandoned.
 func (r *readRounds) finishRound(context []byte) (finished readRound) {
 	term, roundID := binary.BigEndian.Uint64(context), binary.BigEndian.Uint64(context[8:])

@@ -38,6 +38,9 @@ type Ready struct {
 	AbsentVoterID uint64
 	// NeedsProbeRound asks for a round of the probe.Prober without a delay.
 	NeedsProbeRound bool
+	// NeedsFallback is set while a leader waits for a minimal quorum. If no Ready without it follows
+	// within timing.QuorumFallbackTimeout, SendDeferredMessages should be called.
+	NeedsFallback bool
 	// NeedsLeadershipTransfer is set for a leader that the membership is about to lose.
 	NeedsLeadershipTransfer bool
 }
@@ -71,6 +74,7 @@ func (r *Replica) Ready() *Ready {
 	clear(r.log.predecessors)
 	r.log.isAppendDeferred = false
 	r.answerRecoveryQueries()
+	r.ready.NeedsFallback = r.leader != nil && r.leader.needsFallback()
 	return &r.ready
 }
 
@@ -145,7 +149,9 @@ func (r *Replica) sendRaftMessage(message *pb.RaftMessage) {
 		r.election.sendVoteRequest(message)
 	default:
 		r.addRounds(message)
-		r.sendMessage(message)
+		if l := r.findLeader(message.Term); l == nil || !l.deferMessage(message) {
+			r.sendMessage(message)
+		}
 	}
 }
 

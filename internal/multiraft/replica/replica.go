@@ -142,6 +142,7 @@ func (r *Replica) Stop() { r.endLeadership() }
 func (r *Replica) Tick(syncDuration time.Duration) {
 	r.election.syncDuration = syncDuration
 	r.updateCatchUp()
+	r.SendDeferredMessages()
 	if r.probe.SkipTick() {
 		return
 	}
@@ -159,7 +160,7 @@ func (r *Replica) Tick(syncDuration time.Duration) {
 	if l := r.leader; l != nil {
 		l.tickOutgoingLeader()
 		l.readRounds.overlapRound()
-		l.hasAppendedInTick = false
+		l.hasAppendedInTick, l.deferral.isSuspended = false, false
 		if !l.hasCommittedInTerm && r.election.skipFirstLeaderTick() {
 			return
 		}
