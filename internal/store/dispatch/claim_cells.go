@@ -31,6 +31,7 @@ const (
 // update of the stable timestamps, whose one probe to each peer confirms all the reads.
 func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	confirmed := d.Leaders.AdvanceStableTimestampsTo(request.Timestamp)
+	d.waitForConditionalWrites(request)
 	response := d.takeBatch(request)
 	if response == nil || len(request.Columns) == 0 {
 		return response

@@ -48,7 +48,7 @@ type Leader struct {
 	splitMergeSemaphore chan struct{}
 	// activePassesLeft counts down the maintenance passes since the last request.
 	activePassesLeft  atomic.Int32
-	isAdvancingStable atomic.Bool
+	stableUpdateCount atomic.Int32
 	runningJobs       [jobCount]atomic.Bool
 
 	// writeBatchMutex guards no data; see RunWriteBatch.

@@ -27,7 +27,7 @@ func (s *Set) RunStableUpdates() {
 		}
 		// If the coordinators keep rejecting the store, its heartbeat stops it.
 		if timestamp, err := s.Router.AllocateTimestamp(s.ctx); err == nil {
-			s.startStableUpdate(leaders, timestamp)
+			s.startStableUpdate(leaders, timestamp, 1)
 		}
 	}
 }
@@ -38,15 +38,17 @@ func (s *Set) AdvanceStableTimestampsTo(timestamp uint64) <-chan struct{} {
 	leaders := s.ListLeaders()
 	stableLeaders := slices.DeleteFunc(slices.Clone(leaders), func(l *Leader) bool { return !l.isFrozen && !l.IsReady() })
 	s.hasClaimStartedUpdate.Store(len(stableLeaders) == len(leaders))
-	return s.startStableUpdate(stableLeaders, timestamp)
+	// The claims of two observers arrive together, and each needs its own timestamp confirmed.
+	return s.startStableUpdate(stableLeaders, timestamp, 2)
 }
 
 // startStableUpdate advances the stable timestamp of leaders toward timestamp, which must have
 // been allocated, with at most one probe to each peer. For a leader's first stable timestamp
 // it must have been allocated after that leader began, or it could be below the previous
 // leader's. Leadership is confirmed first, and only then are the locks read: see
-// concurrency.Timestamps. The result is closed once all confirmations have ended.
-func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64) <-chan struct{} {
+// concurrency.Timestamps. The result is closed once all confirmations have ended. It skips a leader
+// with maxUpdateCount updates in flight, since each further one postpones their quorum.
+func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64, maxUpdateCount int32) <-chan struct{} {
 	type result struct {
 		leader *Leader
 		err    error
@@ -57,7 +59,7 @@ func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64) <-chan stru
 	confirmations := make([]multiraft.Confirmation, 0, len(leaders))
 	for _, l := range leaders {
 		// A frozen shard's rows may already be written through its left neighbor.
-		if !l.isFrozen && l.isAdvancingStable.CompareAndSwap(false, true) {
+		if count := l.stableUpdateCount.Load(); !l.isFrozen && count < maxUpdateCount && l.stableUpdateCount.CompareAndSwap(count, count+1) {
 			confirmations = append(confirmations, multiraft.Confirmation{Group: l.Replica.Group, Term: l.Term, Done: func(err error) { results <- result{l, err} }})
 		}
 	}
@@ -81,7 +83,7 @@ func (l *Leader) GetStableTimestamp() uint64 {
 
 // AdvanceStableTimestamp ends the leader's part of startStableUpdate, whose contract applies.
 func (l *Leader) AdvanceStableTimestamp(timestamp uint64, isConfirmed bool) {
-	defer l.isAdvancingStable.Store(false)
+	defer l.stableUpdateCount.Add(-1)
 	if !isConfirmed || l.Context.Err() != nil {
 		return
 	}
