@@ -53,7 +53,9 @@ func getDefaultBudget(role string, available memory.Budget, logger *slog.Logger)
 func tuneCollector(role string) (ballast *strings.Builder) {
 	ballast = new(strings.Builder)
 	switch {
-	case os.Getenv("GOGC") != "" || role == "coordinator":
+	case os.Getenv("GOGC") != "":
+	case role == "coordinator":
+		ballast.Grow(32 << 20)
 	case role == "store":
 		// Most of a store's heap is cache without pointers, which is cheap to mark.
 		// Until the cache has filled, 30% of it would be a collection every few

@@ -90,8 +90,8 @@ func Run(ctx context.Context, config Config) error {
 	config.SplitLoad, config.MergeDelay = cmp.Or(config.SplitLoad, 300_000), cmp.Or(config.MergeDelay, 30*time.Second)
 	config.Retention = cmp.Or(config.Retention, 10*time.Minute)
 	config.DeadStoreTimeout = cmp.Or(config.DeadStoreTimeout, 5*time.Minute)
-	// The log is replayed at every start, and the state that it leads to is small.
-	config.Node.LogRetentionBytes = cmp.Or(config.Node.LogRetentionBytes, 4<<20)
+	// The log is replayed at every start. This is two seconds of the registrations of 1,000 busy stores.
+	config.Node.LogRetentionBytes = cmp.Or(config.Node.LogRetentionBytes, 24<<20)
 	if config.Clock == nil {
 		config.Clock = time.Now
 	}
