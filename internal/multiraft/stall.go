@@ -34,7 +34,7 @@ type applyProgress struct {
 	lagDuration atomic.Int64
 	// uncommittedIndexes has a leader's last index at each tick, from the first that is not committed.
 	uncommittedIndexes []uint64
-	// commitDuration is the time from append to commit of the last entry that a tick found uncommitted.
+	// commitDuration is the age of the oldest entry of the last commit.
 	commitDuration time.Duration
 }
 
@@ -44,10 +44,8 @@ func (p *applyProgress) updateCommitDuration(current replica.Progress) {
 		p.uncommittedIndexes, p.commitDuration = nil, 0
 		return
 	}
-	if current.AppliedIndex >= current.CommitIndex {
-		p.commitDuration = 0
-	}
-	if committedCount, _ := slices.BinarySearch(p.uncommittedIndexes, current.CommitIndex+1); committedCount > 0 {
+	if current.CommitIndex > p.previous.CommitIndex {
+		committedCount, _ := slices.BinarySearch(p.uncommittedIndexes, current.CommitIndex+1)
 		p.commitDuration = time.Duration(len(p.uncommittedIndexes)) * tickInterval
 		p.uncommittedIndexes = slices.Delete(p.uncommittedIndexes, 0, committedCount)
 	}
