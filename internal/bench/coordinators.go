@@ -102,7 +102,9 @@ func runCoordinators(ctx context.Context, s *session) error {
 	s.Logf("Sending the calls of %d stores through %d relays for %s", len(stores), len(relays), s.Duration)
 	result, err := measureOperations(ctx, operationLoad{
 		clientCount: len(stores), rate: s.Rate, duration: s.Duration, sampleInterval: separateClientSampleInterval,
-		runOperation: func(ctx context.Context, storeIndex int) error { return stores[storeIndex].runStep(ctx, &order, &staleCount) },
+		runOperation: func(ctx context.Context, storeIndex int) error {
+			return stores[storeIndex].runStep(ctx, &order, &staleCount)
+		},
 	}, s.newUsageMeter())
 	if err != nil {
 		return err
