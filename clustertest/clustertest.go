@@ -51,6 +51,8 @@ type Options struct {
 	Network *memnet.Network
 	// GetDisk returns the disk with which the node with a name starts. The default is empty.
 	GetDisk func(nodeName string) *vfs.MemFS
+	// FailureDomains has the --failure-domain of stores and coordinators, by name.
+	FailureDomains map[string]string
 	// GetServerOptions and GetDialOptions return the gRPC options of the node with
 	// a name. Interceptors can delay, drop and rewrite its messages.
 	GetServerOptions func(nodeName string) []grpc.ServerOption
@@ -202,6 +204,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock, AcceptsDataLoss: len(c.LostCoordinators)+len(c.formerCoordinators) > 0,
 		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
+		FailureDomain: c.options.FailureDomains[config.Name],
 	})
 }
 
@@ -209,7 +212,7 @@ func (c *Cluster) runStore(ctx context.Context, config node.Config) error {
 	config.MemoryBudget = memory.Budget(c.options.StoreBudgetBytes)
 	return store.Run(ctx, store.Config{
 		Node: config, Coordinators: c.Coordinators(), MemoryBytes: cmp.Or(c.options.MemoryBytes, 64<<20),
-		SplitBytes: c.options.SplitBytes, MaxBacklog: c.options.MaxBacklog,
+		SplitBytes: c.options.SplitBytes, MaxBacklog: c.options.MaxBacklog, FailureDomain: c.options.FailureDomains[config.Name],
 	})
 }
 

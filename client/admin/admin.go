@@ -1,5 +1,5 @@
 // Package admin has the operator calls of a cluster: status, the retirement of stores, the
-// comparison of replicas, named feeds, backups and restores.
+// comparison of replicas, named feeds, backups, restores, upgrades, maintenance windows and events.
 package admin
 
 import (

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -14,8 +13,6 @@ import (
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
-
-const drainPollInterval = 200 * time.Millisecond
 
 // Drain moves all replicas off a store, and returns once it has none and no move can
 // still give it one, which the leader of every shard must confirm. The store
@@ -47,7 +44,7 @@ func (c *Client) Drain(ctx context.Context, storeName string) error {
 		}) {
 			return nil
 		}
-		if err := rpc.Sleep(ctx, drainPollInterval); err != nil {
+		if err := rpc.Sleep(ctx, statusPollInterval); err != nil {
 			return fmt.Errorf("store %q still has replicas, or not every shard has confirmed that none is on its way: %w", storeName, err)
 		}
 	}

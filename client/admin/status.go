@@ -40,6 +40,8 @@ type Status struct {
 	Pins []PinStatus `json:"pins,omitempty"`
 	// Feeds has the named feeds, by name.
 	Feeds []Feed `json:"feeds,omitempty"`
+	// MaintenanceWindows has those that have not ended.
+	MaintenanceWindows []MaintenanceWindow `json:"maintenance_windows,omitempty"`
 	// Events sums the Events of the stores.
 	Events map[string]uint64 `json:"events"`
 }
@@ -203,14 +205,13 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: client.Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
 		Feeds:                convertFeeds(cluster.Feeds),
+		MaintenanceWindows:   convertMaintenanceWindows(cluster),
 		CoordinatorTolerance: newFaultTolerance(cluster.CoordinatorMembership),
 	}
 	for _, coordinator := range cluster.Coordinators {
 		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, coordinator.StallCause, newProcessUsage(coordinator.Usage)})
 	}
-	slices.SortStableFunc(cluster.Stores, func(first, second *pb.StoreStatus) int {
-		return cmp.Compare(first.Store.Name, second.Store.Name)
-	})
+	sortStoresByName(cluster.Stores)
 	stores := map[uint64]*StoreStatus{}
 	for index, store := range cluster.Stores {
 		record := store.Store
@@ -249,6 +250,10 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		status.Shards = append(status.Shards, target)
 	}
 	return status
+}
+
+func sortStoresByName(stores []*pb.StoreStatus) {
+	slices.SortStableFunc(stores, func(first, second *pb.StoreStatus) int { return cmp.Compare(first.Store.Name, second.Store.Name) })
 }
 
 func formatNodeID(nodeID uint64) string { return fmt.Sprintf("%016x", nodeID) }

@@ -42,6 +42,9 @@ type Config struct {
 	// AcceptsDataLoss allows RebuildFrom and LostPeers, and lets a restarted coordinator recover
 	// without the voters for which Peers has no address left. Each starts a new timeline.
 	AcceptsDataLoss bool
+	// FailureDomain, unless empty, makes the coordinator give up its leadership during the maintenance
+	// windows of that domain.
+	FailureDomain string
 	// ReplicaCount is the number of replicas of each shard. The default is 3.
 	ReplicaCount int
 	// Retention is how long a snapshot stays readable. The default is 10 minutes.
@@ -136,6 +139,9 @@ func (c *coordinator) run() (err error) {
 	defer c.node.Server.Stop()
 
 	if state, err = c.findCluster(state); err != nil {
+		return err
+	}
+	if err := c.learnClusterVersion(); err != nil {
 		return err
 	}
 	if err := c.incarnations.RegisterSelf(&c.tasks); err != nil {

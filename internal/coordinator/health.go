@@ -26,7 +26,13 @@ func (c *coordinator) sampleHealth() (health.NodeSample, map[*multiraft.Group]he
 			sample.PeerRoundTrips[p.Identity.NodeId] = time.Duration(p.Identity.QuorumRoundTripMs) * time.Millisecond
 		}
 	}
-	return c.node.GetHealthSample(), map[*multiraft.Group]health.ReplicaSample{r.Group: sample}
+	return c.sampleNodeHealth(r), map[*multiraft.Group]health.ReplicaSample{r.Group: sample}
+}
+
+func (c *coordinator) sampleNodeHealth(r *replica) health.NodeSample {
+	sample := c.node.GetHealthSample()
+	sample.IsInMaintenance = r.State.GetMaintenanceEnd(c.config.FailureDomain).After(c.config.Clock())
+	return sample
 }
 
 // addHealth sets the fields of identity from which a leader selects its successor.
@@ -36,7 +42,7 @@ func (c *coordinator) addHealth(identity *pb.IdentifyResponse) {
 	if r == nil {
 		return
 	}
-	nodeSample, sample := c.node.GetHealthSample(), r.Group.GetHealthSample()
+	nodeSample, sample := c.sampleNodeHealth(r), r.Group.GetHealthSample()
 	identity.IsReady = !nodeSample.IsStarting && health.CheckTransferTarget(nodeSample, sample, 0) == nil
 	identity.AppliedIndex = sample.AppliedIndex
 	identity.QuorumRoundTripMs = uint32(c.peers.MeasureQuorumRoundTrip(r.State.GetMembership(), slices.Max).Milliseconds())

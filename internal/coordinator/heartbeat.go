@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -18,9 +19,13 @@ func (s server) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.
 	if err != nil {
 		return nil, s.attachGroup(err)
 	}
+	if version, build := l.term.State.GetClusterVersion(), request.Usage.GetBuild(); migration.ResolveClusterVersion(build.GetMaxClusterVersion()) < version {
+		return nil, status.Errorf(codes.FailedPrecondition, "the cluster is finalized at version %d, and release %s of store %q supports versions up to %d; upgrade this node",
+			version, build.GetRelease(), request.Store.GetName(), build.GetMaxClusterVersion())
+	}
 	if err := l.admitStore(request); errors.Is(err, directory.ErrHeartbeatPrecedesLoss) {
 		// Without a term, the response has a store that runs repeat its reports.
-		return &pb.HeartbeatResponse{ClusterId: l.generation.GetStoreClusterID(), Directory: l.term.State.GetDirectory()}, nil
+		return &pb.HeartbeatResponse{ClusterId: l.generation.GetStoreClusterID(), Directory: l.term.State.GetDirectory(), ClusterVersion: l.term.State.GetClusterVersion()}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -28,6 +33,10 @@ func (s server) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.
 		return nil, err
 	}
 	l.collector.RecordHeartbeat(request)
+	l.recorder.RecordHeartbeat(request)
+	if err := s.adoptClusterVersion(l, request); err != nil {
+		return nil, err
+	}
 	if err := l.directory.CreateFirstShard(); err != nil {
 		return nil, err
 	}
@@ -65,7 +74,7 @@ func (l *leader) buildHeartbeatResponse(request *pb.HeartbeatRequest) *pb.Heartb
 	state, nodeID := l.term.State, request.Store.GetNodeId()
 	response := &pb.HeartbeatResponse{
 		ClusterId: l.generation.GetStoreClusterID(), Generation: state.GetRebuild().GetGeneration(), Term: l.term.Number,
-		Directory: state.GetNewerDirectory(request.DirectoryVersion), CoordinatorGroup: state.DescribeGroup(),
+		Directory: state.GetNewerDirectory(request.DirectoryVersion), CoordinatorGroup: state.DescribeGroup(), ClusterVersion: state.GetClusterVersion(),
 		RebuildAttempts: l.rebuilder.ExchangeAttempts(request.Barriers.GetRebuildAttempts()), DiskQuota: l.balancer.GetDiskQuota(),
 	}
 	l.balancer.AddSlowStores(response, nodeID)

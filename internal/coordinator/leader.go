@@ -12,6 +12,8 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/oracle"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/coordinator/rebuild"
+	"github.com/cutwater/cutwater/internal/coordinator/recorder"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -28,6 +30,10 @@ type leader struct {
 	balancer   *balancer.Balancer
 	workers    assignment.Table
 	linkFaults linkFaults
+	gateways   gatewayTable
+	recorder   *recorder.Recorder
+	// operatorMutex serializes the calls of callWithCompleteStatus.
+	operatorMutex queue.LongMutex
 }
 
 // startLeader runs the background work of a term until leader.cancel is called.
@@ -48,6 +54,7 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 	l.oracle = oracle.New(term, l.stores, l.rebuilder.WaitUntilServing, c.peers.MayFollowRollback(r.State.GetMembership()))
 	l.collector = gc.NewCollector(term, l.oracle, c.config.Retention)
 	l.balancer = balancer.New(term, l.stores, placement.Config{ReplicaCount: c.config.ReplicaCount, SplitLoad: c.config.SplitLoad, MergeDelay: c.config.MergeDelay})
+	l.recorder = recorder.New(term)
 
 	c.tasks.Go(l.generation.Run)
 	c.tasks.Go(l.oracle.RunLimitCommits)
@@ -55,6 +62,7 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 		if l.rebuilder.Finish(l.oracle.Advance) == nil {
 			c.tasks.Go(l.collector.Run)
 			c.tasks.Go(l.directory.RunDrainChecks)
+			c.tasks.Go(func() { l.recorder.Run(c.node.AdvertiseAddress, func() *pb.ClusterStatus { return c.buildStatus(l) }) })
 			l.balancer.Run()
 		}
 	})

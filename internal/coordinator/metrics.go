@@ -29,6 +29,8 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	readFeedMetrics(scrape, cluster.Feeds)
 	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
 	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.balancer.GetDiskQuota().GetLimitingDisk() != nil)
+	scrape.AddGauge("cluster_version", "The finalized cluster version.", float64(cluster.History.ClusterVersion))
+	scrape.AddGauge("cluster_maintenance_windows", "Failure domains in a maintenance window.", float64(len(cluster.MaintenanceWindows)))
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
 	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
 	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))
@@ -84,7 +86,7 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underReplicatedCount, leaderlessCount int) {
 	isUp := map[uint64]bool{}
 	for _, store := range cluster.Stores {
-		isUp[store.Store.NodeId] = store.State == "live" || store.State == "draining"
+		isUp[store.Store.NodeId] = store.IsRunning()
 	}
 	for _, shard := range cluster.Shards {
 		membership, upVoterCount := shard.Report.Shard.Membership, 0

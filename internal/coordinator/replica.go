@@ -77,6 +77,9 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 		if err := command.UnmarshalVT(entry.Command); err != nil {
 			return fmt.Errorf("decode entry %d: %w", entry.Position.Index, err)
 		}
+		if err := r.coordinator.node.RaiseClusterVersion(command.ClusterVersion); err != nil {
+			return err
+		}
 		r.State.Apply(entry, &command)
 		// The oracle of a running term has a timeline that follows any rollback of this directory.
 		if command.TimestampCeiling != 0 && entry.Position.Term == r.Group.GetLastLeaderTerm() {

@@ -34,6 +34,7 @@ func (s server) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, erro
 	identity.IsTimelineProven = s.replica.Load() != nil && !s.node.RestartRecord.HasPossibleRollback()
 	identity.StoreClusterId = s.getKnownStoreClusterID()
 	identity.PeerAddresses, identity.RebuildStoreCount = s.config.Peers, uint32(s.config.RebuildStoreCount)
+	identity.ClusterVersion, identity.FailureDomain = s.node.GetClusterVersion(), s.config.FailureDomain
 	s.addHealth(identity)
 	identity.RecoveryWaits = slices.Concat(s.node.ListRecoveryWaits(), s.listStoreWaits())
 	return identity, nil

@@ -29,7 +29,10 @@ type snapshotSink struct {
 func (c *coordinator) ReceiveSnapshot(header *pb.SnapshotHeader) (multiraft.SnapshotSink, error) {
 	sink := &snapshotSink{coordinator: c, state: &pb.CoordinatorState{}}
 	sink.id, _ = multiraft.GetSnapshotTarget(header)
-	return sink, sink.state.UnmarshalVT(header.State)
+	if err := sink.state.UnmarshalVT(header.State); err != nil {
+		return nil, err
+	}
+	return sink, c.node.RaiseClusterVersion(sink.state.ClusterVersion)
 }
 
 // WriteChunk implements multiraft.SnapshotSink.

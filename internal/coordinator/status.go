@@ -54,6 +54,7 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 	cluster.CoordinatorMembership = l.term.State.GetMembership()
 	cluster.IsLeaderNew = l.term.IsNew()
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
+	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listGateways(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())
 	stores, hasReplicas := l.term.State.GetDirectory().GetStores(), directory.CollectMemberNodeIDs(cluster.Shards)
 	cluster.Stores = listUnknownStores(stores, hasReplicas)
 	for _, store := range stores {
@@ -67,12 +68,12 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 		}
 		last := l.stores.GetHeartbeat(store.NodeId)
 		status.Events, status.UptimeMs, status.Disk, status.Usage = last.Events, last.UptimeMilliseconds, last.Disk, last.Usage
-		status.SlowCause = l.balancer.GetSlowCause(store.NodeId)
+		status.SlowCause, status.IsCatchingUp = l.balancer.GetSlowCause(store.NodeId), last.Health.IsCatchingUp
 		cluster.Stores = append(cluster.Stores, status)
 	}
 	peers := c.peers.ListPeers()
 	for _, p := range peers {
-		status := &pb.CoordinatorStatus{NodeId: p.Identity.GetNodeId(), Address: p.Address, State: "follower", Usage: p.Identity.GetUsage()}
+		status := &pb.CoordinatorStatus{NodeId: p.Identity.GetNodeId(), Address: p.Address, State: "follower", Usage: p.Identity.GetUsage(), FailureDomain: p.Identity.GetFailureDomain()}
 		if p.IsUp {
 			status.StallCause = p.Identity.StallCause
 		}

@@ -28,6 +28,7 @@ type Cause string
 const (
 	CauseShutdown    Cause = "the node is stopping"
 	CauseFullDisk    Cause = "the disk is full"
+	CauseMaintenance Cause = "the failure domain is in a maintenance window"
 	CauseStall       Cause = "committed entries are not being applied; check the disk"
 	CauseSlowLog     Cause = "log writes are slower than those of the followers; check the disk"
 	CauseDelayedLink Cause = "a peer reaches a quorum much sooner; check the network link"

@@ -21,6 +21,8 @@ type NodeSample struct {
 	IsStarting, IsStopping bool
 	// IsDiskFull holds only if another node's disk would make a better leader.
 	IsDiskFull bool
+	// IsInMaintenance is false in a store, whose leaders the balancer moves.
+	IsInMaintenance bool
 }
 
 func (s NodeSample) getCause() Cause {
@@ -29,6 +31,8 @@ func (s NodeSample) getCause() Cause {
 		return CauseShutdown
 	case s.IsDiskFull:
 		return CauseFullDisk
+	case s.IsInMaintenance:
+		return CauseMaintenance
 	default:
 		return ""
 	}

@@ -3,7 +3,8 @@
 package migration
 
 // The versions of everything in a data directory that this release writes and reads. Each version
-// includes the earlier ones, so an upgrade rewrites only the version.
+// includes the earlier ones, so an upgrade rewrites only the version. From FirstClusterVersion on,
+// they are cluster versions.
 const (
 	DirectoryVersion    = 7
 	MinDirectoryVersion = 3

@@ -43,9 +43,9 @@ func (n *Node) openDirectory(role string) (io.Closer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("data directory %s is in use by another process: %w", n.DataDirectory, err)
 	}
-	if err = n.readIdentity(role); err == nil && n.identity == nil {
-		n.identity = &pb.NodeIdentity{FormatVersion: migration.DirectoryVersion, Role: role, NodeId: nonce.New()}
-		err = errors.Join(n.writeIdentity(), raftlog.SyncAncestors(n.FS, n.DataDirectory))
+	if err = n.readIdentity(role); err == nil && n.identity.Load() == nil {
+		identity := &pb.NodeIdentity{FormatVersion: migration.FirstClusterVersion, Role: role, NodeId: nonce.New()}
+		err = errors.Join(n.writeIdentity(identity), raftlog.SyncAncestors(n.FS, n.DataDirectory))
 	}
 	if err != nil {
 		return nil, errors.Join(err, directoryLock.Close())
@@ -75,7 +75,7 @@ func (n *Node) readIdentity(role string) error {
 	if identity.Role != role {
 		return fmt.Errorf("data directory %s belongs to a %s, not a %s", n.DataDirectory, identity.Role, role)
 	}
-	n.identity = identity
+	n.identity.Store(identity)
 	n.generation.Store(identity.Generation)
 	return nil
 }
@@ -129,35 +129,38 @@ func computeIdentityChecksum(identity *pb.NodeIdentity) uint32 {
 	return crc32.ChecksumIEEE(pb.MustMarshal(identity))
 }
 
-func (n *Node) writeIdentity() error {
-	n.identity.Checksum = new(computeIdentityChecksum(n.identity))
-	return n.WriteFile(identityFileName, []byte(protojson.Format(n.identity)+"\n"))
+// writeIdentity publishes identity once it is durable.
+func (n *Node) writeIdentity(identity *pb.NodeIdentity) error {
+	identity.Checksum = new(computeIdentityChecksum(identity))
+	if err := n.WriteFile(identityFileName, []byte(protojson.Format(identity)+"\n")); err != nil {
+		return err
+	}
+	n.identity.Store(identity)
+	return nil
 }
 
-// upgradeFormat is the whole migration, since each version includes the older ones. Its atomic
-// write precedes all other writes, which an older release might misread.
-func (n *Node) upgradeFormat() error {
-	if n.identity.FormatVersion == migration.DirectoryVersion {
-		return nil
-	}
-	n.identity.FormatVersion = migration.DirectoryVersion
-	return n.writeIdentity()
+// updateIdentity writes a copy of the identity that update has modified.
+func (n *Node) updateIdentity(update func(*pb.NodeIdentity)) error {
+	n.identityMutex.Lock()
+	defer n.identityMutex.Unlock()
+	identity := n.identity.Load().CloneVT()
+	update(identity)
+	return n.writeIdentity(identity)
 }
 
 // GetClusterID returns the node's cluster, or zero if it has not joined one.
-func (n *Node) GetClusterID() uint64 { return n.identity.ClusterId }
+func (n *Node) GetClusterID() uint64 { return n.identity.Load().ClusterId }
 
 // JoinCluster durably binds the data directory to a cluster, unless it is bound
 // to one already.
 func (n *Node) JoinCluster(clusterID uint64) error {
-	if n.identity.ClusterId == clusterID {
+	if n.GetClusterID() == clusterID {
 		return nil
 	}
-	if n.identity.ClusterId != 0 {
-		return fmt.Errorf("data directory %s belongs to cluster %x, but the coordinators serve cluster %x", n.DataDirectory, n.identity.ClusterId, clusterID)
+	if n.GetClusterID() != 0 {
+		return fmt.Errorf("data directory %s belongs to cluster %x, but the coordinators serve cluster %x", n.DataDirectory, n.GetClusterID(), clusterID)
 	}
-	n.identity.ClusterId = clusterID
-	return n.writeIdentity()
+	return n.updateIdentity(func(identity *pb.NodeIdentity) { identity.ClusterId = clusterID })
 }
 
 // GetGeneration returns that of the newest coordinator group that a store has followed.
@@ -168,9 +171,8 @@ func (n *Node) RaiseGeneration(generation uint64) error {
 	if generation <= n.GetGeneration() {
 		return nil
 	}
-	n.identity.Generation = generation
 	n.generation.Store(generation)
-	return n.writeIdentity()
+	return n.updateIdentity(func(identity *pb.NodeIdentity) { identity.Generation = generation })
 }
 
 // ReadFile returns the content of a file in the data directory.

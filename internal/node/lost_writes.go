@@ -129,7 +129,7 @@ func (n *Node) CheckLostWrites() error {
 		return nil
 	}
 	remedy := "rebuild the coordinators with --rebuild-from and --accept-data-loss"
-	if n.identity.Role == "store" {
+	if n.identity.Load().Role == "store" {
 		remedy = fmt.Sprintf("restore a backup or, to go on without those commits in a new history, rename %s to %s and start the store again",
 			n.GetPath(lostWritesFileName), acceptedLossFileName)
 	}

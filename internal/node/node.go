@@ -20,10 +20,12 @@ import (
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/iobudget"
 	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/restart"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timeslice"
 	"github.com/cutwater/cutwater/internal/tunnel"
@@ -82,7 +84,9 @@ type Node struct {
 	// IOBudget follows the syncs of the Raft log.
 	IOBudget *iobudget.Budget
 
-	identity        *pb.NodeIdentity
+	// identity is replaced under identityMutex, never modified.
+	identity        atomic.Pointer[pb.NodeIdentity]
+	identityMutex   queue.LongMutex
 	log             *raftlog.Log
 	readTimer       *readTimer
 	raftService     multiraft.Service
@@ -137,7 +141,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	defer closeDisk()
 	go n.Disk.Run(diskContext)
 	n.Monitor.AddSource(n.readDiskMetrics)
-	if err := n.upgradeFormat(); err != nil {
+	if err := n.raiseFormatVersion(migration.FirstClusterVersion); err != nil {
 		return err
 	}
 	if err := n.readLostWrites(); err != nil {
@@ -193,7 +197,7 @@ func (n *Node) OpenRaftLog() (err error) {
 }
 
 // GetID returns the node's ID, which is random and lives as long as its disk.
-func (n *Node) GetID() uint64 { return n.identity.NodeId }
+func (n *Node) GetID() uint64 { return n.identity.Load().NodeId }
 
 // GetPath returns the path of a file in the data directory.
 func (n *Node) GetPath(name string) string { return n.FS.PathJoin(n.DataDirectory, name) }

@@ -26,7 +26,7 @@ const (
 // openRestartRecord does not fail: a node without a record only has to recover at each start.
 // config is the one that Run was given.
 func (n *Node) openRestartRecord(config Config) *restart.Record {
-	if n.identity.Role == "store" {
+	if n.identity.Load().Role == "store" {
 		// Its replicas take their bounds from the commit registry at every start.
 		return &restart.Record{}
 	}
@@ -81,7 +81,7 @@ func (n *Node) ResolveRestartClaim(witnessed ...uint64) error {
 	}
 	if cause := n.RestartRecord.CheckProof(); cause == nil {
 		n.Logger.Info("the data directory is current")
-	} else if len(n.ListLogs()) > 0 && n.identity.Role != "store" {
+	} else if len(n.ListLogs()) > 0 && n.identity.Load().Role != "store" {
 		n.Logger.Info("the data directory may be an old copy, so its replicas first ask their peers", "cause", cause)
 	}
 	return nil

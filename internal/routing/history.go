@@ -21,6 +21,7 @@ type knownHistory struct {
 	// clusterID is zero until the first response, and never changes after that.
 	clusterID      atomic.Uint64
 	startTimestamp atomic.Uint64
+	clusterVersion atomic.Uint64
 }
 
 // learnHistory must be called before anything else of a coordinator's response is used.
@@ -43,6 +44,7 @@ func (r *Router) learnHistory(history *pb.History) error {
 		return context.Cause(r.ctx)
 	}
 	raiseTimestamp(&r.history.startTimestamp, history.StartTimestamp)
+	raiseTimestamp(&r.history.clusterVersion, uint64(history.ClusterVersion))
 	return nil
 }
 
@@ -51,6 +53,9 @@ func (r *Router) BindCluster(clusterID uint64) { r.history.clusterID.CompareAndS
 
 // GetHistoryStart returns the greatest pb.History.StartTimestamp in any response so far.
 func (r *Router) GetHistoryStart() uint64 { return r.history.startTimestamp.Load() }
+
+// GetClusterVersion returns the greatest pb.History.ClusterVersion in any response so far.
+func (r *Router) GetClusterVersion() uint32 { return uint32(r.history.clusterVersion.Load()) }
 
 // RecordHistoryStart tells the router of a history start that another process of its cluster knows.
 func (r *Router) RecordHistoryStart(timestamp uint64) {

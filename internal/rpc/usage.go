@@ -47,5 +47,6 @@ func ReadUsage() *pb.ProcessUsage {
 		SentMessageCount:  sentMessageCount.Load(),
 		SentBytes:         sentByteCount.Load(),
 		PeakResidentBytes: usage.Maxrss,
+		Build:             GetBuild(),
 	}
 }

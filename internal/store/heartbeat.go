@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/dispatch"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -47,6 +48,7 @@ type heartbeater struct {
 	peakDelay     time.Duration
 	peakDelayTime time.Time
 	slow          slowState
+	watermarks    dispatch.WatermarkSampler
 }
 
 func newHeartbeater(s *store) *heartbeater {
@@ -120,7 +122,9 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		Disk:             h.admission.GetDiskStatus(),
 		Barriers:         barriers,
 		FormerSlowCause:  h.slow.getFormerCause(h.coordinatorTerm),
+		ClusterVersion:   h.node.GetClusterVersion(),
 	}
+	h.watermarks.AddToHeartbeat(request)
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()
 	if request.IsCatchingUp = h.node.CheckReadiness() != nil; !request.IsCatchingUp {
@@ -149,7 +153,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	if response.Term != h.coordinatorTerm || response.Generation != request.Generation {
 		h.coordinatorTerm, h.reported = response.Term, nil
 	}
-	if err := cmp.Or(h.node.JoinCluster(response.ClusterId), h.node.RaiseGeneration(response.Generation)); err != nil {
+	if err := cmp.Or(h.node.JoinCluster(response.ClusterId), h.node.RaiseGeneration(response.Generation), h.node.RaiseClusterVersion(response.ClusterVersion)); err != nil {
 		return nil, err
 	}
 	h.router.BindCluster(response.ClusterId)

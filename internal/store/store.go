@@ -144,7 +144,9 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.resolveAcceptedLoss)
 		s.tasks.Go(s.locateLostCommits)
 		s.tasks.Go(s.leaders.RunStableUpdates)
-		s.tasks.Go(func() { s.leaders.RunMaintenance(s.dispatcher.MaintainQueues, s.resharder.FinishPendingChanges) })
+		s.tasks.Go(func() {
+			s.leaders.RunMaintenance(s.dispatcher.MaintainQueues, s.resharder.FinishPendingChanges, s.activateClusterVersion, heartbeats.watermarks.SampleLeaders)
+		})
 		s.tasks.Go(storage.NewScheduler(s.engine, s.replicas.ListStoredShards).Run)
 		s.tasks.Go(s.engine.RunScrubber)
 		s.tasks.Go(s.snapshots.ExpireStagedFiles)

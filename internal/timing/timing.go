@@ -57,6 +57,8 @@ const (
 	PlacementInterval = 500 * time.Millisecond
 	// LinkReportInterval separates the reports of a process that has faulty network links.
 	LinkReportInterval = time.Second
+	// GatewayReportInterval separates the reports of a gateway's build.
+	GatewayReportInterval = 2 * time.Second
 )
 
 // Leases.

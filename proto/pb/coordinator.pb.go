@@ -134,9 +134,12 @@ type IdentifyResponse struct {
 	// The node's directory has not been rolled back since it last followed a running oracle.
 	IsTimelineProven bool `protobuf:"varint,300,opt,name=is_timeline_proven,json=isTimelineProven,proto3" json:"is_timeline_proven,omitempty"`
 	// The last entry that the node has applied.
-	AppliedIndex  uint64 `protobuf:"varint,230,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedIndex uint64 `protobuf:"varint,230,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The newest that the node knows to be finalized.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	FailureDomain  string `protobuf:"bytes,401,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IdentifyResponse) Reset() {
@@ -267,6 +270,20 @@ func (x *IdentifyResponse) GetAppliedIndex() uint64 {
 	return 0
 }
 
+func (x *IdentifyResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
 // ProcessUsage has the totals of a process since it started.
 type ProcessUsage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -279,8 +296,9 @@ type ProcessUsage struct {
 	SentBytes         int64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	PeakResidentBytes int64 `protobuf:"varint,6,opt,name=peak_resident_bytes,json=peakResidentBytes,proto3" json:"peak_resident_bytes,omitempty"`
 	// Positioned reads, and what the kernel has read from storage for the process.
-	FileReadCount int64 `protobuf:"varint,7,opt,name=file_read_count,json=fileReadCount,proto3" json:"file_read_count,omitempty"`
-	DiskBytesRead int64 `protobuf:"varint,8,opt,name=disk_bytes_read,json=diskBytesRead,proto3" json:"disk_bytes_read,omitempty"`
+	FileReadCount int64  `protobuf:"varint,7,opt,name=file_read_count,json=fileReadCount,proto3" json:"file_read_count,omitempty"`
+	DiskBytesRead int64  `protobuf:"varint,8,opt,name=disk_bytes_read,json=diskBytesRead,proto3" json:"disk_bytes_read,omitempty"`
+	Build         *Build `protobuf:"bytes,400,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,6 +387,13 @@ func (x *ProcessUsage) GetDiskBytesRead() int64 {
 		return x.DiskBytesRead
 	}
 	return 0
+}
+
+func (x *ProcessUsage) GetBuild() *Build {
+	if x != nil {
+		return x.Build
+	}
+	return nil
 }
 
 // StoreRecord is what the coordinator stores about one store.
@@ -861,9 +886,11 @@ type ShardReport struct {
 	// The leader is too new to have measured the load.
 	IsLoadUnknown bool `protobuf:"varint,6,opt,name=is_load_unknown,json=isLoadUnknown,proto3" json:"is_load_unknown,omitempty"`
 	// What the runs of the leader's replica take on disk.
-	DiskBytes     int64 `protobuf:"varint,30,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskBytes int64 `protobuf:"varint,30,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// As in ShardState.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -941,6 +968,13 @@ func (x *ShardReport) GetIsLoadUnknown() bool {
 func (x *ShardReport) GetDiskBytes() int64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *ShardReport) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -1193,8 +1227,14 @@ type HeartbeatRequest struct {
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	// A recent slow_cause from an earlier term of the coordinators, which their new leader adopts.
 	FormerSlowCause string `protobuf:"bytes,600,opt,name=former_slow_cause,json=formerSlowCause,proto3" json:"former_slow_cause,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The newest that the store knows to be finalized.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// By ID, for each led shard, the timestamp up to which its changes are stable and processed.
+	ShardWatermarks map[uint64]uint64 `protobuf:"bytes,401,rep,name=shard_watermarks,json=shardWatermarks,proto3" json:"shard_watermarks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// The time since those were read.
+	WatermarkAgeMs int64 `protobuf:"varint,402,opt,name=watermark_age_ms,json=watermarkAgeMs,proto3" json:"watermark_age_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1367,6 +1407,27 @@ func (x *HeartbeatRequest) GetFormerSlowCause() string {
 	return ""
 }
 
+func (x *HeartbeatRequest) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetShardWatermarks() map[uint64]uint64 {
+	if x != nil {
+		return x.ShardWatermarks
+	}
+	return nil
+}
+
+func (x *HeartbeatRequest) GetWatermarkAgeMs() int64 {
+	if x != nil {
+		return x.WatermarkAgeMs
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the store is to add to Barriers.rebuild_attempts.
@@ -1393,8 +1454,10 @@ type HeartbeatResponse struct {
 	// The value to which the store is to raise Barriers.timestamp_limit.
 	TimestampLimit   uint64            `protobuf:"varint,120,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in History.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1523,6 +1586,13 @@ func (x *HeartbeatResponse) GetCoordinatorGroup() *CoordinatorGroup {
 		return x.CoordinatorGroup
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // AssignmentRequest asks from which stores a worker is to claim the rows of one
@@ -2493,8 +2563,11 @@ type ClusterStatus struct {
 	CoordinatorMembership *Membership `protobuf:"bytes,300,opt,name=coordinator_membership,json=coordinatorMembership,proto3" json:"coordinator_membership,omitempty"`
 	// As in CoordinatorState.
 	ImportedRestoreTimestamp uint64 `protobuf:"varint,250,opt,name=imported_restore_timestamp,json=importedRestoreTimestamp,proto3" json:"imported_restore_timestamp,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Those that have not ended.
+	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,400,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
+	Gateways           []*GatewayReport     `protobuf:"bytes,401,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2611,6 +2684,20 @@ func (x *ClusterStatus) GetImportedRestoreTimestamp() uint64 {
 	return 0
 }
 
+func (x *ClusterStatus) GetMaintenanceWindows() []*MaintenanceWindow {
+	if x != nil {
+		return x.MaintenanceWindows
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetGateways() []*GatewayReport {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 type WorkerStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2703,6 +2790,7 @@ type CoordinatorStatus struct {
 	Usage   *ProcessUsage          `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in IdentifyResponse.
 	StallCause    string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
+	FailureDomain string `protobuf:"bytes,400,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2772,16 +2860,25 @@ func (x *CoordinatorStatus) GetStallCause() string {
 	return ""
 }
 
+func (x *CoordinatorStatus) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
+	}
+	return ""
+}
+
 type StoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store *StoreRecord           `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
 	State string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
 	// As in HeartbeatResponse.
-	SlowCause     string            `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
-	Events        map[string]uint64 `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	Disk          *DiskStatus       `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
-	UptimeMs      int64             `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	Usage         *ProcessUsage     `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	SlowCause string            `protobuf:"bytes,70,opt,name=slow_cause,json=slowCause,proto3" json:"slow_cause,omitempty"`
+	Events    map[string]uint64 `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Disk      *DiskStatus       `protobuf:"bytes,33,opt,name=disk,proto3" json:"disk,omitempty"`
+	UptimeMs  int64             `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Usage     *ProcessUsage     `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
+	// As in HeartbeatRequest.
+	IsCatchingUp  bool `protobuf:"varint,400,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2863,6 +2960,13 @@ func (x *StoreStatus) GetUsage() *ProcessUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *StoreStatus) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
 }
 
 type ShardStatus struct {
@@ -2954,8 +3058,13 @@ type CoordinatorState struct {
 	// descriptors have replaced in part has the remaining range.
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
 	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Zero stands for migration.FirstClusterVersion.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// The last one of each failure domain.
+	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,401,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
+	EventLog           *EventLog            `protobuf:"bytes,402,opt,name=event_log,json=eventLog,proto3" json:"event_log,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CoordinatorState) Reset() {
@@ -3131,6 +3240,27 @@ func (x *CoordinatorState) GetRegisteredShards() []*ShardDescriptor {
 func (x *CoordinatorState) GetCollector() *CollectorState {
 	if x != nil {
 		return x.Collector
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *CoordinatorState) GetMaintenanceWindows() []*MaintenanceWindow {
+	if x != nil {
+		return x.MaintenanceWindows
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetEventLog() *EventLog {
+	if x != nil {
+		return x.EventLog
 	}
 	return nil
 }
@@ -3336,8 +3466,13 @@ type CoordinatorCommand struct {
 	TermId           uint64             `protobuf:"fixed64,270,opt,name=term_id,json=termId,proto3" json:"term_id,omitempty"`
 	RegisteredShards []*ShardDescriptor `protobuf:"bytes,130,rep,name=registered_shards,json=registeredShards,proto3" json:"registered_shards,omitempty"`
 	Collector        *CollectorState    `protobuf:"bytes,160,opt,name=collector,proto3" json:"collector,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Raises the cluster version. A coordinator that does not support it stops.
+	ClusterVersion    uint32             `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	MaintenanceWindow *MaintenanceWindow `protobuf:"bytes,401,opt,name=maintenance_window,json=maintenanceWindow,proto3" json:"maintenance_window,omitempty"`
+	// Is added to CoordinatorState.event_log.
+	EventLog      *EventLog `protobuf:"bytes,402,opt,name=event_log,json=eventLog,proto3" json:"event_log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CoordinatorCommand) Reset() {
@@ -3503,6 +3638,27 @@ func (x *CoordinatorCommand) GetCollector() *CollectorState {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *CoordinatorCommand) GetMaintenanceWindow() *MaintenanceWindow {
+	if x != nil {
+		return x.MaintenanceWindow
+	}
+	return nil
+}
+
+func (x *CoordinatorCommand) GetEventLog() *EventLog {
+	if x != nil {
+		return x.EventLog
+	}
+	return nil
+}
+
 // RowForecast describes the writes that a nearly empty cluster is about to get. One without
 // rows only reads the status.
 type RowForecast struct {
@@ -3624,7 +3780,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	mi := &file_cutwater_coordinator_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3792,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[47]
+	mi := &file_cutwater_coordinator_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3687,7 +3843,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[48]
+	mi := &file_cutwater_coordinator_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3699,7 +3855,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[48]
+	mi := &file_cutwater_coordinator_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3754,8 +3910,8 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xc7\x04\n" +
+	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x19cutwater/operations.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
+	"\x05Empty\"\x99\x05\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -3774,7 +3930,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\x120\n" +
 	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12-\n" +
 	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12$\n" +
-	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\"\xd3\x02\n" +
+	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
+	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\xfb\x02\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -3785,7 +3943,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
 	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\x12&\n" +
 	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
-	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\"\xa5\x02\n" +
+	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\x12&\n" +
+	"\x05build\x18\x90\x03 \x01(\v2\x0f.cutwater.BuildR\x05build\"\xa5\x02\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3819,7 +3978,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tdirectory\x18\x02 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
 	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\"4\n" +
 	"\x17AllocateShardIDResponse\x12\x19\n" +
-	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\xef\x01\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\"\x99\x02\n" +
 	"\vShardReport\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -3829,7 +3988,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fis_restoring\x18\a \x01(\bR\visRestoring\x12&\n" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\"\x9d\x04\n" +
+	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\"\x9d\x04\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -3856,7 +4016,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xd9\b\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xcf\n" +
+	"\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -3881,13 +4042,19 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12+\n" +
-	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x1a9\n" +
+	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12[\n" +
+	"\x10shard_watermarks\x18\x91\x03 \x03(\v2/.cutwater.HeartbeatRequest.ShardWatermarksEntryR\x0fshardWatermarks\x12)\n" +
+	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
 	"\x13AppendDelaysUsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\by\x10z\"\xdb\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
+	"\x14ShardWatermarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\by\x10z\"\x85\x06\n" +
 	"\x11HeartbeatResponse\x12E\n" +
 	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
@@ -3908,7 +4075,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x18( \x01(\x04R\n" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
-	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroupJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xc4\x03\n" +
+	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersionJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xc4\x03\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -3981,7 +4149,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xe9\x04\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xee\x05\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -3997,7 +4165,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ahistory\x18* \x01(\v2\x11.cutwater.HistoryR\ahistory\x12\"\n" +
 	"\ris_leader_new\x18+ \x01(\bR\visLeaderNew\x12L\n" +
 	"\x16coordinator_membership\x18\xac\x02 \x01(\v2\x14.cutwater.MembershipR\x15coordinatorMembership\x12=\n" +
-	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\"\xcf\x01\n" +
+	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12M\n" +
+	"\x13maintenance_windows\x18\x90\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
+	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
@@ -4005,7 +4175,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"storeCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12,\n" +
 	"\x05usage\x18\x05 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
-	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\xac\x01\n" +
+	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\xd4\x01\n" +
 	"\x11CoordinatorStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -4013,7 +4183,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12 \n" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
-	"stallCause\"\xda\x02\n" +
+	"stallCause\x12&\n" +
+	"\x0efailure_domain\x18\x90\x03 \x01(\tR\rfailureDomain\"\x81\x03\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
@@ -4023,13 +4194,14 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x04disk\x18! \x01(\v2\x14.cutwater.DiskStatusR\x04disk\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\n" +
-	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x1a9\n" +
+	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12%\n" +
+	"\x0eis_catching_up\x18\x90\x03 \x01(\bR\fisCatchingUp\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xda\t\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x85\v\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -4054,7 +4226,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12:\n" +
 	"\x19requested_timestamp_limit\x18z \x01(\x04R\x17requestedTimestampLimit\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
-	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x1aV\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12M\n" +
+	"\x13maintenance_windows\x18\x91\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x120\n" +
+	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLog\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xbb\x04\n" +
@@ -4088,7 +4263,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\x94\b\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xbd\t\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -4109,14 +4284,17 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11legacy_checkpoint\x18\xf1\x01 \x01(\x04R\x10legacyCheckpoint\x12\x18\n" +
 	"\aterm_id\x18\x8e\x02 \x01(\x06R\x06termId\x12G\n" +
 	"\x11registered_shards\x18\x82\x01 \x03(\v2\x19.cutwater.ShardDescriptorR\x10registeredShards\x127\n" +
-	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollectorJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
+	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12K\n" +
+	"\x12maintenance_window\x18\x91\x03 \x01(\v2\x1b.cutwater.MaintenanceWindowR\x11maintenanceWindow\x120\n" +
+	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLogJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
 	"\vRowForecast\x12\x1b\n" +
 	"\tload_rows\x18\x01 \x03(\fR\bloadRows\x12\x1b\n" +
 	"\tbyte_rows\x18\x02 \x03(\fR\bbyteRows\"W\n" +
 	"\x0eForecastStatus\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
 	"storeCount\x12$\n" +
-	"\x0eis_in_progress\x18\x02 \x01(\bR\fisInProgress2\x85\f\n" +
+	"\x0eis_in_progress\x18\x02 \x01(\bR\fisInProgress2\xa6\x0e\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -4139,7 +4317,13 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11GetPeerMembership\x12\x0f.cutwater.Empty\x1a\x18.cutwater.PeerMembership\x124\n" +
 	"\vReportLinks\x12\x14.cutwater.LinkReport\x1a\x0f.cutwater.Empty\x12V\n" +
 	"\x17RegisterPeerIncarnation\x12\x1c.cutwater.IncarnationRequest\x1a\x1d.cutwater.IncarnationResponse\x125\n" +
-	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatusB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
+	"\tGetStatus\x12\x0f.cutwater.Empty\x1a\x17.cutwater.ClusterStatus\x123\n" +
+	"\x0fFinalizeUpgrade\x12\x0f.cutwater.Empty\x1a\x0f.cutwater.Empty\x12?\n" +
+	"\x0eSetMaintenance\x12\x1c.cutwater.MaintenanceRequest\x1a\x0f.cutwater.Empty\x12/\n" +
+	"\vRecordEvent\x12\x0f.cutwater.Event\x1a\x0f.cutwater.Empty\x12=\n" +
+	"\n" +
+	"ListEvents\x12\x1b.cutwater.ListEventsRequest\x1a\x12.cutwater.EventLog\x129\n" +
+	"\rReportGateway\x12\x17.cutwater.GatewayReport\x1a\x0f.cutwater.EmptyB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"
 
 var (
 	file_cutwater_coordinator_proto_rawDescOnce sync.Once
@@ -4154,7 +4338,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -4201,161 +4385,187 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*ForecastStatus)(nil),                // 42: cutwater.ForecastStatus
 	nil,                                   // 43: cutwater.HeartbeatRequest.EventsEntry
 	nil,                                   // 44: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 45: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 46: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 47: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 48: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 49: cutwater.CollectorState.Feed
-	(*CoordinatorGroup)(nil),              // 50: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 51: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 52: cutwater.ShardLocation
-	(*History)(nil),                       // 53: cutwater.History
-	(*ShardDescriptor)(nil),               // 54: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 55: cutwater.Membership
-	(*FeedStatus)(nil),                    // 56: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 57: cutwater.LinkFault
-	(*Timeline)(nil),                      // 58: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 59: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 60: cutwater.TermCommand
-	(*RegisterCommitsRequest)(nil),        // 61: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 62: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 63: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 64: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 65: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 66: cutwater.LinkReport
-	(*TimestampResponse)(nil),             // 67: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 68: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 69: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 70: cutwater.RegisterCommitsResponse
+	nil,                                   // 45: cutwater.HeartbeatRequest.ShardWatermarksEntry
+	nil,                                   // 46: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 47: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 48: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 49: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 50: cutwater.CollectorState.Feed
+	(*Build)(nil),                         // 51: cutwater.Build
+	(*CoordinatorGroup)(nil),              // 52: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 53: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 54: cutwater.ShardLocation
+	(*History)(nil),                       // 55: cutwater.History
+	(*ShardDescriptor)(nil),               // 56: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 57: cutwater.Membership
+	(*FeedStatus)(nil),                    // 58: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 59: cutwater.LinkFault
+	(*MaintenanceWindow)(nil),             // 60: cutwater.MaintenanceWindow
+	(*GatewayReport)(nil),                 // 61: cutwater.GatewayReport
+	(*Timeline)(nil),                      // 62: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 63: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 64: cutwater.TermCommand
+	(*EventLog)(nil),                      // 65: cutwater.EventLog
+	(*RegisterCommitsRequest)(nil),        // 66: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 67: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 68: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 69: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 70: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 71: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 72: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 73: cutwater.Event
+	(*ListEventsRequest)(nil),             // 74: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 75: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 76: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 77: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 78: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	31,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	4,   // 2: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	50,  // 3: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	51,  // 4: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	6,   // 5: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	4,   // 6: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	52,  // 7: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	7,   // 8: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	53,  // 9: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	54,  // 10: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,   // 11: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	12,  // 12: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	51,  // 13: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,   // 14: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	11,  // 15: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	43,  // 16: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	44,  // 17: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,   // 18: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	31,  // 19: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	12,  // 20: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,   // 21: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	50,  // 22: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	6,   // 23: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	51,  // 24: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,   // 25: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	54,  // 26: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	54,  // 27: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13,  // 28: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	50,  // 29: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17,  // 30: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 31: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,   // 32: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	53,  // 33: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	54,  // 34: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	55,  // 35: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	45,  // 36: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	34,  // 37: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	35,  // 38: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	36,  // 39: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	33,  // 40: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19,  // 41: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	56,  // 42: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	57,  // 43: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	53,  // 44: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	55,  // 45: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	3,   // 46: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 47: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 48: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	46,  // 49: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 50: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 51: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 52: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	55,  // 53: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 54: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	54,  // 55: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	54,  // 56: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	47,  // 57: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39,  // 58: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	58,  // 59: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	59,  // 60: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	60,  // 61: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	54,  // 62: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 63: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	48,  // 64: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	49,  // 65: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	4,   // 66: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	54,  // 67: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	54,  // 68: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	61,  // 69: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 70: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	58,  // 71: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	58,  // 72: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	59,  // 73: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	54,  // 74: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 75: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	62,  // 76: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	48,  // 77: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 78: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	63,  // 79: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 80: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 81: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 82: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 83: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 84: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 85: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	64,  // 86: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 87: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	58,  // 88: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	65,  // 89: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 90: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 91: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 92: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 93: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	61,  // 94: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 95: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 96: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	66,  // 97: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 98: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 99: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	2,   // 100: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	67,  // 101: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 102: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 103: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 104: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 105: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 106: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 107: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	68,  // 108: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 109: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 110: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	69,  // 111: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 112: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 113: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 114: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 115: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	70,  // 116: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 117: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 118: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 119: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 120: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 121: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	100, // [100:122] is the sub-list for method output_type
-	78,  // [78:100] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	51,  // 2: cutwater.ProcessUsage.build:type_name -> cutwater.Build
+	4,   // 3: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
+	52,  // 4: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	53,  // 5: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,   // 6: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	4,   // 7: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	54,  // 8: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	7,   // 9: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	55,  // 10: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	56,  // 11: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,   // 12: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	12,  // 13: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
+	53,  // 14: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,   // 15: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11,  // 16: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	43,  // 17: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	44,  // 18: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,   // 19: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	31,  // 20: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12,  // 21: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,   // 22: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	52,  // 23: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	45,  // 24: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
+	6,   // 25: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	53,  // 26: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,   // 27: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	56,  // 28: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	56,  // 29: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13,  // 30: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	52,  // 31: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17,  // 32: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 33: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,   // 34: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	55,  // 35: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	56,  // 36: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	57,  // 37: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	46,  // 38: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34,  // 39: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35,  // 40: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36,  // 41: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33,  // 42: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19,  // 43: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	58,  // 44: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	59,  // 45: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	55,  // 46: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	57,  // 47: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	60,  // 48: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	61,  // 49: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
+	3,   // 50: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 51: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 52: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	47,  // 53: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 54: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 55: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 56: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	57,  // 57: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 58: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	56,  // 59: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 60: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	48,  // 61: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39,  // 62: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	62,  // 63: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	63,  // 64: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	64,  // 65: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	56,  // 66: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 67: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	60,  // 68: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	65,  // 69: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	49,  // 70: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	50,  // 71: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	4,   // 72: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	56,  // 73: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 74: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	66,  // 75: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 76: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	62,  // 77: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	62,  // 78: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	63,  // 79: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	56,  // 80: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 81: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	60,  // 82: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	65,  // 83: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	67,  // 84: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	49,  // 85: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 86: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	68,  // 87: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 88: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 89: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 90: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 91: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 92: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 93: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	69,  // 94: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 95: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	62,  // 96: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	70,  // 97: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 98: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 99: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 100: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 101: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	66,  // 102: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 103: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 104: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	71,  // 105: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 106: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 107: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 108: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	72,  // 109: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	73,  // 110: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	74,  // 111: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	61,  // 112: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 113: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	75,  // 114: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 115: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 116: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 117: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 118: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 119: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 120: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	76,  // 121: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 122: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 123: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	77,  // 124: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 125: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 126: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 127: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 128: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	78,  // 129: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 130: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 131: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 132: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 133: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 134: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 135: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 136: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 137: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	65,  // 138: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 139: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	113, // [113:140] is the sub-list for method output_type
+	86,  // [86:113] is the sub-list for method input_type
+	86,  // [86:86] is the sub-list for extension type_name
+	86,  // [86:86] is the sub-list for extension extendee
+	0,   // [0:86] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -4366,6 +4576,7 @@ func file_cutwater_coordinator_proto_init() {
 	file_cutwater_commit_registry_proto_init()
 	file_cutwater_feed_proto_init()
 	file_cutwater_link_proto_init()
+	file_cutwater_operations_proto_init()
 	file_cutwater_raft_proto_init()
 	file_cutwater_shard_proto_init()
 	file_cutwater_store_proto_init()
@@ -4376,7 +4587,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,11 @@ const (
 	Coordinator_ReportLinks_FullMethodName             = "/cutwater.Coordinator/ReportLinks"
 	Coordinator_RegisterPeerIncarnation_FullMethodName = "/cutwater.Coordinator/RegisterPeerIncarnation"
 	Coordinator_GetStatus_FullMethodName               = "/cutwater.Coordinator/GetStatus"
+	Coordinator_FinalizeUpgrade_FullMethodName         = "/cutwater.Coordinator/FinalizeUpgrade"
+	Coordinator_SetMaintenance_FullMethodName          = "/cutwater.Coordinator/SetMaintenance"
+	Coordinator_RecordEvent_FullMethodName             = "/cutwater.Coordinator/RecordEvent"
+	Coordinator_ListEvents_FullMethodName              = "/cutwater.Coordinator/ListEvents"
+	Coordinator_ReportGateway_FullMethodName           = "/cutwater.Coordinator/ReportGateway"
 )
 
 // CoordinatorClient is the client API for Coordinator service.
@@ -85,6 +90,12 @@ type CoordinatorClient interface {
 	// internal/multiraft/restart.
 	RegisterPeerIncarnation(ctx context.Context, in *IncarnationRequest, opts ...grpc.CallOption) (*IncarnationResponse, error)
 	GetStatus(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*ClusterStatus, error)
+	// Raises the cluster version to that of the running binaries.
+	FinalizeUpgrade(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	SetMaintenance(ctx context.Context, in *MaintenanceRequest, opts ...grpc.CallOption) (*Empty, error)
+	RecordEvent(ctx context.Context, in *Event, opts ...grpc.CallOption) (*Empty, error)
+	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*EventLog, error)
+	ReportGateway(ctx context.Context, in *GatewayReport, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type coordinatorClient struct {
@@ -318,6 +329,56 @@ func (c *coordinatorClient) GetStatus(ctx context.Context, in *Empty, opts ...gr
 	return out, nil
 }
 
+func (c *coordinatorClient) FinalizeUpgrade(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) SetMaintenance(ctx context.Context, in *MaintenanceRequest, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_SetMaintenance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) RecordEvent(ctx context.Context, in *Event, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_RecordEvent_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*EventLog, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(EventLog)
+	err := c.cc.Invoke(ctx, Coordinator_ListEvents_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *coordinatorClient) ReportGateway(ctx context.Context, in *GatewayReport, opts ...grpc.CallOption) (*Empty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Empty)
+	err := c.cc.Invoke(ctx, Coordinator_ReportGateway_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CoordinatorServer is the server API for Coordinator service.
 // All implementations must embed UnimplementedCoordinatorServer
 // for forward compatibility.
@@ -360,6 +421,12 @@ type CoordinatorServer interface {
 	// internal/multiraft/restart.
 	RegisterPeerIncarnation(context.Context, *IncarnationRequest) (*IncarnationResponse, error)
 	GetStatus(context.Context, *Empty) (*ClusterStatus, error)
+	// Raises the cluster version to that of the running binaries.
+	FinalizeUpgrade(context.Context, *Empty) (*Empty, error)
+	SetMaintenance(context.Context, *MaintenanceRequest) (*Empty, error)
+	RecordEvent(context.Context, *Event) (*Empty, error)
+	ListEvents(context.Context, *ListEventsRequest) (*EventLog, error)
+	ReportGateway(context.Context, *GatewayReport) (*Empty, error)
 	mustEmbedUnimplementedCoordinatorServer()
 }
 
@@ -435,6 +502,21 @@ func (UnimplementedCoordinatorServer) RegisterPeerIncarnation(context.Context, *
 }
 func (UnimplementedCoordinatorServer) GetStatus(context.Context, *Empty) (*ClusterStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedCoordinatorServer) FinalizeUpgrade(context.Context, *Empty) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
+func (UnimplementedCoordinatorServer) SetMaintenance(context.Context, *MaintenanceRequest) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetMaintenance not implemented")
+}
+func (UnimplementedCoordinatorServer) RecordEvent(context.Context, *Event) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordEvent not implemented")
+}
+func (UnimplementedCoordinatorServer) ListEvents(context.Context, *ListEventsRequest) (*EventLog, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListEvents not implemented")
+}
+func (UnimplementedCoordinatorServer) ReportGateway(context.Context, *GatewayReport) (*Empty, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReportGateway not implemented")
 }
 func (UnimplementedCoordinatorServer) mustEmbedUnimplementedCoordinatorServer() {}
 func (UnimplementedCoordinatorServer) testEmbeddedByValue()                     {}
@@ -842,6 +924,96 @@ func _Coordinator_GetStatus_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Coordinator_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Empty)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).FinalizeUpgrade(ctx, req.(*Empty))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_SetMaintenance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MaintenanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).SetMaintenance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_SetMaintenance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).SetMaintenance(ctx, req.(*MaintenanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_RecordEvent_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Event)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).RecordEvent(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_RecordEvent_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).RecordEvent(ctx, req.(*Event))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ListEvents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListEventsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ListEvents(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ListEvents_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ListEvents(ctx, req.(*ListEventsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Coordinator_ReportGateway_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GatewayReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CoordinatorServer).ReportGateway(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Coordinator_ReportGateway_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CoordinatorServer).ReportGateway(ctx, req.(*GatewayReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Coordinator_ServiceDesc is the grpc.ServiceDesc for Coordinator service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -932,6 +1104,26 @@ var Coordinator_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Coordinator_GetStatus_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Coordinator_FinalizeUpgrade_Handler,
+		},
+		{
+			MethodName: "SetMaintenance",
+			Handler:    _Coordinator_SetMaintenance_Handler,
+		},
+		{
+			MethodName: "RecordEvent",
+			Handler:    _Coordinator_RecordEvent_Handler,
+		},
+		{
+			MethodName: "ListEvents",
+			Handler:    _Coordinator_ListEvents_Handler,
+		},
+		{
+			MethodName: "ReportGateway",
+			Handler:    _Coordinator_ReportGateway_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -584,8 +584,11 @@ type ShardState struct {
 	PendingSplit *PendingSplit `protobuf:"bytes,40,opt,name=pending_split,json=pendingSplit,proto3" json:"pending_split,omitempty"`
 	// By observer, the timestamp of its last removal, which ends each earlier registration.
 	ObserverRemovals []*RemoveObserverCommand `protobuf:"bytes,32,rep,name=observer_removals,json=observerRemovals,proto3" json:"observer_removals,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Selects how commands are evaluated and applied. It changes only with the epoch. Zero stands
+	// for migration.FirstClusterVersion.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -735,6 +738,13 @@ func (x *ShardState) GetObserverRemovals() []*RemoveObserverCommand {
 		return x.ObserverRemovals
 	}
 	return nil
+}
+
+func (x *ShardState) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // PendingSplit is a split's boundary, and its position in the left shard's log.
@@ -1631,6 +1641,7 @@ type Command struct {
 	//	*Command_Import
 	//	*Command_ImportGroup
 	//	*Command_Spill
+	//	*Command_ClusterVersion
 	Effect        isCommand_Effect `protobuf_oneof:"effect"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1797,6 +1808,15 @@ func (x *Command) GetSpill() *SpillCommand {
 	return nil
 }
 
+func (x *Command) GetClusterVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Effect.(*Command_ClusterVersion); ok {
+			return x.ClusterVersion
+		}
+	}
+	return 0
+}
+
 type isCommand_Effect interface {
 	isCommand_Effect()
 }
@@ -1854,6 +1874,11 @@ type Command_Spill struct {
 	Spill *SpillCommand `protobuf:"bytes,30,opt,name=spill,proto3,oneof"`
 }
 
+type Command_ClusterVersion struct {
+	// Raises ShardState.cluster_version. A store that does not support it stops.
+	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3,oneof"`
+}
+
 func (*Command_Locking) isCommand_Effect() {}
 
 func (*Command_Maintenance) isCommand_Effect() {}
@@ -1879,6 +1904,8 @@ func (*Command_Import) isCommand_Effect() {}
 func (*Command_ImportGroup) isCommand_Effect() {}
 
 func (*Command_Spill) isCommand_Effect() {}
+
+func (*Command_ClusterVersion) isCommand_Effect() {}
 
 // LockCommand has the locks and releases of concurrent requests, of any number of
 // transactions. Each takes effect on its own, the locks first.
@@ -3259,7 +3286,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xa9\x06\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xd3\x06\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -3279,7 +3306,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x17restore_abort_timestamp\x18\x15 \x01(\x04R\x15restoreAbortTimestamp\x12!\n" +
 	"\x04gaps\x18\x1f \x03(\v2\r.cutwater.GapR\x04gaps\x12;\n" +
 	"\rpending_split\x18( \x01(\v2\x16.cutwater.PendingSplitR\fpendingSplit\x12L\n" +
-	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\"f\n" +
+	"\x11observer_removals\x18  \x03(\v2\x1f.cutwater.RemoveObserverCommandR\x10observerRemovals\x12(\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\"f\n" +
 	"\fPendingSplit\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3357,7 +3385,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x0edeletion_count\x18\a \x01(\x03R\rdeletionCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\b \x01(\x03R\tbyteCount\x12%\n" +
-	"\x0epartial_digest\x18\t \x01(\x06R\rpartialDigest\"\x92\x06\n" +
+	"\x0epartial_digest\x18\t \x01(\x06R\rpartialDigest\"\xbe\x06\n" +
 	"\aCommand\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x121\n" +
 	"\alocking\x18\x02 \x01(\v2\x15.cutwater.LockCommandH\x00R\alocking\x12@\n" +
@@ -3373,7 +3401,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateH\x00R\arestore\x121\n" +
 	"\x06import\x18\x15 \x01(\v2\x17.cutwater.ImportCommandH\x00R\x06import\x12B\n" +
 	"\fimport_group\x18\xf4\x03 \x01(\v2\x1c.cutwater.ImportGroupCommandH\x00R\vimportGroup\x12.\n" +
-	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spillB\b\n" +
+	"\x05spill\x18\x1e \x01(\v2\x16.cutwater.SpillCommandH\x00R\x05spill\x12*\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rH\x00R\x0eclusterVersionB\b\n" +
 	"\x06effectJ\x06\b\xff\x0f\x10\x80\x10\"\xdf\x01\n" +
 	"\vLockCommand\x12*\n" +
 	"\x05locks\x18\x01 \x03(\v2\x14.cutwater.LockRecordR\x05locks\x124\n" +
@@ -3631,6 +3660,7 @@ func file_cutwater_shard_proto_init() {
 		(*Command_Import)(nil),
 		(*Command_ImportGroup)(nil),
 		(*Command_Spill)(nil),
+		(*Command_ClusterVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

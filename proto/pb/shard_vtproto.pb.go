@@ -185,6 +185,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Restore = m.Restore.CloneVT()
 	r.RestoreAbortTimestamp = m.RestoreAbortTimestamp
 	r.PendingSplit = m.PendingSplit.CloneVT()
+	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.ObservedColumns; rhs != nil {
 		tmpContainer := make([]*ObservedColumn, len(rhs))
 		for k, v := range rhs {
@@ -672,6 +673,15 @@ func (m *Command_Spill) CloneVT() isCommand_Effect {
 	}
 	r := new(Command_Spill)
 	r.Spill = m.Spill.CloneVT()
+	return r
+}
+
+func (m *Command_ClusterVersion) CloneVT() isCommand_Effect {
+	if m == nil {
+		return (*Command_ClusterVersion)(nil)
+	}
+	r := new(Command_ClusterVersion)
+	r.ClusterVersion = m.ClusterVersion
 	return r
 }
 
@@ -1475,6 +1485,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 	if this.AppliedChecksum != that.AppliedChecksum {
 		return false
 	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2205,6 +2218,23 @@ func (this *Command_Spill) EqualVT(thatIface isCommand_Effect) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_ClusterVersion) EqualVT(thatIface isCommand_Effect) bool {
+	that, ok := thatIface.(*Command_ClusterVersion)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
+		return false
 	}
 	return true
 }
@@ -3313,6 +3343,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AppliedChecksum != 0 {
 		i -= 8
@@ -4492,6 +4529,20 @@ func (m *Command_Spill) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ClusterVersion) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ClusterVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+	i--
+	dAtA[i] = 0x19
+	i--
+	dAtA[i] = 0x80
 	return len(dAtA) - i, nil
 }
 func (m *Command_ImportGroup) MarshalToVT(dAtA []byte) (int, error) {
@@ -5966,6 +6017,9 @@ func (m *ShardState) SizeVT() (n int) {
 	if m.AppliedChecksum != 0 {
 		n += 10
 	}
+	if m.ClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6438,6 +6492,15 @@ func (m *Command_Spill) SizeVT() (n int) {
 		l = m.Spill.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_ClusterVersion) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	return n
 }
 func (m *Command_ImportGroup) SizeVT() (n int) {
@@ -8471,6 +8534,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10973,6 +11055,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Effect = &Command_Spill{Spill: v}
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Effect = &Command_ClusterVersion{ClusterVersion: v}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportGroup", wireType)
@@ -15610,6 +15712,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AppliedChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18068,6 +18189,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Effect = &Command_Spill{Spill: v}
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Effect = &Command_ClusterVersion{ClusterVersion: v}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ImportGroup", wireType)

@@ -190,6 +190,8 @@ type History struct {
 	// The timestamp of the last restore, recovery of shards or rebuild of the
 	// coordinators, or zero. Within one cluster it only increases.
 	StartTimestamp uint64 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	// The finalized cluster version.
+	ClusterVersion uint32 `protobuf:"varint,4,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -234,6 +236,13 @@ func (x *History) GetClusterId() uint64 {
 func (x *History) GetStartTimestamp() uint64 {
 	if x != nil {
 		return x.StartTimestamp
+	}
+	return 0
+}
+
+func (x *History) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
 	}
 	return 0
 }
@@ -615,11 +624,12 @@ const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\n" +
 	"relay_list\x18\x02 \x01(\v2\x13.cutwater.RelayListR\trelayList\x12+\n" +
 	"\ahistory\x18\x03 \x01(\v2\x11.cutwater.HistoryR\ahistory\x120\n" +
-	"\ttimelines\x18\x14 \x03(\v2\x12.cutwater.TimelineR\ttimelines\"W\n" +
+	"\ttimelines\x18\x14 \x03(\v2\x12.cutwater.TimelineR\ttimelines\"\x80\x01\n" +
 	"\aHistory\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
-	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestampJ\x04\b\x03\x10\x04\"\xa1\x01\n" +
+	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12'\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersionJ\x04\b\x03\x10\x04\"\xa1\x01\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12/\n" +

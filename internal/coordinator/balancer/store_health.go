@@ -22,9 +22,13 @@ func (b *Balancer) updateStoreHealth(stores []placement.Store) {
 		}
 	}
 	statuses, causes := b.healthMonitor.ObserveStores(time.Now(), samples), map[uint64]string{}
+	isInMaintenance := map[uint64]bool{}
+	for _, store := range b.term.State.GetDirectory().GetStores() {
+		isInMaintenance[store.NodeId] = b.stores.IsInMaintenance(store)
+	}
 	for index := range stores {
 		status := statuses[stores[index].ID]
-		stores[index].IsSlow, stores[index].IsBalancingSuspended = status.SlowCause != "", status.IsBalancingSuspended
+		stores[index].IsSlow, stores[index].IsBalancingSuspended = status.SlowCause != "" || isInMaintenance[stores[index].ID], status.IsBalancingSuspended
 	}
 	for _, store := range b.term.State.GetDirectory().GetStores() {
 		if cause := statuses[store.NodeId].SlowCause; cause != "" {

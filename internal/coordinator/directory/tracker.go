@@ -125,7 +125,7 @@ func (t *Tracker) IsAddressTaken(store *pb.StoreRecord) bool {
 // GetStoreState classifies a store by its record and its heartbeats.
 func (t *Tracker) GetStoreState(store *pb.StoreRecord) placement.StoreState {
 	switch age := t.getHeartbeatAge(store.NodeId); {
-	case store.IsLost || age >= timing.StoreSuspectTimeout+t.getDeadStoreTimeout(store.NodeId) || t.IsAddressTaken(store):
+	case store.IsLost || t.getOutageDuration(store) >= timing.StoreSuspectTimeout+t.getDeadStoreTimeout(store.NodeId) || t.IsAddressTaken(store):
 		return placement.StoreDead
 	case age >= timing.StoreSuspectTimeout:
 		return placement.StoreSuspect

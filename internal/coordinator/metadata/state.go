@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cutwater/cutwater/internal/coordinator/eventlog"
 	"github.com/cutwater/cutwater/internal/coordinator/registry"
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -15,13 +16,14 @@ import (
 // State is one replica's applied state. It is safe for concurrent use, and the messages that it
 // returns must not be modified.
 type State struct {
-	// Registry changes only within Apply.
+	// Registry and Events change only within Apply.
 	Registry *registry.Registry
+	Events   eventlog.Log
 	// clusterID is that of the coordinators.
 	clusterID uint64
 
 	mutex sync.RWMutex
-	// stored lacks what shards and Registry have. Its message fields are replaced, never modified.
+	// stored lacks what shards, Registry and Events have. Its message fields are replaced, never modified.
 	stored *pb.CoordinatorState
 	shards shardmap.Map[struct{}]
 	// recentChecksums has those of the last applied entries, by index modulo its length.
@@ -37,6 +39,8 @@ func Load(stored *pb.CoordinatorState, clusterID uint64) *State {
 	// RegisteredShards omits the descriptors that the shard map has.
 	s.applyRegisteredShards(slices.Concat(stored.RegisteredShards, stored.Shards))
 	stored.Shards, stored.RegisteredShards, stored.ShardCommits = nil, nil, nil
+	s.Events.Append(stored.EventLog)
+	stored.EventLog = nil
 	return s
 }
 
@@ -45,6 +49,7 @@ func (s *State) Export() *pb.CoordinatorState {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	stored := s.stored.CloneVT()
+	stored.EventLog = s.Events.Export()
 	stored.ShardCommits = s.Registry.CopyCommits()
 	for shard := range s.shards.ListFrom(nil) {
 		stored.Shards = append(stored.Shards, shard)
@@ -78,6 +83,7 @@ func (s *State) applyCommand(command *pb.CoordinatorCommand) {
 	state := s.stored
 	migration.ApplyLegacyEpochs(state, command)
 	applyTimelines(state, command)
+	s.applyOperations(command)
 	state.TimestampCeiling = max(state.TimestampCeiling, command.TimestampCeiling)
 	state.TimestampLimit = max(state.TimestampLimit, command.TimestampLimit)
 	state.RequestedTimestampLimit = max(state.RequestedTimestampLimit, command.RequestedTimestampLimit)

@@ -49,7 +49,7 @@ func (s *State) GetTimelines() []*pb.Timeline {
 func (s *State) GetHistory() *pb.History {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	history := &pb.History{ClusterId: s.clusterID, StartTimestamp: s.stored.HistoryStartTimestamp}
+	history := &pb.History{ClusterId: s.clusterID, StartTimestamp: s.stored.HistoryStartTimestamp, ClusterVersion: migration.ResolveClusterVersion(s.stored.ClusterVersion)}
 	if rebuild := s.stored.Rebuild; rebuild != nil {
 		history.ClusterId = rebuild.ClusterId
 	}

@@ -163,6 +163,6 @@ func (l *Leader) NewReport() *pb.ShardReport {
 	defer l.reads.mutex.Unlock()
 	return &pb.ShardReport{
 		Shard: state.Shard, Term: l.Term, ByteCount: tree.Total.ByteCount, DiskBytes: tree.DiskBytes + tree.ActiveBytes,
-		Load: l.reads.load.rowsPerSecond, IsLoadUnknown: !l.reads.load.isMeasured, IsRestoring: replica.IsRestoring(state),
+		Load: l.reads.load.rowsPerSecond, IsLoadUnknown: !l.reads.load.isMeasured, IsRestoring: replica.IsRestoring(state), ClusterVersion: state.ClusterVersion,
 	}
 }

@@ -18,6 +18,7 @@ const (
 	JobSpill
 	JobCoalesce
 	JobReshard
+	JobActivateVersion
 	jobRollUp
 	jobSaveGaps
 	jobCount

@@ -77,7 +77,7 @@ func (a *applier) copyState() {
 		Shard: old.Shard, AppliedTerm: old.AppliedTerm, AppliedIndex: old.AppliedIndex, ObservedColumns: old.ObservedColumns,
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
 		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, RestoreAbortTimestamp: old.RestoreAbortTimestamp, Spills: old.Spills, Gaps: old.Gaps,
-		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals, AppliedChecksum: old.AppliedChecksum,
+		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals, AppliedChecksum: old.AppliedChecksum, ClusterVersion: old.ClusterVersion,
 	}
 }
 
@@ -169,6 +169,8 @@ func (a *applier) applyCommand(entry *multiraft.Entry) error {
 		return a.applyImports(&pb.ImportGroupCommand{Imports: []*pb.ImportCommand{effect.Import}}, entry)
 	case *pb.Command_ImportGroup:
 		return a.applyImports(effect.ImportGroup, entry)
+	case *pb.Command_ClusterVersion:
+		return a.applyClusterVersion(effect.ClusterVersion, entry)
 	case *pb.Command_Checksum:
 		a.publishState()
 		a.copyState()

@@ -35,6 +35,8 @@ type Config struct {
 	OnLeaderStart func()
 	// RequestHeartbeat is called when the coordinator's view of a led shard is out of date.
 	RequestHeartbeat func()
+	// RaiseClusterVersion is that method of node.Node.
+	RaiseClusterVersion func(version uint32) error
 
 	// MayBeLastCopy reports whether a snapshot must not drop rows of a stale replica.
 	MayBeLastCopy func(stale *Replica, replacement *pb.ShardDescriptor) bool

@@ -23,6 +23,9 @@ func (r *Replica) OpenSnapshot() (sender *multiraft.Snapshot, err error) {
 
 // CheckSnapshot implements snapshot.Target.
 func (s *Set) CheckSnapshot(id raftlog.ID, state *pb.ShardState) error {
+	if err := s.RaiseClusterVersion(state.ClusterVersion); err != nil {
+		return err
+	}
 	if !s.HasReplayed() {
 		return errors.New("store is replaying its log")
 	}

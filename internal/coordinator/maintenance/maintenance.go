@@ -1,0 +1,61 @@
+// Package maintenance decides whether a failure domain may be taken down. It has no I/O or clock.
+package maintenance
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// MaxDuration bounds the time for which one mistaken command can suspend rebuilds.
+const MaxDuration = 7 * 24 * time.Hour
+
+// CheckRequest fails unless request is valid. A new window must leave a quorum of the coordinators
+// and of each shard running outside all windows, unless all nodes of its domain are down already.
+func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) error {
+	domain := request.FailureDomain
+	if request.DurationMs < 0 || request.DurationMs > MaxDuration.Milliseconds() {
+		return fmt.Errorf("duration is %s, expected at most %s", time.Duration(request.DurationMs)*time.Millisecond, MaxDuration)
+	}
+	hasWindow := map[string]bool{}
+	for _, window := range cluster.MaintenanceWindows {
+		hasWindow[window.FailureDomain] = true
+	}
+	if hasWindow[domain] {
+		return nil
+	}
+	isKnownDomain, isStopping, isRemaining := map[string]bool{}, map[uint64]bool{}, map[uint64]bool{}
+	addNode := func(nodeID uint64, nodeDomain string, isRunning bool) {
+		isKnownDomain[nodeDomain] = true
+		isStopping[nodeID] = isRunning && nodeDomain == domain
+		isRemaining[nodeID] = isRunning && nodeDomain != domain && !hasWindow[nodeDomain]
+	}
+	for _, store := range cluster.Stores {
+		addNode(store.Store.NodeId, store.Store.ResolveFailureDomain(), store.IsRunning())
+		isRemaining[store.Store.NodeId] = isRemaining[store.Store.NodeId] && !store.IsCatchingUp
+	}
+	for _, coordinator := range cluster.Coordinators {
+		addNode(coordinator.NodeId, coordinator.FailureDomain, coordinator.IsRunning())
+	}
+	delete(isKnownDomain, "")
+	if !isKnownDomain[domain] {
+		return fmt.Errorf("no node has the failure domain %.100q, expected one of %.500s", domain, fmt.Sprintf("%q", slices.Sorted(maps.Keys(isKnownDomain))))
+	}
+	losesQuorum := func(membership *pb.Membership) bool {
+		return request.DurationMs > 0 && slices.ContainsFunc(membership.Members, func(member *pb.Member) bool { return isStopping[member.NodeId] }) &&
+			!membership.HasQuorum(func(nodeID uint64) bool { return isRemaining[nodeID] })
+	}
+	const advice = "start the nodes that are down, wait until they are ready, and end the other windows"
+	if losesQuorum(cluster.CoordinatorMembership) {
+		return fmt.Errorf("the coordinators have no quorum without failure domain %q; %s", domain, advice)
+	}
+	for _, status := range cluster.Shards {
+		if shard := status.Report.Shard; losesQuorum(shard.Membership) {
+			return fmt.Errorf("shard %d has no quorum without failure domain %q; %s", shard.Id, domain, advice)
+		}
+	}
+	return nil
+}
