@@ -49,11 +49,13 @@ type EventFilter struct {
 	Kind      string
 	// Limit keeps only that many of the newest events.
 	Limit int
+	// OmitsRequests excludes the admin requests.
+	OmitsRequests bool
 }
 
 // ListEvents needs only the coordinators.
 func (c *Client) ListEvents(ctx context.Context, filter EventFilter) (*EventLog, error) {
-	request := &pb.ListEventsRequest{SinceMs: filter.SinceTime.UnixMilli(), Kind: filter.Kind, Limit: uint32(max(filter.Limit, 0))}
+	request := &pb.ListEventsRequest{SinceMs: filter.SinceTime.UnixMilli(), Kind: filter.Kind, Limit: uint32(max(filter.Limit, 0)), OmitsRequests: filter.OmitsRequests}
 	stored, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.ListEvents, request)
 	if err != nil {
 		return nil, err

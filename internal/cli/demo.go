@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
@@ -97,7 +98,7 @@ func (d *demo) run(ctx context.Context) error {
 		return err
 	}
 	installStep := ""
-	if readBuildInfo().Version == developmentVersion {
+	if readBuildInfo().Version == rpc.DevelopmentRelease {
 		installStep = "  go install ./cmd/cutwater\n"
 	}
 	d.stderr.printLine("\nStopped the cluster and removed its data. To index a crawl of your own:\n\n%s%s", installStep,

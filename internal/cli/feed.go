@@ -24,22 +24,22 @@ consumer is down, until it exceeds --max-lag or a disk runs low.`,
 		RunE: reportMissingCommand,
 	}
 	var maxLag time.Duration
-	create := newFeedSubcommand(&cobra.Command{
+	create := newRequestCommand(&cobra.Command{
 		Use: "create NAME", Short: "Create a feed at a new checkpoint; an existing one keeps its own", Args: requireOneArgument("NAME"),
 	}, func(ctx context.Context, gateway *api.Client, arguments []string) (*admin.Feed, error) {
 		return gateway.CreateFeed(ctx, arguments[0], maxLag)
 	}, addOneFeed)
 	addDurationFlag(create, &maxLag, "max-lag", "age of the checkpoint at which the feed expires (default 24h for a new feed)")
 	command.AddCommand(create,
-		newFeedSubcommand(&cobra.Command{
+		newRequestCommand(&cobra.Command{
 			Use: "list", Short: "List the feeds, with their lag and retained bytes", Args: requireNoArguments,
 		}, func(ctx context.Context, gateway *api.Client, _ []string) (*api.FeedsResponse, error) {
 			return gateway.ListFeeds(ctx)
 		}, addAllFeeds),
-		newFeedSubcommand(&cobra.Command{
+		newRequestCommand(&cobra.Command{
 			Use: "ack NAME CHECKPOINT", Short: "Advance a feed to a checkpoint that its consumer has stored", Args: cobra.ExactArgs(2),
 		}, acknowledgeFeed, addOneFeed),
-		newFeedSubcommand(&cobra.Command{
+		newRequestCommand(&cobra.Command{
 			Use: "delete NAME", Short: "Delete a feed, if it exists, and list the others", Args: requireOneArgument("NAME"),
 		}, func(ctx context.Context, gateway *api.Client, arguments []string) (*api.FeedsResponse, error) {
 			return gateway.DeleteFeed(ctx, arguments[0])
@@ -53,22 +53,6 @@ func acknowledgeFeed(ctx context.Context, gateway *api.Client, arguments []strin
 		return nil, newUsageError("CHECKPOINT: %w", err)
 	}
 	return gateway.AcknowledgeFeed(ctx, arguments[0], checkpoint)
-}
-
-func newFeedSubcommand[Response any](
-	command *cobra.Command, sendRequest func(context.Context, *api.Client, []string) (Response, error), addRows func(table, Response),
-) *cobra.Command {
-	command, options := newClientCommand(command, func(ctx context.Context, connection *connection, arguments []string) error {
-		response, err := callGateway(ctx, connection, func(ctx context.Context) (Response, error) {
-			return sendRequest(ctx, connection.gateway, arguments)
-		})
-		if err != nil {
-			return convertInvalidRequest(err)
-		}
-		return connection.printResult(response, func(rows table) { addRows(rows, response) })
-	})
-	options.addTimeoutFlag(command, defaultQueryTimeout)
-	return command
 }
 
 func addOneFeed(rows table, feed *admin.Feed) { addFeedRows(rows, *feed) }

@@ -79,6 +79,7 @@ it is the only coordinator.`,
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "allow --rebuild-from and --declare-lost, which can drop commits, and start a new timeline")
 	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
 	addStatefulNodeFlags(command, &config.Node)
+	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the zone, during whose maintenance this coordinator does not lead")
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")
 	addCoordinatorTuningFlags(command, &config.Retention, &config.DeadStoreTimeout)
 	return command
@@ -138,7 +139,7 @@ func newGatewayCommand() *cobra.Command {
 		Example: "  cutwater gateway --listen 10.0.2.1:7400 --tls-dir tls/gateway \\\n    --coordinators $CUTWATER_COORDINATORS",
 	}, false, func(ctx context.Context, options nodeOptions) error {
 		config.Coordinators, config.Logger, config.Monitor = options.coordinators, options.logger, options.monitor
-		config.DialOptions, config.MemoryBudget = options.newClientDialOptions(), options.budget
+		config.Name, config.DialOptions, config.MemoryBudget = options.name, options.newClientDialOptions(), options.budget
 		if directory := options.security.tlsDirectory; directory != "" {
 			var err error
 			if config.Credentials, err = security.LoadGatewayCredentials(directory); err != nil {

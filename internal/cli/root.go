@@ -160,7 +160,8 @@ counts, the reverse-link index, duplicate clusters and domain summaries.`,
 	addGroup("Input", newIngestCommand(), newWaitCommand(), newBlockCommand(), newUnblockCommand(), newBlocksCommand(), newExpireCommand(), newRevertCommand())
 	addGroup("Queries", newCountCommand(), newInlinksCommand(), newRedirectsCommand(), newDuplicatesCommand(), newDomainCommand(), newPageCommand(),
 		newFeaturesCommand(), newReferrersCommand(), newTopCommand(), newExportCommand(), newWatchCommand(), newFeedCommand(), newConvertCheckpointCommand())
-	addGroup("Operations", newStatusCommand(), newScanCommand(), newObserversCommand(), newRemoveObserverCommand(), newVerifyCommand(), newBackupCommand(), newRestoreCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverShardsCommand())
+	addGroup("Operations", newStatusCommand(), newEventsCommand(), newScanCommand(), newObserversCommand(), newRemoveObserverCommand(), newVerifyCommand(), newBackupCommand(), newRestoreCommand(),
+		newUpgradeCommand(), newMaintenanceCommand(), newDrainCommand(), newDeclareLostCommand(), newRecoverShardsCommand())
 	addGroup("Nodes", newCertCommand(), newCoordinatorCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addGroup("Benchmarks", newGenerateCommand(), newBenchCommand())
 	root.AddCommand(newVersionCommand())

@@ -39,6 +39,10 @@ whenever the status could be read, healthy or not.`,
 				rows.addRow()
 				addFeedRows(rows, feeds...)
 			}
+			if windows := status.Cluster.MaintenanceWindows; len(windows) > 0 {
+				rows.addRow()
+				addMaintenanceRows(rows, windows)
+			}
 			addNodeRows(rows, status.Cluster)
 			addLinkRows(rows, status.Cluster)
 			addShardRows(rows, status.Cluster.Shards, listsAllShards)

@@ -1,28 +1,28 @@
 package cli
 
 import (
-	"cmp"
 	"fmt"
 	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/cutwater/cutwater/internal/rpc"
 )
 
-// developmentVersion is what Go records under "go run", or without a Git repository.
-const developmentVersion = "(devel)"
-
 type buildInfo struct {
-	Version   string `json:"version"`
-	Commit    string `json:"commit,omitempty"`
-	GoVersion string `json:"go_version"`
-	Platform  string `json:"platform"`
+	Version string `json:"version"`
+	Commit  string `json:"commit,omitempty"`
+	// MaxClusterVersion is the greatest that the binary supports.
+	MaxClusterVersion uint32 `json:"max_cluster_version"`
+	GoVersion         string `json:"go_version"`
+	Platform          string `json:"platform"`
 }
 
 func readBuildInfo() buildInfo {
-	result := buildInfo{Version: developmentVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
+	build := rpc.GetBuild()
+	result := buildInfo{Version: build.Release, MaxClusterVersion: build.MaxClusterVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
-		result.Version = cmp.Or(info.Main.Version, result.Version)
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
 				result.Commit = setting.Value

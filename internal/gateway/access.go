@@ -29,11 +29,12 @@ func (p accessPolicy) checkHost(incoming *http.Request) error {
 func (p accessPolicy) checkScope(incoming *request, required security.Scope) *api.Error {
 	granted := security.ScopeAdmin
 	if p.tokens != nil {
-		granted = p.tokens.GetScope(incoming.Request)
+		granted, incoming.tokenName = p.tokens.FindToken(incoming.Request)
 	}
 	if granted > security.ScopePublic {
 		socket.ProtectConnection(incoming.Context())
 	}
+	incoming.grantedScope = granted
 	if granted >= required {
 		return nil
 	}

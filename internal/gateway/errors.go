@@ -69,6 +69,8 @@ func classifyError(ctx context.Context, err error) *api.Error {
 		code = api.CodeSuperseded
 	case errors.Is(err, linkindex.ErrExpiryStepUnavailable):
 		code = api.CodeStepUnavailable
+	case errors.Is(err, admin.ErrRefused):
+		code = api.CodeRefused
 	case errors.Is(err, admin.ErrRestoreRefused):
 		code = api.CodeRestoreRefused
 	case errors.Is(err, client.ErrFutureTimestamp), errors.Is(err, admin.ErrMalformedBackup), errors.Is(err, client.ErrTooLarge), errors.Is(err, linkindex.ErrInvalidURL), errors.Is(err, linkindex.ErrInvalidBlock),

@@ -21,6 +21,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/sealed"
 	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/internal/socket"
 )
@@ -39,6 +40,8 @@ const (
 
 // Config configures Run.
 type Config struct {
+	// Name identifies the gateway to operators. The default is the host name and the listener's address.
+	Name string
 	// ListenAddress is the host and port to serve on.
 	ListenAddress string
 	// Listener, if not nil, replaces ListenAddress. Run closes it.
@@ -119,7 +122,8 @@ func runWithLimits(ctx context.Context, config Config, limits ingestLimits) erro
 	group.Go(func() error {
 		clientConfig := client.Config{Coordinators: config.Coordinators, DialOptions: config.DialOptions}
 		err := client.RunWithClient(requestContext, clientConfig, func(ctx context.Context, cluster *client.Client) error {
-			current.Store(&service{cluster: cluster})
+			current.Store(&service{cluster: cluster, logger: logger})
+			go reportBuild(sealed.GetContent(cluster).GetRouter(), config.Name, listener.Addr())
 			startServer()
 			return current.serveCluster(ctx, running, cluster, limits, !config.OmitsRankingViews, logger)
 		})

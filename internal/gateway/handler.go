@@ -21,6 +21,9 @@ type request struct {
 	writer     http.ResponseWriter
 	parameters url.Values
 	requestTokens
+	// tokenName is that of the bearer token, or empty without TLS.
+	tokenName    string
+	grantedScope security.Scope
 	// restoreBody is the body of a request to /v1/restore/.
 	restoreBody []byte
 }
@@ -91,7 +94,7 @@ func isSameOriginRead(request *http.Request) bool {
 		(isLookup || request.Header.Get(api.HeaderQueryMethod) == http.MethodGet)
 }
 
-func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.Uploads, incoming *request) (any, *api.Error) {
+func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.Uploads, incoming *request) (_ any, failure *api.Error) {
 	if failure := policy.checkScope(incoming, r.scope); failure != nil {
 		return nil, failure
 	}
@@ -143,6 +146,10 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	// Queries are frequent, and pin only through cursorPins.
 	if r.timeout != queryTimeout {
 		ctx = client.WithPinPurpose(ctx, fmt.Sprintf("%s from %s", incoming.URL.EscapedPath(), incoming.RemoteAddr))
+	}
+	if kind := r.getEventKind(incoming); kind != "" {
+		finishEvent := s.beginRequestEvent(kind, incoming)
+		defer func() { finishEvent(failure) }()
 	}
 	response, err := r.callHandler(ctx, s, incoming)
 	if err != nil {

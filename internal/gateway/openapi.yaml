@@ -1301,6 +1301,91 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/events:
+    get:
+      operationId: listEvents
+      tags: [operations]
+      summary: List the events of the last 30 days
+      description: Admin requests are listed only for a token of scope `admin`.
+      parameters:
+        - {name: since_time, in: query, description: Omits what ended before this time., schema: {type: string, format: date-time}}
+        - {name: kind, in: query, description: Selects the events of one kind., schema: {type: string}}
+        - {name: limit, in: query, description: Keeps only this many of the newest events., schema: {type: integer, minimum: 1}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The events, and the lag of the last day.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventLog"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade/status:
+    get:
+      operationId: getUpgradeStatus
+      tags: [operations]
+      summary: Get the cluster version, and the release of each node
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UpgradeStatus"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Raise the cluster version to that of the binaries
+      description: It rules out a rollback. It gets 409 while a coordinator is down, or a coordinator or running store has an earlier release.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: Each shard with a running quorum has activated the version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/UpgradeStatus"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/maintenance/windows:
+    get:
+      operationId: listMaintenanceWindows
+      tags: [operations]
+      summary: List the maintenance windows
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The windows that have not ended.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/maintenance:
+    post:
+      operationId: setMaintenance
+      security: [{token: [admin]}]
+      tags: [operations]
+      summary: Move the leaders off a failure domain, and suspend its rebuilds
+      description: It gets 409 if no node has the domain, or if a shard or the coordinators have no quorum without it.
+      parameters:
+        - {name: failure_domain, in: query, required: true, description: "A failure domain, or the name of a store that has none.", schema: {type: string}}
+        - {name: duration, in: query, required: true, description: "From now on, such as 2h; at most 168h. 0 ends the window.", schema: {type: string}}
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The domain leads nothing.
+          content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/drain:
     post:
       operationId: drainStore
@@ -1484,6 +1569,68 @@ components:
       type: array
       items: {type: string, enum: [nofollow, ugc, sponsored]}
     Empty: {type: object}
+    EventLog:
+      type: object
+      required: [events, lag_samples]
+      properties:
+        events:
+          type: array
+          description: Oldest first.
+          items:
+            type: object
+            required: [time, kind, message]
+            properties:
+              time: {type: string, format: date-time, description: The start of the event.}
+              kind: {type: string, description: "`election`, `node_state`, `move`, `split`, `merge`, `lag`, or the command of an admin request."}
+              message: {type: string}
+              duration_ms: {$ref: "#/components/schemas/Count"}
+              unfinished: {type: boolean, description: The end of the span or request has not been recorded.}
+              store: {type: string}
+              coordinator: {type: string}
+              state: {type: string, description: The new state of that node.}
+              shard: {$ref: "#/components/schemas/Count"}
+              max_lag_ms: {$ref: "#/components/schemas/Count"}
+              token_name: {type: string, description: The name of the file with the hash of the request's token.}
+              error: {type: string, description: The message of a failed request.}
+        lag_samples:
+          type: array
+          description: The greatest lag of any shard in each minute, oldest first.
+          items:
+            type: object
+            required: [time, max_lag_ms]
+            properties:
+              time: {type: string, format: date-time}
+              max_lag_ms: {$ref: "#/components/schemas/Count"}
+    UpgradeStatus:
+      type: object
+      required: [cluster_version, pending_shards, nodes]
+      properties:
+        cluster_version: {$ref: "#/components/schemas/Count", description: The finalized version.}
+        pending_shards: {$ref: "#/components/schemas/Count", description: The shards that have not activated it.}
+        nodes:
+          type: array
+          items:
+            type: object
+            required: [role, name, running, release, max_cluster_version]
+            properties:
+              role: {type: string, enum: [coordinator, store, worker, gateway]}
+              name: {type: string}
+              running: {type: boolean}
+              release: {type: string, description: Empty if the node has not reported to the coordinators' leader.}
+              max_cluster_version: {$ref: "#/components/schemas/Count"}
+    MaintenanceWindow:
+      type: object
+      required: [failure_domain, end_time, store_count, leader_count]
+      properties:
+        failure_domain: {type: string}
+        end_time: {type: string, format: date-time}
+        store_count: {$ref: "#/components/schemas/Count"}
+        leader_count: {$ref: "#/components/schemas/Count", description: The leaders of shards and of the coordinators that still run there.}
+    MaintenanceResponse:
+      type: object
+      required: [windows]
+      properties:
+        windows: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}}
     DrainResponse:
       type: object
       properties:
@@ -1506,7 +1653,7 @@ components:
           properties:
             code:
               type: string
-              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, superseded, restore_refused, snapshot_too_old, step_unavailable, overloaded, internal, unavailable, timeout]
+              enum: [invalid_request, unauthorized, forbidden, not_found, method_not_allowed, blocked, superseded, refused, restore_refused, snapshot_too_old, step_unavailable, overloaded, internal, unavailable, timeout]
               description: |
                 - `invalid_request` (400): a bad parameter or body, or an operator command that the cluster refuses
                 - `unauthorized` (401): the token is missing or unknown
@@ -1514,6 +1661,7 @@ components:
                 - `not_found` (404), `method_not_allowed` (405): no such endpoint, export file or method
                 - `blocked` (409): the pages in `blocked_rows` hold the watermark back, or a change of a block has not reached them
                 - `superseded` (409): a concurrent request has reversed this change of a block
+                - `refused` (409): the cluster's state does not allow the upgrade or maintenance request
                 - `restore_refused` (409): the cluster has data, or is not restoring that backup
                 - `snapshot_too_old` (410): garbage collection has passed the snapshot, cursor or checkpoint, or it is of another index or of lost commits
                 - `step_unavailable` (410): the step is neither the last nor the next one of its expiry run, or its URLs are no longer stored
@@ -2402,6 +2550,7 @@ components:
             link_faults: {type: array, items: {$ref: "#/components/schemas/LinkFault"}}
             safe_point: {$ref: "#/components/schemas/Timestamp", description: The oldest timestamp that can still be read.}
             feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}, description: The named feeds. Absent if there are none.}
+            maintenance_windows: {type: array, items: {$ref: "#/components/schemas/MaintenanceWindow"}, description: Absent if there are none.}
             pins:
               type: array
               description: The ten oldest pinned snapshots that hold the safe point back. Absent if there are none.

@@ -28,6 +28,9 @@ var typeBySchemaName = map[string]any{
 	"Feeds":                api.FeedsResponse{},
 	"CountResponse":        api.CountResponse{},
 	"DrainResponse":        api.DrainResponse{},
+	"EventLog":             admin.EventLog{},
+	"UpgradeStatus":        admin.UpgradeStatus{},
+	"MaintenanceResponse":  api.MaintenanceResponse{},
 	"ExpireResponse":       api.ExpireResponse{},
 	"RevertResponse":       api.RevertResponse{},
 	"RevertPagesRequest":   api.RevertPagesRequest{},
@@ -255,6 +258,11 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	waitUntil(t, func() bool { return gateway.Drain(t.Context(), spare.Name) == nil })
 	send(http.MethodPost, "/v1/drain?store="+spare.Name, "", "")
 	send(http.MethodPost, "/v1/drain?dry_run=true&store="+spare.Name, "", "")
+	send(http.MethodPost, "/v1/maintenance?duration=1h&failure_domain="+spare.Name, "", "")
+	send(http.MethodPost, "/v1/upgrade/finalize", "", "")
+	for _, target := range []string{"/v1/maintenance/windows", "/v1/upgrade/status", "/v1/events?limit=100&since_time=2020-01-01T00:00:00Z"} {
+		send(http.MethodGet, target, "", "")
+	}
 	spare.Stop()
 	waitUntil(t, func() bool { return gateway.DeclareLost(t.Context(), spare.Name) == nil })
 	send(http.MethodPost, "/v1/declare-lost?store="+spare.Name, "", "")

@@ -40,6 +40,7 @@ func listRoutes() []route {
 	waits := newConcurrencyLimit("waits", 1024)
 	// These can be the remedy for what the waits are waiting for.
 	operatorCommands := newConcurrencyLimit("operator commands", 1024)
+	statuses := newConcurrencyLimit("status requests", 64)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	backups := newBufferingLimit("backup and restore requests", 64, 8<<20)
 	verifications := newBufferingLimit("verifications", 4, 64<<20)
@@ -92,7 +93,7 @@ func listRoutes() []route {
 		{post, "/v1/initial-load/derive", admin, (*service).handleDeriveViews, []string{"partition"}, 0, newConcurrencyLimit("derivation steps of an initial load", 1024)},
 		{get, "/v1/presplit", write, (*service).handlePlanPresplit, nil, queryTimeout, queries},
 		{post, "/v1/presplit/sample", write, (*service).handlePresplitSample, nil, 0, newBufferingLimit("samples of an input", 1, presplitMemoryBytes)},
-		{get, statusPath, read, (*service).handleStatus, nil, queryTimeout, newConcurrencyLimit("status requests", 64)},
+		{get, statusPath, read, (*service).handleStatus, nil, queryTimeout, statuses},
 		{get, "/v1/overview", read, (*service).handleOverview, []string{"since_ms"}, queryTimeout, samples},
 		{get, "/v1/shards", read, (*service).handleShards, []string{"filter", "state", "order", "offset", "limit"}, queryTimeout, samples},
 		{get, "/v1/scan", admin, (*service).handleScan, reading("table", "kind", "start", "end", "prefix", "column", "limit", "cursor"), queryTimeout, newBufferingLimit("scans", 16, 3*maxScanPageBytes)},
@@ -104,6 +105,11 @@ func listRoutes() []route {
 		{post, revertPagesPath, admin, (*service).handleRevertPages, revertParameters, 0, reverts},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, operatorCommands},
+		{get, "/v1/events", read, (*service).handleEvents, []string{"since_time", "kind", "limit"}, queryTimeout, newConcurrencyLimit("event lists", 16)},
+		{get, "/v1/upgrade/status", read, (*service).handleUpgradeStatus, nil, queryTimeout, statuses},
+		{post, "/v1/upgrade/finalize", admin, (*service).handleFinalizeUpgrade, nil, queryTimeout, operatorCommands},
+		{get, "/v1/maintenance/windows", read, (*service).handleMaintenanceWindows, nil, queryTimeout, statuses},
+		{post, "/v1/maintenance", admin, (*service).handleSetMaintenance, []string{"failure_domain", "duration"}, queryTimeout, operatorCommands},
 		{post, "/v1/drain", admin, (*service).handleDrain, []string{"store", "dry_run"}, 0, operatorCommands},
 		{post, declareLostPath, admin, (*service).handleDeclareLost, []string{"store"}, queryTimeout, operatorCommands},
 	}

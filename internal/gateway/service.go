@@ -41,6 +41,8 @@ type service struct {
 
 	cursorPins *cursorPins
 	sampler    sampler
+	// pendingEventCount counts the calls of recordEvent that wait for the coordinators.
+	pendingEventCount atomic.Int64
 }
 
 // newService returns a service whose batches of pages run until ctx ends.

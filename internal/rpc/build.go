@@ -11,11 +11,13 @@ import (
 
 const modulePath = "github.com/cutwater/cutwater"
 
+// DevelopmentRelease is what Go records under "go run", or without a Git repository.
+const DevelopmentRelease = "(devel)"
+
 // GetBuild describes the Cutwater module in this binary, which may be a user's program. The result
 // must not be modified.
 var GetBuild = sync.OnceValue(func() *pb.Build {
-	// Go records that release under "go run", or without a Git repository.
-	build := &pb.Build{Release: "(devel)", MaxClusterVersion: migration.MaxClusterVersion}
+	build := &pb.Build{Release: DevelopmentRelease, MaxClusterVersion: migration.MaxClusterVersion}
 	if info, hasInfo := debug.ReadBuildInfo(); hasInfo {
 		for _, module := range append(info.Deps, &info.Main) {
 			if module.Path == modulePath {

@@ -48,7 +48,8 @@ func getTokenScope(t *testing.T, directory, token string) Scope {
 	t.Helper()
 	credentials, err := LoadGatewayCredentials(filepath.Join(directory, GatewayDirectoryName))
 	require.NoError(t, err)
-	return credentials.Tokens.GetScope(&http.Request{Header: http.Header{"Authorization": {"Bearer " + strings.TrimSpace(token)}}})
+	scope, _ := credentials.Tokens.FindToken(&http.Request{Header: http.Header{"Authorization": {"Bearer " + strings.TrimSpace(token)}}})
+	return scope
 }
 
 func TestSecretsArePrivateAndOnlyWithTheirHolder(t *testing.T) {

@@ -59,6 +59,7 @@ type Tokens struct{ grants []grant }
 
 type grant struct {
 	scope Scope
+	name  string
 	hash  []byte
 }
 
@@ -93,7 +94,7 @@ func loadTokens(directory string) (*Tokens, error) {
 		if err != nil || len(hash) != sha256.Size {
 			return nil, fmt.Errorf("%s does not hold a SHA-256 hash of %d hexadecimal digits", path, 2*sha256.Size)
 		}
-		tokens.grants = append(tokens.grants, grant{scope, hash})
+		tokens.grants = append(tokens.grants, grant{scope, entry.Name(), hash})
 	}
 	if len(tokens.grants) == 0 {
 		return nil, fmt.Errorf("%s holds no token hash", directory)
@@ -101,20 +102,20 @@ func loadTokens(directory string) (*Tokens, error) {
 	return tokens, nil
 }
 
-// GetScope returns the scope of the request's bearer token, or ScopePublic if it
+// FindToken returns the scope and the file name of the request's bearer token, or ScopePublic if it
 // has none or an unknown one. The time it takes does not depend on how much of a
 // token is right.
-func (t *Tokens) GetScope(request *http.Request) Scope {
-	granted := ScopePublic
+func (t *Tokens) FindToken(request *http.Request) (granted Scope, name string) {
+	granted = ScopePublic
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if !strings.EqualFold(scheme, "Bearer") || token == "" {
-		return granted
+		return granted, ""
 	}
 	hash := hashToken(strings.TrimLeft(token, " "))
 	for _, candidate := range t.grants {
-		if subtle.ConstantTimeCompare(hash, candidate.hash) == 1 {
-			granted = max(granted, candidate.scope)
+		if subtle.ConstantTimeCompare(hash, candidate.hash) == 1 && candidate.scope > granted {
+			granted, name = candidate.scope, candidate.name
 		}
 	}
-	return granted
+	return granted, name
 }

@@ -203,6 +203,7 @@ type Event struct {
 	MaxLagMs      int64  `protobuf:"varint,11,opt,name=max_lag_ms,json=maxLagMs,proto3" json:"max_lag_ms,omitempty"`
 	TokenName     string `protobuf:"bytes,12,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	Error         string `protobuf:"bytes,13,opt,name=error,proto3" json:"error,omitempty"`
+	IsRequest     bool   `protobuf:"varint,14,opt,name=is_request,json=isRequest,proto3" json:"is_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -328,6 +329,13 @@ func (x *Event) GetError() string {
 	return ""
 }
 
+func (x *Event) GetIsRequest() bool {
+	if x != nil {
+		return x.IsRequest
+	}
+	return false
+}
+
 // LagSample is the greatest lag of any shard in one interval. It is stored on disk.
 type LagSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -443,6 +451,7 @@ type ListEventsRequest struct {
 	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Unless empty, only events of this kind are returned.
 	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
+	OmitsRequests bool   `protobuf:"varint,4,opt,name=omits_requests,json=omitsRequests,proto3" json:"omits_requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +505,13 @@ func (x *ListEventsRequest) GetKind() string {
 		return x.Kind
 	}
 	return ""
+}
+
+func (x *ListEventsRequest) GetOmitsRequests() bool {
+	if x != nil {
+		return x.OmitsRequests
+	}
+	return false
 }
 
 // GatewayReport lists a gateway in ClusterStatus for some seconds.
@@ -565,7 +581,7 @@ const file_cutwater_operations_proto_rawDesc = "" +
 	"durationMs\"Q\n" +
 	"\x11MaintenanceWindow\x12%\n" +
 	"\x0efailure_domain\x18\x01 \x01(\tR\rfailureDomain\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\xf8\x02\n" +
+	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\"\x97\x03\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -584,7 +600,9 @@ const file_cutwater_operations_proto_rawDesc = "" +
 	"max_lag_ms\x18\v \x01(\x03R\bmaxLagMs\x12\x1d\n" +
 	"\n" +
 	"token_name\x18\f \x01(\tR\ttokenName\x12\x14\n" +
-	"\x05error\x18\r \x01(\tR\x05error\"B\n" +
+	"\x05error\x18\r \x01(\tR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_request\x18\x0e \x01(\bR\tisRequest\"B\n" +
 	"\tLagSample\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x03R\x06timeMs\x12\x1c\n" +
 	"\n" +
@@ -592,11 +610,12 @@ const file_cutwater_operations_proto_rawDesc = "" +
 	"\bEventLog\x12'\n" +
 	"\x06events\x18\x01 \x03(\v2\x0f.cutwater.EventR\x06events\x124\n" +
 	"\vlag_samples\x18\x02 \x03(\v2\x13.cutwater.LagSampleR\n" +
-	"lagSamples\"X\n" +
+	"lagSamples\"\x7f\n" +
 	"\x11ListEventsRequest\x12\x19\n" +
 	"\bsince_ms\x18\x01 \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x12\n" +
-	"\x04kind\x18\x03 \x01(\tR\x04kind\"J\n" +
+	"\x04kind\x18\x03 \x01(\tR\x04kind\x12%\n" +
+	"\x0eomits_requests\x18\x04 \x01(\bR\romitsRequests\"J\n" +
 	"\rGatewayReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x05build\x18\x02 \x01(\v2\x0f.cutwater.BuildR\x05buildB'Z%github.com/cutwater/cutwater/proto/pbb\x06proto3"

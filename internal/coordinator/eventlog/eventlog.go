@@ -106,7 +106,7 @@ func (l *Log) Export() *pb.EventLog {
 func (l *Log) ListEvents(request *pb.ListEventsRequest, now time.Time) *pb.EventLog {
 	log, sinceMilliseconds := l.Export(), max(request.SinceMs, now.Add(-Retention).UnixMilli())
 	log.Events = slices.DeleteFunc(log.Events, func(event *pb.Event) bool {
-		return event.GetEndMs() < sinceMilliseconds || (request.Kind != "" && event.Kind != request.Kind)
+		return event.GetEndMs() < sinceMilliseconds || (request.Kind != "" && event.Kind != request.Kind) || (request.OmitsRequests && event.IsRequest)
 	})
 	if request.Limit > 0 {
 		log.Events = log.Events[max(len(log.Events)-int(request.Limit), 0):]

@@ -20,6 +20,7 @@ const (
 	CodeMethodNotAllowed = "method_not_allowed"
 	CodeBlocked          = "blocked"
 	CodeSuperseded       = "superseded"
+	CodeRefused          = "refused"
 	CodeRestoreRefused   = "restore_refused"
 	CodeSnapshotTooOld   = "snapshot_too_old"
 	CodeStepUnavailable  = "step_unavailable"
@@ -37,6 +38,7 @@ var statusByCode = map[string]int{
 	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
 	CodeBlocked:          http.StatusConflict,
 	CodeSuperseded:       http.StatusConflict,
+	CodeRefused:          http.StatusConflict,
 	CodeRestoreRefused:   http.StatusConflict,
 	CodeSnapshotTooOld:   http.StatusGone,
 	CodeStepUnavailable:  http.StatusGone,

@@ -22,6 +22,8 @@ func TestApplierStartsFromEveryFieldOfTheState(t *testing.T) {
 			message.Mutable(field)
 		case field.Kind() == protoreflect.Uint64Kind, field.Kind() == protoreflect.Fixed64Kind:
 			message.Set(field, protoreflect.ValueOfUint64(1))
+		case field.Kind() == protoreflect.Uint32Kind:
+			message.Set(field, protoreflect.ValueOfUint32(1))
 		}
 		require.True(t, message.Has(field), "the test has no value for the type of %s", field.Name())
 

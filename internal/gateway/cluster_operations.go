@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"net"
+	"os"
+	"time"
+
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/security"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// reportBuild keeps the gateway in "upgrade status" until router is closed.
+func reportBuild(router *routing.Router, name string, address net.Addr) {
+	hostName, _ := os.Hostname() // The address may suffice.
+	ctx, name := router.GetContext(), cmp.Or(name, hostName+"/"+address.String())
+	rpc.Repeat(ctx, timing.GatewayReportInterval, func() {
+		// The next report replaces a failed one.
+		_, _ = routing.CallCoordinator(ctx, router, pb.CoordinatorClient.ReportGateway, &pb.GatewayReport{Name: name, Build: rpc.GetBuild()})
+	})
+}
+
+func (s *service) handleUpgradeStatus(ctx context.Context, _ *request) (any, error) {
+	return admin.New(s.cluster).GetUpgradeStatus(ctx)
+}
+
+func (s *service) handleFinalizeUpgrade(ctx context.Context, _ *request) (any, error) {
+	return admin.New(s.cluster).FinalizeUpgrade(ctx)
+}
+
+func (s *service) handleSetMaintenance(ctx context.Context, incoming *request) (any, error) {
+	failureDomain, err := incoming.getRequired("failure_domain")
+	if err != nil {
+		return nil, err
+	}
+	duration, err := time.ParseDuration(incoming.parameters.Get("duration"))
+	if err != nil || duration < 0 {
+		return nil, newInvalidRequestError("parameter duration is %.100q, expected a duration such as 2h, or 0 to end the window", incoming.parameters.Get("duration"))
+	}
+	windows, err := admin.New(s.cluster).SetMaintenance(ctx, failureDomain, duration)
+	return api.MaintenanceResponse{Windows: windows}, err
+}
+
+func (s *service) handleMaintenanceWindows(ctx context.Context, _ *request) (any, error) {
+	windows, err := admin.New(s.cluster).ListMaintenanceWindows(ctx)
+	return api.MaintenanceResponse{Windows: windows}, err
+}
+
+func (s *service) handleEvents(ctx context.Context, incoming *request) (any, error) {
+	limit, err := incoming.getInteger("limit", math.MaxInt32, 1, math.MaxInt32)
+	if err != nil {
+		return nil, err
+	}
+	// Requests name the blocked patterns, which only that scope may list.
+	filter := admin.EventFilter{OmitsRequests: incoming.grantedScope < security.ScopeAdmin, Kind: escapeBytes(incoming.parameters.Get("kind")), Limit: int(limit)}
+	if text := incoming.parameters.Get("since_time"); incoming.parameters.Has("since_time") {
+		if filter.SinceTime, err = time.Parse(time.RFC3339, text); err != nil {
+			return nil, newInvalidRequestError("parameter since_time is %.100q, expected an RFC 3339 time such as 2020-01-01T00:00:00Z", text)
+		}
+	}
+	return admin.New(s.cluster).ListEvents(ctx, filter)
+}
