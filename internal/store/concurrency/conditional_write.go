@@ -109,7 +109,7 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 	cells := w.requested.writtenCells
 	w.admittedIndexes = make([]int, 0, len(cells))
 	for index := range cells {
-		switch holder := m.locks.findHolder(lockedCells{writtenCells: cells[index : index+1]}); {
+		switch holder := m.locks.findHolder(w.requested.RowSpan, lockedCells{writtenCells: cells[index : index+1]}); {
 		case holder == nil:
 			w.admittedIndexes = append(w.admittedIndexes, index)
 		case awaited == nil || holder.isDecided || holder.IsConditionalWrite():

@@ -18,6 +18,8 @@ type Lock struct {
 	// remainder, set before released is closed, has the rows that are still locked.
 	remainder *Lock
 
+	// scanCount belongs to lockIndex.findWriter.
+	scanCount int
 	isApplied bool
 	// isDecided is set once a release has been proposed.
 	isDecided bool

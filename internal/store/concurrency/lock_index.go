@@ -1,18 +1,26 @@
 package concurrency
 
 import (
+	"bytes"
 	"iter"
 	"slices"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // lockIndex finds a shard's locks by transaction and by cell. Counter deltas have
 // no entry by cell, since they conflict with nothing.
 type lockIndex struct {
 	byTransaction map[uint64][]*Lock
-	// byCell has the exclusive locks, and readers the read locks.
-	byCell  cellTable[*Lock]
-	readers map[cellHash]map[*Lock]struct{}
+	// byCell and unindexed have the exclusive locks, and readers the read locks.
+	unindexed []*Lock
+	byCell    cellTable[*Lock]
+	readers   map[cellHash]map[*Lock]struct{}
 }
+
+// A large lock enters byCell only after maxScanCount lookups within the span of its rows, each of
+// which scans its cells. A batch that meets no other is released without a cache miss for each cell.
+const maxUnindexedLockCount, maxScanCount = 8, 16
 
 func newLockIndex() lockIndex {
 	return lockIndex{byTransaction: map[uint64][]*Lock{}, readers: map[cellHash]map[*Lock]struct{}{}}
@@ -20,7 +28,11 @@ func newLockIndex() lockIndex {
 
 func (x *lockIndex) add(held *Lock) {
 	x.byTransaction[held.StartTimestamp] = append(x.byTransaction[held.StartTimestamp], held)
-	x.byCell.set(held.writtenCells, held)
+	if len(held.writtenCells) >= minUnindexedCellCount && len(x.unindexed) < maxUnindexedLockCount {
+		x.unindexed = append(x.unindexed, held)
+	} else {
+		x.byCell.set(held.writtenCells, held)
+	}
 	for _, cell := range held.readCells {
 		if x.readers[cell] == nil {
 			x.readers[cell] = map[*Lock]struct{}{}
@@ -35,7 +47,11 @@ func (x *lockIndex) remove(held *Lock) {
 	if len(others) == 0 {
 		delete(x.byTransaction, held.StartTimestamp)
 	}
-	x.byCell.remove(held.writtenCells)
+	if index := slices.Index(x.unindexed, held); index >= 0 {
+		x.unindexed = slices.Delete(x.unindexed, index, index+1)
+	} else {
+		x.byCell.remove(held.writtenCells)
+	}
 	for _, cell := range held.readCells {
 		if delete(x.readers[cell], held); len(x.readers[cell]) == 0 {
 			delete(x.readers, cell)
@@ -45,13 +61,40 @@ func (x *lockIndex) remove(held *Lock) {
 	close(held.released)
 }
 
-// findHolder returns a lock that excludes one of cells, or nil.
-func (x *lockIndex) findHolder(cells lockedCells) *Lock {
+// indexCells makes sure that byCell has the cells of held, which is in the index.
+func (x *lockIndex) indexCells(held *Lock) {
+	if index := slices.Index(x.unindexed, held); index >= 0 {
+		x.unindexed = slices.Delete(x.unindexed, index, index+1)
+		x.byCell.set(held.writtenCells, held)
+	}
+}
+
+// findWriter returns an exclusive lock of one of cells, which are in the rows [firstRow, lastRow], or nil.
+func (x *lockIndex) findWriter(firstRow, lastRow []byte, cells ...cellHash) *Lock {
+	for index := len(x.unindexed) - 1; index >= 0 && len(cells) > 0; index-- {
+		held := x.unindexed[index]
+		if bytes.Compare(held.FirstRow, lastRow) > 0 || bytes.Compare(held.LastRow, firstRow) < 0 {
+			continue
+		}
+		if held.scanCount += len(cells); held.scanCount > maxScanCount {
+			x.indexCells(held)
+		} else if slices.ContainsFunc(cells, func(cell cellHash) bool { return slices.Contains(held.writtenCells, cell) }) {
+			return held
+		}
+	}
+	for index := 0; x.byCell.count > 0 && index < len(cells); index++ {
+		if holder := x.byCell.get(cells[index]); holder != nil {
+			return holder
+		}
+	}
+	return nil
+}
+
+// findHolder returns a lock that excludes one of cells, whose rows are in span, or nil.
+func (x *lockIndex) findHolder(span rowcodec.RowSpan, cells lockedCells) *Lock {
 	for _, list := range [...][]cellHash{cells.writtenCells, cells.readCells} {
-		for _, cell := range list {
-			if holder := x.byCell.get(cell); holder != nil {
-				return holder
-			}
+		if holder := x.findWriter(span.FirstRow, span.LastRow, list...); holder != nil {
+			return holder
 		}
 	}
 	for index := 0; len(x.readers) > 0 && index < len(cells.writtenCells); index++ {
@@ -65,6 +108,7 @@ func (x *lockIndex) findHolder(cells lockedCells) *Lock {
 // isExcluded reports whether holder keeps another transaction from writing or
 // read-locking cell.
 func (x *lockIndex) isExcluded(cell cellHash, isWrite bool, holder *Lock) bool {
+	x.indexCells(holder)
 	_, isReader := x.readers[cell][holder]
 	return x.byCell.get(cell) == holder || (isWrite && isReader)
 }

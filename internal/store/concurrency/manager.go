@@ -69,7 +69,7 @@ func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Mana
 
 func (m *Manager) addAppliedLock(lock *Lock, now time.Time) {
 	if invariants.Enabled {
-		if holder := m.locks.findHolder(lock.lockedCells); holder != nil {
+		if holder := m.locks.findHolder(lock.RowSpan, lock.lockedCells); holder != nil {
 			invariants.Check(holder.StartTimestamp == lock.StartTimestamp, "transactions %d and %d hold conflicting locks", holder.StartTimestamp, lock.StartTimestamp)
 		}
 	}

@@ -107,7 +107,7 @@ func (m *Manager) isCurrentAt(row []byte, prefetched prefetchedRow, timestamp ui
 		if index == prefetched.plan.observedIndex {
 			knownTimestamp = commitTimestamp
 		}
-		if m.locks.byCell.get(cell) != nil || m.recentCommits.findSince(cell, knownTimestamp+1) != 0 {
+		if m.locks.findWriter(row, row, cell) != nil || m.recentCommits.findSince(cell, knownTimestamp+1) != 0 {
 			return false
 		}
 	}

@@ -115,7 +115,7 @@ func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 	if slices.ContainsFunc(lock.readCells, isReserved) {
 		return newFailureStep(newConflict("a writer that retries has reserved the cell", lock, func(cell cellHash, isWrite bool) bool { return !isWrite && isReserved(cell) }))
 	}
-	if holder := m.locks.findHolder(lock.lockedCells); holder != nil {
+	if holder := m.locks.findHolder(lock.RowSpan, lock.lockedCells); holder != nil {
 		return p.yieldToHolder(m, holder)
 	}
 	// The commit timestamp is allocated after this lock is applied, and so after

@@ -34,7 +34,7 @@ func (m *Manager) ListCandidateLocks(read Read) (candidates []*Lock) {
 		return candidates
 	}
 	for _, key := range read.Request.Keys {
-		if lock := m.locks.byCell.get(hashCell(key.Row, key.Column)); !slices.Contains(candidates, lock) {
+		if lock := m.locks.findWriter(key.Row, key.Row, hashCell(key.Row, key.Column)); !slices.Contains(candidates, lock) {
 			consider(lock)
 		}
 	}

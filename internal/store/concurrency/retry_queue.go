@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -112,7 +113,7 @@ func (m *Manager) isReserved(cell cellHash, firstStartTimestamp uint64) bool {
 }
 
 func (m *Manager) hasUndecidedLock(cell cellHash) bool {
-	holder := m.locks.findHolder(lockedCells{writtenCells: []cellHash{cell}})
+	holder := m.locks.findHolder(rowcodec.RowSpan{LastRow: rowcodec.MaxRow}, lockedCells{writtenCells: []cellHash{cell}})
 	return holder != nil && !holder.isDecided
 }
 
