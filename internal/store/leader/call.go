@@ -19,6 +19,8 @@ type Call struct {
 	Deadline time.Time
 	// Batch is nil unless the call is a read that shares its goroutine with others.
 	Batch ReadBatch
+	// IsLoneRead is set if no other call follows on the goroutine, so that Stream.Respond may block.
+	IsLoneRead bool
 	// IsClaim is set for a read of the cells of claimed rows.
 	IsClaim bool
 	// AdmittedRestore is the result of AdmitCall.
@@ -32,7 +34,7 @@ type Call struct {
 
 // Stream is the connection on which a call has arrived.
 type Stream interface {
-	// Respond sends response, or a failure if err is not nil. It does not block.
+	// Respond sends response, or a failure if err is not nil. It blocks only for a lone read.
 	Respond(c Call, response *pb.Response, err error)
 	// StartTask runs task concurrently.
 	StartTask(task func())

@@ -74,5 +74,9 @@ func (s *clientStream) Respond(c leader.Call, response *pb.Response, err error) 
 	}
 	s.server.requestDurations.sampleLatency(c)
 	response.Id = c.Id
-	s.responses.Push(response)
+	if c.IsLoneRead {
+		s.sendOrEnqueue(response)
+	} else {
+		s.responses.Push(response)
+	}
 }

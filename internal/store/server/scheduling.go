@@ -23,6 +23,10 @@ const (
 // own, and so has one that must wait: it delays no other.
 func (s *clientStream) scheduleRequests(requests []*pb.Request) {
 	deadline := time.Now().Add(timing.StoreWaitTimeout)
+	if len(requests) == 1 && requests[0].GetRead() != nil {
+		s.startLoneRead(s.newCall(requests[0], deadline))
+		return
+	}
 	defer s.server.Pipeline.Flush()
 	writes, gets := map[*leader.Leader][]*pb.Request{}, map[*leader.Leader][]*pb.Request{}
 	for _, request := range requests {
@@ -49,6 +53,17 @@ func (s *clientStream) scheduleRequests(requests []*pb.Request) {
 			s.StartTask(func() { s.newGetBatch(l, chunk, deadline).runGets() })
 		}
 	}
+}
+
+// startLoneRead serves the only request of a message, whose response will probably be alone too.
+func (s *clientStream) startLoneRead(c leader.Call) {
+	s.StartTask(func() {
+		l := s.server.Leaders.FindLeader(c.Request)
+		if c.IsLoneRead = true; l != nil && isSmallGet(c.Request) {
+			c.Batch = &getBatch{confirmOnce: l.ConfirmWithWrites}
+		}
+		s.executeCall(c, l)
+	})
 }
 
 func (s *clientStream) newCall(request *pb.Request, deadline time.Time) leader.Call {

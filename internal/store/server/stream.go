@@ -32,7 +32,11 @@ const (
 type clientStream struct {
 	server *Server
 	// ctx ends with the stream.
-	ctx       context.Context
+	ctx    context.Context
+	cancel context.CancelFunc
+	// sendSlot is held during each call of send.
+	sendSlot  chan struct{}
+	send      func(*pb.ResponseBatch) error
 	tasks     sync.WaitGroup
 	pool      *queue.GoroutinePool
 	responses *queue.Queue[*pb.Response]
@@ -50,7 +54,8 @@ type clientStream struct {
 // Execute implements pb.StoreServer.
 func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) error {
 	ctx, cancel := context.WithCancel(transport.Context())
-	stream := &clientStream{server: s, budget: s.Admission.OpenStreamBudget(), ctx: ctx, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	stream := &clientStream{server: s, budget: s.Admission.OpenStreamBudget(), ctx: ctx, cancel: cancel, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
+	stream.send, stream.sendSlot = transport.Send, make(chan struct{}, 1)
 	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
 	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
 	// On a slow link, the upload of one batch must not reach the client's idle timeout.
@@ -63,7 +68,7 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 	defer cancel()
 	stream.tasks.Go(func() {
 		defer cancel()
-		stream.sendResponses(transport)
+		stream.runSender()
 	})
 	for {
 		batch, err := transport.Recv()
@@ -106,30 +111,61 @@ func (s *clientStream) armKeepAlive() {
 	}
 }
 
-// sendResponses runs until the stream fails. Its first message is empty, and tells a
+// runSender runs until the stream fails. It begins with an empty message, which tells a
 // client that had lost the store that it is back.
-func (s *clientStream) sendResponses(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.ResponseBatch]) {
-	for err := transport.Send(&pb.ResponseBatch{}); err == nil; {
+func (s *clientStream) runSender() {
+	for err := s.sendInTurn(nil); err == nil; {
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.keepAliveTimer.C:
 			if s.isTimerArmed.Store(false); s.isReceiving.Swap(false) || s.pendingCount.Load() > 0 {
 				s.armKeepAlive()
-				err = transport.Send(&pb.ResponseBatch{})
+				err = s.sendInTurn(nil)
 			}
 		case <-s.responses.Ready():
-			for pending := s.responses.Take(); len(pending) > 0 && err == nil; {
-				count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
-				if count == 1 {
-					pending[0] = s.prepareUnbatchedResponse(pending[0], transport.Send)
-				}
-				err = transport.Send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.server.Router.GetHistoryStart(), TimelineId: s.server.Router.GetTimeline().ID[:]})
-				s.budget.ReleaseResponses(pending[:count])
-				pending = pending[count:]
-				s.pendingCount.Add(-int64(count))
-				queue.Signal(s.sentSignal)
+			if pending := s.responses.Take(); len(pending) > 0 {
+				err = s.sendInTurn(pending)
 			}
 		}
 	}
+}
+
+func (s *clientStream) sendInTurn(responses []*pb.Response) error {
+	if !queue.AcquireSlot(s.sendSlot, s.ctx.Done()) {
+		return s.ctx.Err()
+	}
+	return s.sendAndReleaseSlot(responses)
+}
+
+// sendOrEnqueue saves the wake-up of runSender if that is idle, and may then block.
+func (s *clientStream) sendOrEnqueue(response *pb.Response) {
+	select {
+	case s.sendSlot <- struct{}{}:
+		if s.sendAndReleaseSlot([]*pb.Response{response}) != nil {
+			s.cancel()
+		}
+	default:
+		s.responses.Push(response)
+	}
+}
+
+// sendAndReleaseSlot sends an empty message if pending is empty.
+func (s *clientStream) sendAndReleaseSlot(pending []*pb.Response) (err error) {
+	defer func() { <-s.sendSlot }()
+	if len(pending) == 0 {
+		return s.send(&pb.ResponseBatch{})
+	}
+	for len(pending) > 0 && err == nil {
+		count := queue.CountPrefix(pending, rpc.MaxBatchBytes, (*pb.Response).SizeVT)
+		if count == 1 {
+			pending[0] = s.prepareUnbatchedResponse(pending[0], s.send)
+		}
+		err = s.send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.server.Router.GetHistoryStart(), TimelineId: s.server.Router.GetTimeline().ID[:]})
+		s.budget.ReleaseResponses(pending[:count])
+		pending = pending[count:]
+		s.pendingCount.Add(-int64(count))
+		queue.Signal(s.sentSignal)
+	}
+	return err
 }
