@@ -39,6 +39,8 @@ type scratchSpace struct {
 	sortItems   []sortItem
 	spareWrites []write
 	encoded     encodedRows
+	// prefetchSum keeps the compiler from removing the reads of prefetchItems.
+	prefetchSum byte
 }
 
 const (
@@ -266,12 +268,16 @@ func (b *writeBuffer) combineWrites(group []write) []write {
 	if len(group) == 1 || (len(group) == 2 && group[0].suffixLength == 0 && group[1].suffixLength > 0) {
 		return group
 	}
-	slices.SortFunc(group, func(first, second write) int {
-		if order := b.compareTargets(first, second); order != 0 {
-			return order
-		}
-		return cmp.Compare(first.offset, second.offset)
-	})
+	// The writes without a suffix come first. They are often the deltas of one counter, and so in order.
+	suffixStart := max(slices.IndexFunc(group, func(w write) bool { return w.suffixLength > 0 }), 0)
+	for _, part := range [...][]write{group[:suffixStart], group[suffixStart:]} {
+		slices.SortFunc(part, func(first, second write) int {
+			if order := b.compareTargets(first, second); order != 0 {
+				return order
+			}
+			return cmp.Compare(first.offset, second.offset)
+		})
+	}
 	combined := group[:0]
 	for low, high := 0, 1; low < len(group); low, high = high, high+1 {
 		for high < len(group) && group[high].suffixLength == group[low].suffixLength && b.compareTargets(group[low], group[high]) == 0 {

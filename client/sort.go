@@ -13,6 +13,8 @@ const (
 	digitBytes = 7
 	// Up to maxInsertionSortLength items are sorted by insertion. More are first distributed by one byte.
 	maxInsertionSortLength = 40
+	// The writes of twice prefetchLength items fit in the processor's first cache.
+	prefetchLength = 48
 )
 
 // sortItem is the consecutive writes from writeIndex on that have prefixOffset.
@@ -48,9 +50,14 @@ func (b *writeBuffer) visitItems(items, spare []sortItem, offset int, visit func
 		items[index].digit = getDigit(b.getPrefix(items[index].prefixOffset)[offset:])
 	}
 	sortByDigit(items, spare)
-	for low, high := 0, 1; low < len(items); low, high = high, high+1 {
+	for low, high, prefetchEnd := 0, 1, 0; low < len(items); low, high = high, high+1 {
 		for high < len(items) && items[high].digit == items[low].digit {
 			high++
+		}
+		if len(items) > prefetchLength && high-low <= prefetchLength && high > prefetchEnd {
+			start := max(low, prefetchEnd)
+			prefetchEnd = min(low+2*prefetchLength, len(items))
+			b.prefetchItems(items[start:prefetchEnd])
 		}
 		if high-low == 1 || byte(items[low].digit) < digitBytes {
 			visit(items[low:high])
@@ -58,6 +65,18 @@ func (b *writeBuffer) visitItems(items, spare []sortItem, offset int, visit func
 			b.visitItems(items[low:high], spare, offset+digitBytes, visit)
 		}
 	}
+}
+
+// prefetchItems reads the writes of items in one loop, in which their cache misses overlap.
+func (b *writeBuffer) prefetchItems(items []sortItem) {
+	const cacheLineBytes = 64
+	arena, writes, sum := b.arena, b.writes, byte(0)
+	for _, item := range items {
+		offset, last := int(item.prefixOffset), len(arena)-1
+		sum += arena[offset] + arena[min(offset+cacheLineBytes, last)] + arena[min(offset+2*cacheLineBytes, last)] +
+			writes[item.writeIndex].columnLength + writes[min(int(item.writeIndex)+2, len(writes)-1)].columnLength
+	}
+	b.prefetchSum = sum
 }
 
 func getDigit(rest []byte) uint64 {

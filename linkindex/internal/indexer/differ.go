@@ -55,6 +55,11 @@ func NewDiffer(transaction client.ReadWriter, domains *domain.Resolver) *Differ 
 	}
 }
 
+// reserveDomains must precede the first page.
+func (d *Differ) reserveDomains(domainCount int) {
+	d.domainDeltas, d.unusedDeltas = make(map[string]*domainDelta, domainCount), make([]domainDelta, domainCount)
+}
+
 // IndexPage writes the changes from the indexed to the source version of the page in row.
 func (d *Differ) IndexPage(row string, source, indexed client.Cell) error {
 	if bytes.Equal(source.Value, indexed.Value) {

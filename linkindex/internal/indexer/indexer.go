@@ -11,6 +11,9 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
+// domainsPerPage is about the number of domains whose totals a page of a batch changes.
+const domainsPerPage = 2
+
 // Indexer applies page changes to the views. It is safe for concurrent use.
 type Indexer struct {
 	metadata *metadata.Cache
@@ -54,6 +57,7 @@ func (x *Indexer) IndexVersions(ctx context.Context, transaction client.ReadWrit
 		return err
 	}
 	differ := NewDiffer(transaction, x.metadata.GetDomains())
+	differ.reserveDomains(domainsPerPage * len(rows))
 	if differ.updates, err = x.ranking.BeginUpdates(ctx, transaction, cells); err != nil {
 		return err
 	}

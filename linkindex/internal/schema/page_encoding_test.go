@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -153,5 +154,45 @@ func TestEncodeValidatedPageChecksEachWholeTarget(t *testing.T) {
 			_, _, err := EncodeValidatedPage(change)
 			require.Equal(t, isValid, err == nil, err)
 		}
+	})
+}
+
+// listUnequalLinks reads two versions in step, and returns the links that differ, or false after an error.
+func listUnequalLinks(firstValue, secondValue []byte, skipsEqualLinks bool) (links []string, isValid bool) {
+	var first, second PageDecoder
+	if first.ReadValidatedHeader(pageURL, firstValue) != nil || second.ReadHeader(pageURL, secondValue) != nil {
+		return nil, false
+	}
+	readLink := func(d *PageDecoder) string {
+		if !d.ReadLink() {
+			return ""
+		}
+		return fmt.Sprintf("%q %q %d", d.Target, d.Anchor, d.Rel)
+	}
+	for {
+		switch firstLink, secondLink := readLink(&first), readLink(&second); {
+		case second.Err != nil:
+			return nil, false
+		case firstLink != secondLink:
+			links = append(links, firstLink, secondLink)
+		case firstLink == "":
+			return links, true
+		case skipsEqualLinks:
+			first.SkipEqualLinks(&second)
+		}
+	}
+}
+
+func FuzzSkipEqualLinks(f *testing.F) {
+	for seed := range 200 {
+		f.Add(EncodePage(anyChange.Example(seed/10)), uint(seed*37), byte(1<<(seed%8)))
+	}
+	f.Fuzz(func(t *testing.T, value []byte, index uint, flippedBits byte) {
+		edited := append([]byte{0}, value...)
+		edited[index%uint(len(edited))] ^= flippedBits
+		expected, isExpectedValid := listUnequalLinks(value, edited[1:], false)
+		actual, isValid := listUnequalLinks(value, edited[1:], true)
+		require.Equal(t, isExpectedValid, isValid)
+		require.Equal(t, expected, actual)
 	})
 }
