@@ -18,11 +18,14 @@ import (
 	"github.com/cutwater/cutwater/internal/backup"
 )
 
+// defaultRestoreParallelism lets a shard build each file from several chunks.
+const defaultRestoreParallelism = 32
+
 func newRestoreCommand() *cobra.Command {
 	var source backupSource
 	var acceptsInconsistency bool
 	var partition client.Partition
-	parallelism := defaultBackupParallelism
+	parallelism := defaultRestoreParallelism
 	command, _ := newClientCommand(&cobra.Command{
 		Use:   "restore --input-dir D",
 		Short: "Load a backup into an empty cluster",

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
-	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -23,13 +22,15 @@ const (
 	minFileBytes = 512 << 10
 	// A group with maxGroupBytes takes no more requests, and is built beside the earlier ones.
 	maxGroupBytes = 32 << 20
-	// A group collects requests for delayPerPartition for each partition of the shard, up to
-	// maxGroupDelay, since its file may add a run to each.
+	// A group collects requests until none has arrived for idleTimeout, or for minGroupDelay plus
+	// delayPerPartition for each partition of the shard, since its file may add a run to each.
+	idleTimeout       = 25 * time.Millisecond
+	minGroupDelay     = 250 * time.Millisecond
 	delayPerPartition = 25 * time.Millisecond
 	maxGroupDelay     = time.Second
 	// While a partition has maxRunCount runs, a group waits for merges, but for mergeTimeout at
 	// most. With a few more runs, the followers would repeat those merges.
-	maxRunCount       = compaction.MaxUnreadRunCount - 8
+	maxRunCount       = storage.MaxImportedRunCount - 8
 	mergeTimeout      = 10 * time.Second
 	mergePollInterval = 20 * time.Millisecond
 )
@@ -91,9 +92,13 @@ func (s *shardImporter) commitRequest(added request) error {
 // collectRequests closes g once it is full, or once the delay has passed and the shard is ready for a file.
 func (s *shardImporter) collectRequests(g *group, previousBuilt <-chan struct{}) {
 	tree := s.leader.Replica.Storage.Tree
-	select {
-	case <-time.After(min(delayPerPartition*time.Duration(max(tree.GetStatus().PartitionCount, 1)), maxGroupDelay)):
-	case <-g.full:
+	delay := min(minGroupDelay+delayPerPartition*time.Duration(tree.GetStatus().PartitionCount), maxGroupDelay)
+	for requestCount := 0; delay > 0 && requestCount < s.countRequests(g); delay -= idleTimeout {
+		requestCount = s.countRequests(g)
+		select {
+		case <-time.After(idleTimeout):
+		case <-g.full:
+		}
 	}
 	if previousBuilt != nil {
 		select {
@@ -111,6 +116,12 @@ func (s *shardImporter) collectRequests(g *group, previousBuilt <-chan struct{})
 	if s.open == g {
 		s.open = nil
 	}
+}
+
+func (s *shardImporter) countRequests(g *group) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(g.requests)
 }
 
 func (s *shardImporter) commitGroup(g *group) error {

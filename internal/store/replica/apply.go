@@ -37,7 +37,7 @@ func (r *Replica) Apply(entries []multiraft.Entry) error {
 	}
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
-	r.Storage.Tree.ExpectReads(r.IsLeader())
+	r.Storage.Tree.ExpectReads(r.IsLeader() && !IsRestoring(r.GetState()))
 	r.follower.CheckLeader()
 	a, previous := &applier{Replica: r}, r.GetState()
 	a.copyState()
@@ -88,6 +88,7 @@ func (a *applier) publishState() {
 		// The imported keys may be below the stable timestamp. A scan in the new generation
 		// must see them, and one that the new state admits must find no earlier gap.
 		a.Gaps.Clear()
+		a.Storage.Tree.ExpectReads(a.IsLeader())
 		a.hasFinishedRestore = false
 	}
 	a.Replica.state.Store(a.state)

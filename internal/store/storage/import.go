@@ -2,6 +2,7 @@ package storage
 
 import (
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
@@ -9,6 +10,18 @@ import (
 	"github.com/cutwater/cutwater/internal/store/events"
 	"github.com/cutwater/cutwater/proto/pb"
 )
+
+// MaxImportedRunCount replaces compaction.MaxUnreadRunCount on the follower of a shard that is
+// importing. Its leader serves no point reads, and so merges only from that count on.
+const MaxImportedRunCount = OverloadRunCount - 8
+
+// getMaxFollowerRunCount returns the number of runs above which a follower merges by itself.
+func (s *Shard) getMaxFollowerRunCount() int {
+	if s.storedState.Load().Restore.GetPhase() == pb.RestoreState_IMPORTING {
+		return MaxImportedRunCount
+	}
+	return compaction.MaxUnreadRunCount
+}
 
 // stagedImportFlag is set in the random ID under which the catalog has the two records of a staged
 // import. No shard ID has it.

@@ -256,7 +256,7 @@ func (s shardStatus) describePartitions(collector compaction.Collector) []compac
 	for index := range partitions {
 		p := &partitions[index]
 		p.NeedsSplit, p.EstimateState = false, compaction.EstimateCurrent
-		p.NeedsMerge = (p.NeedsMerge && s.RunCount > compaction.MaxUnreadRunCount) || (needsTrimming && index == 0)
+		p.NeedsMerge = (p.NeedsMerge && s.RunCount > s.getMaxFollowerRunCount()) || (needsTrimming && index == 0)
 	}
 	return partitions
 }

@@ -16,7 +16,7 @@ func (f *importFixture) importWithoutNode(node *clustertest.Node) (resumeFiles f
 	resumeFiles = f.AddFilter(func(m fixture.Message) bool {
 		return m.To == node.Name && m.Request.GetStageImport() != nil || m.From == node.Name && m.FileRequest != nil
 	})
-	require.NoError(f.T, f.importBatches(20))
+	require.NoError(f.T, f.importBatches(mergedBatchCount))
 	time.Sleep(5 * time.Second)
 	return resumeFiles
 }

@@ -12,12 +12,16 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/lsm/compaction"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
 // A batch of importRowCount values of importValueBytes is large enough for a file.
-const importID, importRowCount, importValueBytes = "import", 20, 64 << 10
+const importID, importRowCount, importValueBytes = "import", 20, 56 << 10
+
+// mergedBatchCount batches make the leader merge their files.
+const mergedBatchCount = compaction.MaxUnreadRunCount + 2
 
 var importCounter = client.Key{Table: fixture.TableName, Row: "counter", Column: "n"}
 
@@ -140,7 +144,7 @@ func TestReplicaRestartsFromAPeerThatHasMergedTheImportedFiles(t *testing.T) {
 			runImportTest(t, func(t *testing.T, f *importFixture) {
 				lagging := f.StoreNodes[2]
 				lagging.Stop()
-				require.NoError(t, f.importBatches(20))
+				require.NoError(t, f.importBatches(mergedBatchCount))
 				time.Sleep(5 * time.Second)
 				if isSplit {
 					f.SplitShard("row10")
@@ -235,5 +239,26 @@ func TestSealedImportYieldsEachCandidateOnceAndRejectsMore(t *testing.T) {
 		numbers, err := scanNumbers()
 		require.NoError(t, err)
 		require.ElementsMatch(t, []byte{0, 1, 2, 3, 4}, numbers)
+	})
+}
+
+func TestStagedFilesOfADeposedLeaderAreDeleted(t *testing.T) {
+	runImportTest(t, func(t *testing.T, f *importFixture) {
+		countFiles := func() int {
+			names, err := f.StoreNodes[0].Disk.List(fixture.RunDirectory)
+			require.NoError(t, err)
+			return len(names)
+		}
+		f.withholdStaging(f.StoreNodes[1])
+		f.withholdStaging(f.StoreNodes[2])
+		ctx, cancel := context.WithTimeout(f.Ctx, 5*time.Second)
+		defer cancel()
+		require.Error(t, f.admin.ImportBatch(ctx, importID, 0, func(writer client.ReadWriter) error {
+			writer.Set(importCounter, make([]byte, 1<<20))
+			return nil
+		}))
+		require.Equal(t, 1, countFiles())
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[1])
+		f.WaitUntil("the staged file is deleted", func() bool { return countFiles() == 0 })
 	})
 }
