@@ -56,7 +56,7 @@ func (x *Index) ForecastPages(ctx context.Context, forecast *admin.Forecast, ver
 	if err != nil {
 		return err
 	}
-	return forecast.AddWrites(func(writer client.ReadWriter) error {
+	deriveViews := func(writer client.ReadWriter) error {
 		deriver := indexer.NewDeriver(writer, x.metadata.GetDomains(), state.Phase.IsEnabled())
 		defer deriver.Flush()
 		for _, version := range versions {
@@ -70,5 +70,6 @@ func (x *Index) ForecastPages(ctx context.Context, forecast *admin.Forecast, ver
 			}
 		}
 		return nil
-	})
+	}
+	return forecast.AddWrites(func(writer client.ReadWriter) error { return x.ranking.ForecastWrites(ctx, writer, deriveViews) })
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -183,4 +185,33 @@ func TestInitialLoadExplainsMisuse(t *testing.T) {
 	requireFailure(target, "this input was not read", first, second)
 	require.EqualValues(t, 1, target.getCount(t, link))
 	requireFailure(target, "has already completed an initial load", first)
+}
+
+func TestInitialLoadDerivesALargeRangeInSeveralBatches(t *testing.T) {
+	t.Parallel()
+	// Prefix coding keeps the pages small, so they are in one range.
+	var targets, lines []string
+	for index := range 500 {
+		targets = append(targets, fmt.Sprint("https://source.example/", strings.Repeat("a", 1500), index))
+	}
+	for index := range 20 {
+		lines = append(lines, formatPageLine(fmt.Sprint("https://source.example/", index), targets...))
+	}
+	target := startIndex(t)
+	var continuationCount atomic.Int64
+	repeating := target.interceptRequests(t, "/v1/initial-load/derive", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		cursor, _ := io.ReadAll(request.Body)
+		if bytes.Contains(cursor, []byte(`"batch_count":1`)) {
+			continuationCount.Add(1)
+		}
+		for _, writer := range []http.ResponseWriter{httptest.NewRecorder(), response} {
+			request.Body = io.NopCloser(bytes.NewReader(cursor))
+			forward.ServeHTTP(writer, request)
+		}
+	})
+	repeating.requireSuccess(t, "ingest", "--initial-load", writeInputFile(t, "pages.jsonl", strings.Join(lines, "\n")))
+	require.Positive(t, continuationCount.Load())
+	target.requireSuccess(t, "wait")
+	require.EqualValues(t, len(lines), target.getCount(t, targets[0]))
+	target.requireSuccess(t, "verify")
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -19,13 +20,11 @@ func (p *Planner) HasLayout() bool { return p.target != nil }
 func (p *Planner) SetForecast(now time.Time, stores []Store, shards []Shard, running []Operation, forecast Sample) (shardCount int) {
 	memberIDs := listMemberIDs(stores)
 	totalLoad := min(forecastShardLoad, p.config.SplitLoad/4) * shardsPerStore * float64(len(memberIDs))
-	// So few bytes let the layout stripe all rows anew.
-	totalBytes := float64(maxRestripeStoreBytes / 2 * len(memberIDs) / p.config.ReplicaCount)
 	shards, samples := slices.Clone(shards), make([]Sample, len(shards))
 	for i := range shards {
 		shard, sample := &shards[i], &samples[i]
 		sample.LoadRows, sample.ByteRows = selectShardRows(forecast.LoadRows, shard), selectShardRows(forecast.ByteRows, shard)
-		sample.FileBytes = int64(totalBytes * float64(len(sample.ByteRows)) / float64(len(forecast.ByteRows)))
+		sample.FileBytes = int64(len(sample.ByteRows))
 		shard.Load, shard.IsLoadUnknown = totalLoad*float64(len(sample.LoadRows))/float64(len(forecast.LoadRows)), false
 		shard.SizeBytes = sample.FileBytes
 	}
@@ -37,12 +36,38 @@ func (p *Planner) SetForecast(now time.Time, stores []Store, shards []Shard, run
 		return 0
 	}
 	s := newSurvey(r, p.config, false)
-	s.movesReplicas = true
-	for _, dimension := range []int{dimensionLoad, dimensionBytes} {
-		s.tolerance[dimension] = relativeTolerance * s.computeStoreMean(dimension)
-	}
+	s.tolerance = vector{dimensionLoad: s.total[dimensionLoad], dimensionBytes: s.total[dimensionBytes], dimensionPins: math.Inf(1)}
 	p.memberIDs, p.activeTime, p.operationLimit = memberIDs, now, math.MaxInt
-	return p.SetLayout(s, samples)
+	p.target, p.targetLoad = s.stripeLeaders(s.listSegments(samples)), totalLoad
+	return len(p.target)
+}
+
+// stripeLeaders returns a layout in which each store leads a part of every large table. The stores
+// are then balanced in each stage of an initial load, which writes different tables.
+func (s *Survey) stripeLeaders(segments []segment) (target layout) {
+	var bins []copyset
+	var binShards []targetShard
+	ledShares := make([]float64, len(s.stores))
+	for _, set := range s.chooseCopysets() {
+		var storeIDs []uint64
+		for _, store := range set.stores {
+			storeIDs = append(storeIDs, s.stores[store].id)
+		}
+		// Copysets that overlap have smaller shares, and so get fewer leaders.
+		leaders := slices.SortedStableFunc(slices.Values(s.listLeaderCandidates(set.stores)), func(x, y storeIndex) int { return cmp.Compare(ledShares[x], ledShares[y]) })
+		leaders = leaders[:min(max(int(math.Round(set.share*float64(len(s.liveStores)))), 1), len(leaders))]
+		for _, leader := range leaders {
+			ledShares[leader] += set.share / float64(len(leaders))
+			bins = append(bins, copyset{stores: set.stores, share: set.share / float64(len(leaders))})
+			binShards = append(binShards, targetShard{stores: storeIDs, leader: s.stores[leader].id, expectsLoad: true})
+		}
+	}
+	for _, span := range stripeSegments(segments, bins, initialSpanFactor*shardsPerStore).listSpans() {
+		shard := binShards[span.bin]
+		shard.start = segments[span.low].start
+		target = append(target, shard)
+	}
+	return target
 }
 
 // selectShardRows returns the part of the ascending rows that is in shard.

@@ -26,6 +26,8 @@ type targetShard struct {
 	start  []byte
 	stores []uint64
 	leader uint64
+	// expectsLoad gives the shard its leader even while it is idle.
+	expectsLoad bool
 }
 
 // computeLayout assigns rows to copysets, and within those to leaders. Both steps begin

@@ -36,7 +36,7 @@ func (p *round) planLayout(target layout, operationLimit int) (isReached bool) {
 		case p.isMergeDue(target, i+1):
 			p.planMerge(target, i)
 		case p.isMergeDue(target, i):
-		case s.leader != leader && p.stores[leader].isBalancingTarget() && (s.IsLoadUnknown || s.isHot()):
+		case s.leader != leader && p.stores[leader].isBalancingTarget() && (s.IsLoadUnknown || s.isHot() || overlapping[0].expectsLoad):
 			p.planTransfer(s, leader)
 		default:
 			continue

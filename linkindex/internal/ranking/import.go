@@ -1,6 +1,9 @@
 package ranking
 
 import (
+	"bytes"
+	"context"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
@@ -20,4 +23,41 @@ func NewImportedUpdates(writer client.ReadWriter) *Updates {
 // MarkPageCounted records that the queue has the indexed version of the page in row.
 func MarkPageCounted(writer client.ReadWriter, row string) {
 	writer.Set(client.Key{Table: schema.PageTable, Row: row, Column: CountedColumn}, nil)
+}
+
+// queueRecorder keeps the cells of updates that pass through it.
+type queueRecorder struct {
+	client.ReadWriter
+	cells []client.Cell
+}
+
+// Copy is how Updates writes a cell.
+func (r *queueRecorder) Copy(source client.Cell, column string) {
+	if r.ReadWriter.Copy(source, column); source.Table == updateTable {
+		r.cells = append(r.cells, client.Cell{Key: source.Key, Value: bytes.Clone(source.Value)})
+	}
+}
+
+// ForecastWrites passes to writer what runFirstStage writes, and then what the second stage would
+// write for its updates. It changes nothing in the cluster.
+func (v *Views) ForecastWrites(ctx context.Context, writer client.ReadWriter, runFirstStage func(client.ReadWriter) error) error {
+	recorder := &queueRecorder{ReadWriter: writer}
+	if err := runFirstStage(recorder); err != nil || len(recorder.cells) == 0 {
+		return err
+	}
+	snapshot, err := v.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	changes := v.batches.acquireBatch(snapshot, v.metadata.GetDomains())
+	for _, cell := range recorder.cells {
+		if err := decodeUpdates(cell, changes); err != nil {
+			return err
+		}
+	}
+	if err := changes.computeWrites(ctx); err != nil {
+		return err
+	}
+	changes.writeTo(writer)
+	return nil
 }

@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/loader"
+)
+
+func TestPresplitCutsTheLargeTablesForEachStoreAndStoresNoPage(t *testing.T) {
+	t.Parallel()
+	const storeCount = 4
+	target := startSystem(t, clustertest.Options{StoreCount: storeCount, ReplicaCount: 1})
+	files, err := loader.Open(t.Context(), loader.Config{Paths: []string{writeLoadInput(t, 400)}, Concurrency: 1})
+	require.NoError(t, err)
+	require.InDelta(t, 400<<10, len(files.ReadSample(t.Context(), 512<<10)), 112<<10)
+	gateway := loader.Gateway{Client: target.newAPIClient(t), Retry: func(ctx context.Context, attempt func(context.Context) error) error { return attempt(ctx) }}
+	require.Eventually(t, func() bool {
+		status, err := gateway.GetPresplitStatus(t.Context())
+		return err == nil && status.StoreCount == storeCount
+	}, conditionTimeout, 10*time.Millisecond)
+	countShards := func(table string) int {
+		ranges, err := target.cluster.NewClient().ListRanges(t.Context(), table)
+		require.NoError(t, err)
+		return len(ranges)
+	}
+	initialCount := countShards("pg")
+
+	require.NoError(t, loader.Presplit(t.Context(), gateway, files.ReadSample))
+	for _, table := range []string{"pg", "ln"} {
+		require.GreaterOrEqual(t, countShards(table), initialCount+storeCount-1, table)
+	}
+	require.Zero(t, decodeResult[api.VerifyResponse](t, target.requireSuccess(t, "verify", "--json")).RowCounts.Pages)
+	require.NoError(t, loader.Presplit(t.Context(), gateway, func(context.Context, int) []byte {
+		t.Error("a second load has read a sample")
+		return nil
+	}))
+}
