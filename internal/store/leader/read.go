@@ -69,8 +69,8 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if response.Timestamp == 0 {
 		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)
 	}
-	if max(response.Timestamp, request.PreferredTimestamp) > confirmed {
-		if err := c.confirmLeadership(l); err != nil {
+	if timestamp := max(response.Timestamp, request.PreferredTimestamp); timestamp > confirmed {
+		if err := l.confirmTimestamp(c, timestamp, request.MinTimestamp != 0); err != nil {
 			return nil, err
 		}
 	}
@@ -121,6 +121,19 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		return nil, pb.ErrPending
 	}
 	return response, err
+}
+
+// confirmTimestamp confirms the leadership for a read at timestamp. The Views that start in one shard bring
+// its stable timestamp to the others. That has been allocated, so the first confirmation holds for all of them.
+func (l *Leader) confirmTimestamp(c Call, timestamp uint64, isView bool) error {
+	if isView && l.reads.confirmedViewTimestamp.Load() == timestamp {
+		return nil
+	}
+	err := c.confirmLeadership(l)
+	if isView && err == nil {
+		l.reads.confirmedViewTimestamp.Store(timestamp)
+	}
+	return err
 }
 
 // validateRead rejects a read that the shard would serve wrongly or only in part.

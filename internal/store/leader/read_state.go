@@ -15,7 +15,9 @@ type readState struct {
 	mutex sync.Mutex
 	// These are copies of the concurrency.Timestamps, written with both mutexes held.
 	stableTimestamp, confirmedTimestamp uint64
-	rollups                             map[counterAddress]struct{}
+	// confirmedViewTimestamp covers no lower timestamp, since it may be of a lost timeline.
+	confirmedViewTimestamp atomic.Uint64
+	rollups                map[counterAddress]struct{}
 	// sampledCounters has the hashes of the counters of recent samples, each in one possible slot.
 	sampledCounters [256]atomic.Uint32
 	load            loadMeter
