@@ -14,19 +14,7 @@ type DomainSummary = schema.DomainSummary
 // GetDomainSummaries returns the summary of each of names, which are results of
 // Index.GetDomain. An unknown domain has zero totals.
 func GetDomainSummaries(ctx context.Context, reader client.Reader, names []string) ([]DomainSummary, error) {
-	keys := make([]client.Key, len(names))
-	for index, name := range names {
-		keys[index] = schema.BuildDomainKey(name)
-	}
-	counters, err := reader.BatchSum(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	summaries := make([]DomainSummary, len(names))
-	for index, counter := range counters {
-		summaries[index] = schema.NewDomainSummary(names[index], counter)
-	}
-	return summaries, nil
+	return schema.ReadDomainSummaries(ctx, reader, names)
 }
 
 // ScanDomains yields every domain that has a total other than zero. A

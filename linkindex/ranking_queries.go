@@ -70,17 +70,9 @@ func ListTopURLs(ctx context.Context, reader client.Reader, selection URLSelecti
 // ListTopDomains returns the limit domains with the most referring domains, with ties by name.
 func ListTopDomains(ctx context.Context, reader client.Reader, limit int) ([]RankedDomain, error) {
 	items, err := ranking.ListTopDomains(ctx, reader, limit)
-	if err != nil {
-		return nil, err
-	}
-	names := make([]string, len(items))
-	for index, item := range items {
-		names[index] = item.Name
-	}
-	summaries, err := GetDomainSummaries(ctx, reader, names)
-	domains := make([]RankedDomain, len(summaries))
-	for index, summary := range summaries {
-		domains[index] = RankedDomain{summary, &items[index].Score}
+	domains := make([]RankedDomain, len(items))
+	for index := range items {
+		domains[index] = RankedDomain{items[index].DomainSummary, &items[index].ReferringDomains}
 	}
 	return domains, err
 }

@@ -56,8 +56,12 @@ func (f *fixture) requireDomainViews(limit int) {
 		expectedDomains = append(expectedDomains, RankedItem{targetDomain, int64(len(pairs))})
 	}
 	slices.SortFunc(expectedDomains, compareRankedItems)
-	actualDomains, err := ListTopDomains(f.t.Context(), f.takeSnapshot(), limit)
+	ranked, err := ListTopDomains(f.t.Context(), f.takeSnapshot(), limit)
 	require.NoError(f.t, err)
+	actualDomains := []RankedItem{}
+	for _, current := range ranked {
+		actualDomains = append(actualDomains, RankedItem{current.Domain, current.ReferringDomains})
+	}
 	require.Equal(f.t, expectedDomains[:min(len(expectedDomains), limit)], actualDomains)
 }
 

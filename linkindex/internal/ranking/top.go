@@ -15,7 +15,7 @@ import (
 // candidateBatchSize bounds the items that a query reads at once.
 const candidateBatchSize = 2048
 
-// RankedItem is a domain with its referring domains, or a content hash with the size of its cluster.
+// RankedItem is a name with its score, such as a content hash with the size of its cluster.
 type RankedItem struct {
 	Name  string
 	Score int64
@@ -72,14 +72,44 @@ func listDomainPrefixes(ctx context.Context, reader client.Reader, domainName st
 	return prefixes, err
 }
 
+// RankedDomain is the summary of a domain with the number of its referring domains.
+type RankedDomain struct {
+	schema.DomainSummary
+	ReferringDomains int64
+}
+
 // ListTopDomains returns the limit domains with the most referring domains, with ties by name.
-func ListTopDomains(ctx context.Context, reader client.Reader, limit int) ([]RankedItem, error) {
-	return listTopItems(ctx, reader, domainList, limit, CountReferringDomains)
+// reader must be safe for concurrent use.
+func ListTopDomains(ctx context.Context, reader client.Reader, limit int) ([]RankedDomain, error) {
+	return listTop(ctx, reader, []string{string(domainList)}, limit, func(ranked RankedDomain) int64 { return ranked.ReferringDomains }, func(names []string) ([]RankedDomain, error) {
+		var counts []int64
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			counts, err = CountReferringDomains(ctx, reader, names)
+			return err
+		})
+		summaries, err := schema.ReadDomainSummaries(ctx, reader, names)
+		if err = cmp.Or(err, group.Wait()); err != nil {
+			return nil, err
+		}
+		domains := make([]RankedDomain, len(names))
+		for index, summary := range summaries {
+			domains[index] = RankedDomain{summary, counts[index]}
+		}
+		return domains, nil
+	})
 }
 
 // ListTopClusters returns the limit largest clusters, with ties by content hash.
 func ListTopClusters(ctx context.Context, reader client.Reader, limit int) ([]RankedItem, error) {
-	clusters, err := listTopItems(ctx, reader, clusterList, limit, schema.ReadClusterSizes)
+	clusters, err := listTop(ctx, reader, []string{string(clusterList)}, limit, func(item RankedItem) int64 { return item.Score }, func(contentHashes []string) ([]RankedItem, error) {
+		sizes, err := schema.ReadClusterSizes(ctx, reader, contentHashes)
+		items := make([]RankedItem, len(sizes))
+		for index, size := range sizes {
+			items[index] = RankedItem{contentHashes[index], size}
+		}
+		return items, err
+	})
 	// The sizes are those of the first stage, which the ranked list follows with a lag.
 	if clusters = slices.DeleteFunc(clusters, func(cluster RankedItem) bool { return cluster.Score <= 0 }); err != nil || len(clusters) == limit {
 		return clusters, err
@@ -97,17 +127,6 @@ func ListTopClusters(ctx context.Context, reader client.Reader, limit int) ([]Ra
 
 func compareRankedItems(first, second RankedItem) int {
 	return cmp.Or(cmp.Compare(second.Score, first.Score), strings.Compare(first.Name, second.Name))
-}
-
-func listTopItems(ctx context.Context, reader client.Reader, list rankedList, limit int, readScores func(context.Context, client.Reader, []string) ([]int64, error)) ([]RankedItem, error) {
-	return listTop(ctx, reader, []string{string(list)}, limit, func(item RankedItem) int64 { return item.Score }, func(names []string) ([]RankedItem, error) {
-		scores, err := readScores(ctx, reader, names)
-		items := make([]RankedItem, len(scores))
-		for index, score := range scores {
-			items[index] = RankedItem{names[index], score}
-		}
-		return items, err
-	})
 }
 
 // listTop returns the first limit items of the rows with any of prefixes, by their exact scores.

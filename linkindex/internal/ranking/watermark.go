@@ -98,16 +98,17 @@ func (v *Views) SampleWatermark(ctx context.Context) error {
 	if state, err := v.GetState(ctx); err != nil || state.Phase != PhaseComplete {
 		return err
 	}
-	first, err := observer.GetWatermark(ctx, v.cluster, schema.NewObserver(nil))
+	first, err := observer.GetProgress(ctx, v.cluster, schema.NewObserver(nil))
 	if err != nil {
 		return err
 	}
+	// Visible is allocated after the reports of both stages, and so holds for both.
 	second, err := observer.GetWatermark(ctx, v.cluster, v.Observer())
 	if err != nil {
 		return err
 	}
 	v.updateHistory(timeline, func(h *watermarkHistory) {
-		h.firstStage = append(h.firstStage[:min(len(h.firstStage), maxSampleCount)], watermark{first.Processed, first.Visible})
+		h.firstStage = append(h.firstStage[:min(len(h.firstStage), maxSampleCount)], watermark{first.Processed, second.Visible})
 		for ; len(h.firstStage) > 0 && h.firstStage[0].visible <= second.Processed; h.firstStage = h.firstStage[1:] {
 			h.insertWatermark(watermark{h.firstStage[0].processed, second.Visible})
 		}

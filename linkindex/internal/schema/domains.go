@@ -1,6 +1,8 @@
 package schema
 
 import (
+	"context"
+
 	"github.com/cutwater/cutwater/client"
 )
 
@@ -48,4 +50,21 @@ func DecodeDomainCounter(counter client.Counter) (DomainSummary, error) {
 		return DomainSummary{}, &MalformedRowError{Key: counter.Key}
 	}
 	return NewDomainSummary(counter.Row, counter), nil
+}
+
+// ReadDomainSummaries returns the totals of each of names.
+func ReadDomainSummaries(ctx context.Context, reader client.Reader, names []string) ([]DomainSummary, error) {
+	keys := make([]client.Key, len(names))
+	for index, name := range names {
+		keys[index] = BuildDomainKey(name)
+	}
+	counters, err := reader.BatchSum(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	summaries := make([]DomainSummary, len(names))
+	for index, counter := range counters {
+		summaries[index] = NewDomainSummary(names[index], counter)
+	}
+	return summaries, nil
 }
