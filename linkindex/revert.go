@@ -1,9 +1,9 @@
 package linkindex
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,8 +38,10 @@ var ErrInvalidRevert = errors.New("invalid revert")
 
 // StoredPage is the source version of a page, as a backup has it.
 type StoredPage struct {
-	Row   []byte `json:"row"`
-	Value []byte `json:"value"`
+	Row []byte `json:"row"`
+	// Value may be omitted until RevertResult.MissingRows asks for it, since most pages are unchanged.
+	Value  []byte `json:"value,omitempty"`
+	SHA256 []byte `json:"sha256"`
 }
 
 // Revert is one step of making the earlier versions of pages win again. Its effect depends only on
@@ -79,6 +81,8 @@ type RevertResult struct {
 	Pages []RevertedPage
 	// NextRow is the first row that the step has not covered.
 	NextRow string
+	// If MissingRows is set, the step has done nothing, and needs the values of these pages.
+	MissingRows [][]byte
 }
 
 // GetPageRows returns the rows [startRow, endRow) of PageTable that may pass the filter.
@@ -114,8 +118,8 @@ func (x *Index) RevertToSnapshot(ctx context.Context, revert Revert, earlier *cl
 func (x *Index) RevertToPages(ctx context.Context, revert Revert, pages []StoredPage, endRow string) (RevertResult, error) {
 	rows := revert.getRange(endRow)
 	for index, page := range pages {
-		if string(page.Row) < rows.Start || string(page.Row) >= rows.End || (index > 0 && string(page.Row) <= string(pages[index-1].Row)) || len(page.Value) == 0 {
-			return RevertResult{}, fmt.Errorf("%w: row %.120q is empty, out of order or outside [%.120q, %.120q)", ErrInvalidRevert, string(page.Row), rows.Start, rows.End)
+		if string(page.Row) < rows.Start || string(page.Row) >= rows.End || (index > 0 && string(page.Row) <= string(pages[index-1].Row)) || len(page.SHA256) != sha256.Size {
+			return RevertResult{}, fmt.Errorf("%w: row %.120q has no digest, or is out of order or outside [%.120q, %.120q)", ErrInvalidRevert, string(page.Row), rows.Start, rows.End)
 		}
 	}
 	step := &revertStep{Revert: revert, index: x, nextRow: rows.End}
@@ -125,7 +129,7 @@ func (x *Index) RevertToPages(ctx context.Context, revert Revert, pages []Stored
 			if step.stopIfFull(string(pages[0].Row)) {
 				return false
 			}
-			step.candidates = append(step.candidates, revertCandidate{row: string(pages[0].Row), earlierValue: pages[0].Value})
+			step.addStoredPage(pages[0], nil)
 		}
 		return true
 	}
@@ -135,15 +139,16 @@ func (x *Index) RevertToPages(ctx context.Context, revert Revert, pages []Stored
 		} else if !addAbsentPages(cell.Row) || step.stopIfFull(cell.Row) {
 			break
 		}
-		candidate := revertCandidate{row: cell.Row, startValue: cell.Value}
-		if len(pages) > 0 && string(pages[0].Row) == cell.Row {
-			candidate.earlierValue, pages = pages[0].Value, pages[1:]
-		}
-		if step.byteCount += len(cell.Value); !bytes.Equal(candidate.startValue, candidate.earlierValue) {
-			step.candidates = append(step.candidates, candidate)
+		if step.byteCount += len(cell.Value); len(pages) > 0 && string(pages[0].Row) == cell.Row {
+			step.addStoredPage(pages[0], cell.Value)
+			pages = pages[1:]
+		} else {
+			step.candidates = append(step.candidates, revertCandidate{row: cell.Row, startValue: cell.Value})
 		}
 	}
-	addAbsentPages(step.nextRow)
+	if addAbsentPages(step.nextRow); len(step.missingRows) > 0 {
+		return RevertResult{NextRow: rows.Start, MissingRows: step.missingRows}, nil
+	}
 	return step.revertCandidates(ctx)
 }
 
@@ -151,10 +156,21 @@ type revertStep struct {
 	Revert
 	index *Index
 	// earlier is nil if the candidates have their earlier values.
-	earlier    *client.Snapshot
-	candidates []revertCandidate
-	byteCount  int
-	nextRow    string
+	earlier     *client.Snapshot
+	candidates  []revertCandidate
+	byteCount   int
+	nextRow     string
+	missingRows [][]byte
+}
+
+func (s *revertStep) addStoredPage(page StoredPage, startValue []byte) {
+	if sha256.Sum256(startValue) == [sha256.Size]byte(page.SHA256) {
+		return
+	}
+	if len(page.Value) == 0 {
+		s.missingRows = append(s.missingRows, page.Row)
+	}
+	s.candidates = append(s.candidates, revertCandidate{row: string(page.Row), earlierValue: page.Value, startValue: startValue})
 }
 
 // stopIfFull reports whether the step ends before row.

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"iter"
 	"strings"
 	"sync/atomic"
@@ -74,7 +75,8 @@ func (p PageReader) ReadPages(ctx context.Context) iter.Seq2[linkindex.StoredPag
 			merger.notifications = nil
 			for cell := range page.cells.All() {
 				if string(cell.Column) == linkindex.SourceColumn {
-					return yield(linkindex.StoredPage{Row: bytes.Clone(page.key[len(pageKeyPrefix):]), Value: bytes.Clone(cell.Value)}, nil)
+					digest := sha256.Sum256(cell.Value)
+					return yield(linkindex.StoredPage{Row: bytes.Clone(page.key[len(pageKeyPrefix):]), Value: bytes.Clone(cell.Value), SHA256: digest[:]}, nil)
 				}
 			}
 			return true

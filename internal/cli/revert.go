@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -131,7 +132,7 @@ func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) err
 		if err != nil || r.state.Load().IsComplete {
 			return err
 		}
-		request.Pages, byteCount = append(request.Pages, page), byteCount+len(page.Row)+len(page.Value)
+		request.Pages, byteCount = append(request.Pages, page), byteCount+len(page.Row)+len(page.Value)+len(page.SHA256)
 	}
 	request.EndRow, request.IsLast = []byte(endRow), true
 	return r.sendPages(ctx, request)
@@ -141,7 +142,9 @@ func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) err
 func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesRequest) error {
 	defer r.comparedCount.Add(int64(len(request.Pages)))
 	for {
-		if err := r.runStep(ctx, request); err != nil {
+		sent := *request
+		sent.Pages = selectValues(request.Pages, r.state.Load().MissingRows)
+		if err := r.runStep(ctx, &sent); err != nil {
 			return err
 		}
 		state := r.state.Load()
@@ -152,6 +155,17 @@ func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesReque
 			return nil
 		}
 	}
+}
+
+// selectValues returns a copy of pages in which only rows, which are in order, have a value.
+func selectValues(pages []linkindex.StoredPage, rows [][]byte) []linkindex.StoredPage {
+	pages = slices.Clone(pages)
+	for index, page := range pages {
+		if _, isSelected := slices.BinarySearchFunc(rows, page.Row, bytes.Compare); !isSelected {
+			pages[index].Value = nil
+		}
+	}
+	return pages
 }
 
 // runStep sends request, unless it is nil.

@@ -140,7 +140,7 @@ func TestInterruptedRevertKeepsThePagesThatWereCrawledSinceItBegan(t *testing.T)
 		}
 		return lines
 	}
-	for flag, allowedRequestCount := range map[string]int64{"--to": 0, "--from-backup": 1} {
+	for flag, allowedRequestCount := range map[string]int64{"--to": 0, "--from-backup": 2} {
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			system := startSystem(t, clustertest.Options{StoreCount: 1})

@@ -1809,6 +1809,7 @@ components:
         already_complete: {type: boolean, description: An earlier request has completed the revert.}
         next_row: {type: string, description: "The first row that remains, in base64."}
         end_row: {type: string, description: "The end of the rows, in base64."}
+        missing_rows: {type: array, items: {type: string}, description: The step has done nothing. Repeat it with the values of these pages.}
         cursor: {type: string}
         pages:
           type: array
@@ -1832,10 +1833,11 @@ components:
           description: All cells of column `s` of table `pg` that the backup has in these rows, in order.
           items:
             type: object
-            required: [row, value]
+            required: [row, sha256]
             properties:
               row: {type: string, description: In base64.}
-              value: {type: string, description: In base64.}
+              sha256: {type: string, description: "That of the value, in base64."}
+              value: {type: string, description: In base64. Needed only for `missing_rows`.}
 
     ExpireResponse:
       type: object

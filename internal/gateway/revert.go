@@ -116,11 +116,12 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 	startRow, endRow := filter.GetPageRows()
 	response := api.RevertResponse{
 		RevertSummary: progress.RevertSummary, IsComplete: progress.IsComplete, WasComplete: wasComplete, NextRow: []byte(max(startRow, string(progress.NextRow))), EndRow: []byte(endRow),
+		MissingRows: progress.LastStep.MissingRows,
 	}
 	if options.IsDryRun {
 		var cursor []byte
 		cursor, err = json.Marshal(progress)
-		response.Pages, response.Cursor = progress.LastPages, base64.RawURLEncoding.EncodeToString(cursor)
+		response.Pages, response.Cursor = progress.LastStep.Pages, base64.RawURLEncoding.EncodeToString(cursor)
 	}
 	return response, err
 }
@@ -142,6 +143,9 @@ func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous r
 	step.StartRow = max(startRow, string(previous.NextRow))
 	if err := runStep(step, options, &next); err != nil {
 		return previous, err
+	}
+	if len(next.LastStep.MissingRows) > 0 {
+		return next, nil
 	}
 	next.IsComplete = next.IsComplete || string(next.NextRow) >= endRow
 	return job.SaveProgress(ctx, previous, next)

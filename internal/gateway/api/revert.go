@@ -44,6 +44,8 @@ type RevertResponse struct {
 	// The rows [NextRow, EndRow) of the page table remain.
 	NextRow []byte `json:"next_row"`
 	EndRow  []byte `json:"end_row"`
+	// MissingRows asks for the same request with the values of these pages.
+	MissingRows [][]byte `json:"missing_rows,omitempty"`
 	// Pages and Cursor are set only in a dry run, whose state the cluster does not store.
 	Pages  []linkindex.RevertedPage `json:"pages,omitempty"`
 	Cursor string                   `json:"cursor,omitempty"`

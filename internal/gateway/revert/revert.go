@@ -32,8 +32,8 @@ type Progress struct {
 	RestartID  string `json:"restart_id,omitempty"`
 	NextRow    []byte `json:"next_row"`
 	IsComplete bool   `json:"complete,omitempty"`
-	// LastPages is the outcome of the last AddStep.
-	LastPages []linkindex.RevertedPage `json:"-"`
+	// LastStep is the argument of the last AddStep.
+	LastStep linkindex.RevertResult `json:"-"`
 }
 
 // AddStep adds the result of the step that began at p.NextRow.
@@ -44,7 +44,7 @@ func (p *Progress) AddStep(result linkindex.RevertResult) {
 	for _, page := range result.Pages {
 		*countByAction[page.Action]++
 	}
-	p.NextRow, p.LastPages = []byte(result.NextRow), result.Pages
+	p.NextRow, p.LastStep = []byte(result.NextRow), result
 }
 
 // Job is all requests with the same target and filter.
