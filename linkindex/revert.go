@@ -52,6 +52,8 @@ type Revert struct {
 	Filter Filter
 	// StartRow is the NextRow of the previous step, or empty.
 	StartRow string
+	// EndRow, unless empty, is the end of the rows to revert.
+	EndRow string
 	// IsDryRun writes nothing.
 	IsDryRun bool
 }
@@ -93,7 +95,7 @@ func (f Filter) GetPageRows() (startRow, endRow string) {
 
 func (r Revert) getRange(endRow string) client.Range {
 	filterStart, filterEnd := r.Filter.GetPageRows()
-	return client.Range{Table: PageTable, Column: SourceColumn, Start: max(r.StartRow, filterStart), End: min(endRow, filterEnd)}
+	return client.Range{Table: PageTable, Column: SourceColumn, Start: max(r.StartRow, filterStart), End: min(endRow, filterEnd, cmp.Or(r.EndRow, PageRowsEnd))}
 }
 
 // RevertToSnapshot runs one step towards the versions at earlier, and returns once its pages are

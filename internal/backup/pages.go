@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -25,6 +26,26 @@ type PageReader struct {
 // SelectPages returns a reader of those of the rows [startRow, endRow) that the backup covers.
 func (r *Reader) SelectPages(startRow, endRow string) PageReader {
 	return PageReader{r, span{pageKeyPrefix + startRow, pageKeyPrefix + endRow}.intersect(r.Range.getSpan())}
+}
+
+// SelectPartition returns a reader of one share of the rows, which depends only on the backup's files.
+func (p PageReader) SelectPartition(partition client.Partition) PageReader {
+	files := member{Manifest: p.reader.Manifest}.listRowFiles(p.rows)
+	getBoundary := func(index int) string {
+		if index == partition.GetCount() {
+			return p.rows.end
+		} else if fileIndex := index * len(files) / partition.GetCount(); fileIndex > 0 {
+			return files[fileIndex].rows.start
+		}
+		return p.rows.start
+	}
+	return PageReader{p.reader, p.rows.intersect(span{getBoundary(partition.Index), getBoundary(partition.Index + 1)})}
+}
+
+// SkipTo returns a reader of the rows from startRow on.
+func (p PageReader) SkipTo(startRow string) PageReader {
+	p.rows.start = max(p.rows.start, pageKeyPrefix+startRow)
+	return p
 }
 
 // GetRows returns the selected rows [startRow, endRow), which may be empty.

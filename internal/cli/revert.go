@@ -14,6 +14,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
@@ -24,9 +25,11 @@ const revertRequestBytes = 8 << 20
 
 // revertRun is one run of the revert command.
 type revertRun struct {
-	connection *connection
-	options    api.RevertOptions
-	source     backupSource
+	connection        *connection
+	options           api.RevertOptions
+	source            backupSource
+	partition         client.Partition
+	acceptsOtherIndex bool
 	// state is the last response.
 	state                       atomic.Pointer[api.RevertResponse]
 	checkedBytes, comparedCount atomic.Int64
@@ -73,12 +76,16 @@ stopped, and does nothing once it is complete.`,
 	command.MarkFlagsMutuallyExclusive("to", "base")
 	command.Flags().BoolVar(&run.options.IsDryRun, "dry-run", false, "print the pages and change nothing")
 	command.Flags().BoolVar(&restarts, "restart", false, "begin again, and so also revoke what was crawled since this revert first began")
+	command.Flags().BoolVar(&run.acceptsOtherIndex, "accept-other-index", false, "use a backup from which this index does not descend")
+	addPartitionFlag(command, &run.partition, maxPinnedPartitionCount, "revert only share I, from 1, of N of the pages")
 	return command
 }
 
 func (r *revertRun) revertPages(ctx context.Context) error {
 	var reader *backup.Reader
-	if r.source.location != "" {
+	if r.source.location == "" {
+		r.options.Partition = r.partition
+	} else {
 		var err error
 		if reader, err = r.openBackup(ctx); err != nil {
 			return fmt.Errorf("--from-backup %s: %w", r.source.location, err)
@@ -89,7 +96,7 @@ func (r *revertRun) revertPages(ctx context.Context) error {
 	err := convertInvalidRequest(r.runStep(ctx, nil))
 	first := r.state.Load()
 	if err == nil && reader != nil && !first.IsComplete {
-		err = r.sendBackup(ctx, reader.SelectPages(string(first.NextRow), string(first.EndRow)))
+		err = r.sendBackup(ctx, reader.SelectPages(string(first.StartRow), string(first.EndRow)).SelectPartition(r.partition).SkipTo(string(first.NextRow)))
 	}
 	for err == nil && reader == nil && !r.state.Load().IsComplete {
 		err = r.runStep(ctx, nil)
@@ -114,7 +121,9 @@ func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 	case !reader.Partition.IsWhole() && reader.Range == "":
 		return nil, errors.New("a partition from an earlier release does not say which pages it covers; restore the backup into a new cluster, and back that up")
 	}
-	r.options.BackupID = reader.ID + "/" + reader.Partition.String()
+	if r.options.BackupID = fmt.Sprintf("%s %s %s", reader.ID, reader.Partition, r.partition); !r.acceptsOtherIndex {
+		r.options.BackupIndexID = reader.IndexID
+	}
 	return reader, nil
 }
 
@@ -181,7 +190,7 @@ func (r *revertRun) runStep(ctx context.Context, request *api.RevertPagesRequest
 		return err
 	}
 	// Only the first request may begin the revert.
-	r.options.RestartID, r.options.Start = "", state.Snapshot
+	r.options.RestartID, r.options.BackupIndexID, r.options.Start = "", 0, state.Snapshot
 	if r.state.Store(state); r.connection.isJSON {
 		return nil
 	}

@@ -91,6 +91,9 @@ func TestRevertRestoresTheViewsAndRevokesTheBadCrawl(t *testing.T) {
 				require.Equal(t, goodViews, gateway.exportViews(t))
 				gateway.requireSuccess(t, "verify")
 			}
+			restored.requireRevert(t, [4]int64{}, "--from-backup", directory)
+			require.Contains(t, reloaded.runCommand(t, "revert", "--from-backup", directory).requireExitCode(t, exitUsage).stderr, "does not descend")
+			reloaded.requireRevert(t, [4]int64{}, "--from-backup", directory, "--accept-other-index")
 			require.Contains(t, gateway.requireSuccess(t, "top", "urls", "--state", "absent").stdout, "https://good.example/")
 
 			gateway.requireRevert(t, [4]int64{6}, "--to", result.Snapshot.String())
@@ -187,22 +190,35 @@ func TestRevertPastTheRetentionNamesFromBackup(t *testing.T) {
 	require.NotContains(t, system.requireSuccess(t, "feed", "list").stdout, "cutwater-revert.")
 }
 
-func TestRevertToOnePartitionLeavesTheOtherPages(t *testing.T) {
+func TestEachPartitionOfARevertHasItsOwnPages(t *testing.T) {
 	t.Parallel()
-	gateway, directories := startIndex(t), make([]string, 12)
+	const partitionCount = 12
+	gateway, flagsByMode := startIndex(t), map[string][][]string{}
 	gateway.indexLines(t, append(goodCrawl, formatDatedLine("https://a.com/", 1, goodFields))...)
-	expected, minimum := gateway.exportViews(t), gateway.getSnapshot(t)
-	for index := range directories {
-		directories[index] = t.TempDir()
-		gateway.writeBackupTo(t, directories[index], "--min-snapshot", minimum, "--partition", fmt.Sprintf("%d/%d", index+1, len(directories)))
+	expected, snapshot := gateway.exportViews(t), gateway.getSnapshot(t)
+	whole, _ := gateway.writeBackup(t)
+	for index := range partitionCount {
+		directory, partition := t.TempDir(), fmt.Sprintf("%d/%d", index+1, partitionCount)
+		gateway.writeBackupTo(t, directory, "--min-snapshot", snapshot, "--partition", partition)
+		flagsByMode["partitioned backup"] = append(flagsByMode["partitioned backup"], []string{"--from-backup", directory})
+		flagsByMode["whole backup"] = append(flagsByMode["whole backup"], []string{"--from-backup", whole, "--partition", partition})
+		flagsByMode["snapshot"] = append(flagsByMode["snapshot"], []string{"--to", snapshot, "--partition", partition})
 	}
-	gateway.indexLines(t, append(badCrawl, formatDatedLine("https://a.com/", 2, badFields))...)
-	var restoredCount, removedCount int64
-	for _, directory := range directories {
-		result := decodeResult[revertResult](t, gateway.requireSuccess(t, "revert", "--json", "--from-backup", directory))
-		require.Less(t, result.Restored, int64(6))
-		restoredCount, removedCount = restoredCount+result.Restored, removedCount+result.Removed
+	day := 1
+	for mode, flagLists := range flagsByMode {
+		day++
+		var lines []string
+		for _, url := range []string{"https://a.at/", "https://a.com/", "https://z.com/", "https://a.example/changed", "https://a.org/"} {
+			lines = append(lines, formatDatedLine(url, day, badFields))
+		}
+		gateway.indexLines(t, lines...)
+		var restoredCount, removedCount int64
+		for _, flags := range flagLists {
+			result := decodeResult[revertResult](t, gateway.requireSuccess(t, append([]string{"revert", "--json"}, flags...)...))
+			require.Less(t, result.Restored, int64(2), mode)
+			restoredCount, removedCount = restoredCount+result.Restored, removedCount+result.Removed
+		}
+		require.Equal(t, []int64{2, 3}, []int64{restoredCount, removedCount}, mode)
+		require.Equal(t, expected, gateway.exportViews(t), mode)
 	}
-	require.Equal(t, []int64{6, 1}, []int64{restoredCount, removedCount})
-	require.Equal(t, expected, gateway.exportViews(t))
 }

@@ -41,7 +41,8 @@ func (r *route) getEventKind(incoming *request) string {
 	if r.scope != security.ScopeAdmin || r.method == http.MethodGet || (r.takesBody() && incoming.ContentLength != 0) || incoming.parameters.Get("after") != "" {
 		return ""
 	}
-	if isDryRun, _ := incoming.getBool("dry_run"); isDryRun {
+	isLaterRevertStep := r.path == "/v1/revert" && incoming.parameters.Has("snapshot")
+	if isDryRun, _ := incoming.getBool("dry_run"); isDryRun || isLaterRevertStep {
 		return ""
 	}
 	kind, _, _ := strings.Cut(strings.TrimPrefix(r.path, "/v1/"), "/")

@@ -1241,6 +1241,8 @@ paths:
       description: Repeat the request until `complete` is true. The cluster stores the progress under the target and the filter. With `backup`, it only begins the revert.
       parameters:
         - {name: to, in: query, description: The snapshot to return to. Past the retention it gets 410., schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/partition"
+        - {name: backup_index_id, in: query, description: The `index_id` of the backup. An index that cannot descend from it answers 400., schema: {$ref: "#/components/schemas/Timestamp"}}
         - $ref: "#/components/parameters/revert_backup"
         - $ref: "#/components/parameters/domain"
         - $ref: "#/components/parameters/url_prefix"
@@ -1798,7 +1800,7 @@ components:
         - $ref: "#/components/schemas/Snapshot"
     RevertResponse:
       type: object
-      required: [restored, removed, kept, blocked, snapshot, complete, already_complete, next_row, end_row]
+      required: [restored, removed, kept, blocked, snapshot, complete, already_complete, start_row, next_row, end_row]
       properties:
         restored: {type: integer, format: int64, description: Pages of all steps so far that have their earlier version again.}
         removed: {type: integer, format: int64, description: Pages that had no earlier version.}
@@ -1807,6 +1809,7 @@ components:
         snapshot: {$ref: "#/components/schemas/Token"}
         complete: {type: boolean}
         already_complete: {type: boolean, description: An earlier request has completed the revert.}
+        start_row: {type: string, description: "The start of the rows, in base64."}
         next_row: {type: string, description: "The first row that remains, in base64."}
         end_row: {type: string, description: "The end of the rows, in base64."}
         missing_rows: {type: array, items: {type: string}, description: The step has done nothing. Repeat it with the values of these pages.}

@@ -64,16 +64,20 @@ func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.
 	to, toErr := incoming.getSnapshotToken("to", revertAdvice)
 	start, startErr := incoming.getSnapshotToken("snapshot", "run the revert again")
 	isDryRun, dryRunErr := incoming.getBool("dry_run")
+	partition, partitionErr := incoming.getPartition()
+	backupIndexID, indexErr := incoming.getTimestamp("backup_index_id")
 	filter, filterErr := s.getFilter(ctx, incoming)
 	options := api.RevertOptions{
 		To: to, BackupID: incoming.parameters.Get("backup"), Domain: filter.Domain, URLPrefix: filter.URLPrefix,
-		Start: start, RestartID: incoming.parameters.Get("restart"), IsDryRun: isDryRun,
+		BackupIndexID: backupIndexID, Partition: partition, Start: start, RestartID: incoming.parameters.Get("restart"), IsDryRun: isDryRun,
 	}
-	err := cmp.Or(toErr, startErr, dryRunErr, filterErr, filter.Validate())
+	err := cmp.Or(toErr, startErr, dryRunErr, partitionErr, indexErr, filterErr, filter.Validate())
 	switch {
 	case err != nil:
 	case to.IsZero() == (options.BackupID == ""):
 		err = newInvalidRequestError("expected exactly one of the parameters to and backup")
+	case to.IsZero() && !partition.IsWhole():
+		err = newInvalidRequestError("parameter partition requires parameter to")
 	case len(options.RestartID) > maxRestartIDBytes:
 		err = newInvalidRequestError("parameter restart has %d bytes; the limit is %d", len(options.RestartID), maxRestartIDBytes)
 	case incoming.parameters.Has("cursor") && !isDryRun:
@@ -96,6 +100,11 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 	if err := s.index.Reload(ctx); err != nil {
 		return nil, err
 	}
+	// Only a restore or a recovery changes the ID of an index.
+	if indexID := s.index.GetCreationTimestamp(); options.BackupIndexID != 0 && options.BackupIndexID != indexID && options.BackupIndexID > s.cluster.GetHistoryStart() {
+		return nil, newInvalidRequestError("the backup is of index %s, from which this one, %s, does not descend; "+
+			"--accept-other-index removes all selected pages that the backup lacks", options.BackupIndexID, indexID)
+	}
 	job := revert.NewJob(s.cluster, s.index.GetCreationTimestamp(), options)
 	var progress revert.Progress
 	if !incoming.parameters.Has("cursor") {
@@ -116,7 +125,7 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 	startRow, endRow := filter.GetPageRows()
 	response := api.RevertResponse{
 		RevertSummary: progress.RevertSummary, IsComplete: progress.IsComplete, WasComplete: wasComplete, NextRow: []byte(max(startRow, string(progress.NextRow))), EndRow: []byte(endRow),
-		MissingRows: progress.LastStep.MissingRows,
+		StartRow: []byte(startRow), MissingRows: progress.LastStep.MissingRows,
 	}
 	if options.IsDryRun {
 		var cursor []byte
@@ -139,9 +148,11 @@ func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous r
 		return previous, err
 	}
 	next := previous
-	startRow, endRow := step.Filter.GetPageRows()
-	step.StartRow = max(startRow, string(previous.NextRow))
-	if err := runStep(step, options, &next); err != nil {
+	startRow, endRow, err := job.GetRows(ctx)
+	if step.StartRow, step.EndRow = max(startRow, string(previous.NextRow)), endRow; step.StartRow < endRow {
+		err = runStep(step, options, &next)
+	}
+	if err != nil {
 		return previous, err
 	}
 	if len(next.LastStep.MissingRows) > 0 {

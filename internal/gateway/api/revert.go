@@ -15,9 +15,13 @@ import (
 // RevertOptions identifies a revert.
 type RevertOptions struct {
 	// Exactly one of To and BackupID is set.
-	To                client.Token
-	BackupID          string
+	To       client.Token
+	BackupID string
+	// BackupIndexID, unless zero, refuses a cluster that cannot descend from that index.
+	BackupIndexID     client.Timestamp
 	Domain, URLPrefix string
+	// Partition selects a range of the pages. It requires To.
+	Partition client.Partition
 	// RestartID, if it is new, begins the revert again at a new snapshot.
 	RestartID string
 	// Start, unless zero, is the RevertSummary.Snapshot of the revert that the step must continue.
@@ -41,9 +45,10 @@ type RevertResponse struct {
 	IsComplete bool `json:"complete"`
 	// WasComplete reports that an earlier request has completed the revert.
 	WasComplete bool `json:"already_complete"`
-	// The rows [NextRow, EndRow) of the page table remain.
-	NextRow []byte `json:"next_row"`
-	EndRow  []byte `json:"end_row"`
+	// The filter has the rows [StartRow, EndRow) of the page table. Those before NextRow are reverted.
+	StartRow []byte `json:"start_row"`
+	NextRow  []byte `json:"next_row"`
+	EndRow   []byte `json:"end_row"`
 	// MissingRows asks for the same request with the values of these pages.
 	MissingRows [][]byte `json:"missing_rows,omitempty"`
 	// Pages and Cursor are set only in a dry run, whose state the cluster does not store.
@@ -63,6 +68,10 @@ type RevertPagesRequest struct {
 func (o RevertOptions) encodeQuery(cursor string) url.Values {
 	query := url.Values{"dry_run": {strconv.FormatBool(o.IsDryRun)}}
 	setToken(query, "to", o.To)
+	setTimestamp(query, "backup_index_id", o.BackupIndexID)
+	if !o.Partition.IsWhole() {
+		query.Set("partition", o.Partition.String())
+	}
 	setToken(query, "snapshot", o.Start)
 	for name, value := range map[string]string{"backup": o.BackupID, "domain": o.Domain, "url_prefix": o.URLPrefix, "restart": o.RestartID, "cursor": cursor} {
 		if value != "" {

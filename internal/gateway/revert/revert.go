@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/gateway/plan"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -47,17 +48,37 @@ func (p *Progress) AddStep(result linkindex.RevertResult) {
 	p.NextRow, p.LastStep = []byte(result.NextRow), result
 }
 
-// Job is all requests with the same target and filter.
+// Job is all requests with the same target, filter and partition.
 type Job struct {
 	cluster *client.Client
 	options api.RevertOptions
-	name    string
+	// All partitions have the same planName.
+	name, planName string
 }
 
 // NewJob returns the job of options, whose filter is normalized.
 func NewJob(cluster *client.Client, indexID client.Timestamp, options api.RevertOptions) *Job {
 	identity := fmt.Appendf(nil, "%s %s %q %q %q", indexID, options.To.Timestamp(), options.BackupID, options.Domain, options.URLPrefix)
-	return &Job{cluster, options, fmt.Sprintf("%.12x", sha256.Sum256(identity))}
+	planName := fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(identity, options.Partition.GetCount())))
+	return &Job{cluster, options, fmt.Sprintf("%s.%d", planName, options.Partition.Index+1), planName}
+}
+
+// GetRows returns the rows [startRow, endRow) of the job's partition, which may be empty.
+func (j *Job) GetRows(ctx context.Context) (startRow, endRow string, _ error) {
+	startRow, endRow = linkindex.Filter{Domain: j.options.Domain, URLPrefix: j.options.URLPrefix}.GetPageRows()
+	partition := j.options.Partition
+	if partition.IsWhole() {
+		return startRow, endRow, nil
+	}
+	// The plan is kept for as long as the snapshot options.To is readable.
+	shares, err := plan.LoadOrStore(ctx, j.cluster, plan.Kind{Name: "revert", PlansPerJob: 1}, j.planName, func() ([]plan.Span, error) {
+		pieces, err := j.cluster.CutRange(ctx, client.Range{Table: linkindex.PageTable, Start: startRow, End: endRow}, partition.Count)
+		return plan.JoinPieces(pieces, partition.Count), err
+	})
+	if err != nil || partition.Index >= len(shares) {
+		return "", "", err
+	}
+	return string(shares[partition.Index].Start), string(shares[partition.Index].End), nil
 }
 
 func (j *Job) getKey() client.Key {
@@ -127,7 +148,7 @@ func (j *Job) SaveProgress(ctx context.Context, previous, next Progress) (stored
 	}
 	_, err = j.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) (err error) {
 		stored, err = j.readProgress(ctx, transaction)
-		if err != nil || stored.Snapshot != previous.Snapshot || string(stored.NextRow) != string(previous.NextRow) {
+		if err != nil || stored.Snapshot != previous.Snapshot || string(stored.NextRow) != string(previous.NextRow) || stored.IsComplete != previous.IsComplete {
 			return err
 		}
 		encoded, err := json.Marshal(next)
