@@ -26,6 +26,8 @@ const (
 	// leave late, and freshness still counts from their scheduled time.
 	openLoopSenderCount   = 256
 	saturatingSenderCount = 64
+	// importingSenderCount has as many bytes in flight as ingest --initial-load.
+	importingSenderCount = 160
 	// maxSendDelay is how long after its end an open loop that is behind schedule
 	// still takes requests from the schedule.
 	maxSendDelay = 2 * time.Second
@@ -101,6 +103,8 @@ func (l *load) sendChanges(ctx context.Context) error {
 	senderCount, requestSize := saturatingSenderCount, l.getRequestSize()
 	if l.rate > 0 {
 		senderCount = openLoopSenderCount
+	} else if l.isInitialLoad {
+		senderCount = importingSenderCount
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for range senderCount {

@@ -142,7 +142,7 @@ func withResponseTimeout(ctx context.Context, timeout time.Duration) (context.Co
 func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
 	defer runtime.KeepAlive(tuneCollector("ingest"))
 	if isWholeProcess(ctx) {
-		limitIngestMemory()
+		limitIngestMemory(options.concurrency)
 	}
 	var acknowledge func(recordCount int64) error
 	if options.printsAcks {

@@ -90,8 +90,8 @@ func limitRuntimeMemory(role string, budget memory.Budget, ballastBytes int) {
 
 // limitIngestMemory makes Go's collector work harder once records of many MiB are in
 // memory, unless GOMEMLIMIT is set. The limit includes the ballast of tuneCollector.
-func limitIngestMemory() {
+func limitIngestMemory(requestCount int) {
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(512 << 20)
+		debug.SetMemoryLimit(512<<20 + int64(max(requestCount-defaultIngestConcurrency, 0))*2<<20)
 	}
 }

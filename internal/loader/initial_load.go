@@ -19,9 +19,9 @@ import (
 const (
 	// InitialLoadConcurrency is the default number of requests with pages in flight. A shard builds
 	// each file from the requests that wait for it, so fewer make smaller files.
-	InitialLoadConcurrency = 128
+	InitialLoadConcurrency = 256
 	// requestsPerDerivation is how many of those a batch of views counts as.
-	requestsPerDerivation = 4
+	requestsPerDerivation = 8
 )
 
 // InitialLoad takes one partition through the stages of an initial load.

@@ -20,6 +20,9 @@ import (
 const (
 	// A file costs each replica about six fsyncs. Below minFileBytes, the log and the memtable are cheaper.
 	minFileBytes = 512 << 10
+	// A smaller group than minPipelinedBytes stays open until the previous one has committed. Otherwise
+	// small files would queue for their fsyncs and round trips, which take longer than their build.
+	minPipelinedBytes = 8 << 20
 	// A group with maxGroupBytes takes no more requests, and is built beside the earlier ones.
 	maxGroupBytes = 32 << 20
 	// A group collects requests until none has arrived for idleTimeout, or for minGroupDelay plus
@@ -47,8 +50,8 @@ func (r request) countBytes() int64 { return int64(r.command.Chunk.SizeVT() + le
 type group struct {
 	requests  []request
 	byteCount int64
-	// full is closed at maxGroupBytes, built once the group needs no more CPU, and done once err is set.
-	full, built, done chan struct{}
+	// large is closed at minPipelinedBytes, full at maxGroupBytes, and done once err is set.
+	large, full, done chan struct{}
 	err               error
 }
 
@@ -62,26 +65,29 @@ type shardImporter struct {
 	mutex sync.Mutex
 	// open is the group that takes requests, or nil.
 	open *group
-	// lastBuilt is the channel built of the latest group, or nil.
-	lastBuilt chan struct{}
+	// lastDone is the channel done of the latest group, or nil.
+	lastDone chan struct{}
 }
 
 // commitRequest adds a request to the open group. The first request of a group commits it.
 func (s *shardImporter) commitRequest(added request) error {
 	s.mutex.Lock()
-	isFirst, previousBuilt := s.open == nil, s.lastBuilt
+	isFirst, previousDone := s.open == nil, s.lastDone
 	if isFirst {
-		s.open = &group{full: make(chan struct{}), built: make(chan struct{}), done: make(chan struct{})}
-		s.lastBuilt = s.open.built
+		s.open = &group{large: make(chan struct{}), full: make(chan struct{}), done: make(chan struct{})}
+		s.lastDone = s.open.done
 	}
 	g := s.open
+	if g.byteCount < minPipelinedBytes && g.byteCount+added.countBytes() >= minPipelinedBytes {
+		close(g.large)
+	}
 	if g.requests, g.byteCount = append(g.requests, added), g.byteCount+added.countBytes(); g.byteCount >= maxGroupBytes {
 		s.open = nil
 		close(g.full)
 	}
 	s.mutex.Unlock()
 	if isFirst {
-		s.collectRequests(g, previousBuilt)
+		s.collectRequests(g, previousDone)
 		g.err = s.commitGroup(g)
 		close(g.done)
 	}
@@ -90,7 +96,7 @@ func (s *shardImporter) commitRequest(added request) error {
 }
 
 // collectRequests closes g once it is full, or once the delay has passed and the shard is ready for a file.
-func (s *shardImporter) collectRequests(g *group, previousBuilt <-chan struct{}) {
+func (s *shardImporter) collectRequests(g *group, previousDone <-chan struct{}) {
 	tree := s.leader.Replica.Storage.Tree
 	delay := min(minGroupDelay+delayPerPartition*time.Duration(tree.GetStatus().PartitionCount), maxGroupDelay)
 	for requestCount := 0; delay > 0 && requestCount < s.countRequests(g); delay -= idleTimeout {
@@ -100,10 +106,10 @@ func (s *shardImporter) collectRequests(g *group, previousBuilt <-chan struct{})
 		case <-g.full:
 		}
 	}
-	if previousBuilt != nil {
+	if previousDone != nil {
 		select {
-		case <-previousBuilt:
-		case <-g.full:
+		case <-previousDone:
+		case <-g.large:
 		}
 	}
 	for deadline := time.Now().Add(mergeTimeout); tree.GetStatus().RunCount >= maxRunCount && time.Now().Before(deadline); {
@@ -126,7 +132,7 @@ func (s *shardImporter) countRequests(g *group) int {
 
 func (s *shardImporter) commitGroup(g *group) error {
 	runs, err := s.buildFiles(g)
-	if close(g.built); err != nil {
+	if err != nil {
 		return err
 	}
 	defer runs.Release()
