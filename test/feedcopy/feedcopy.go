@@ -17,16 +17,21 @@ import (
 
 const maxListedDifferences = 20
 
+// referrersField is a field of api.FileDomains that the feed treats as a view of its own.
+const referrersField = "referring_domains"
+
 type jsonRow = map[string]any
 
 var keyFieldsByFile = map[string][]string{
 	api.FileInlinks: {"target", "source"}, api.FileInlinkCounts: {"target"}, api.FileClusters: {"content_hash"},
 	api.FileDomains: {"domain"}, api.FilePages: {"url"},
+	api.FileLinkFeatures: {"target"}, api.FileDomainLinks: {"target_domain", "source_domain"}, referrersField: {"domain"},
 }
 
 var fileByEventType = map[string]string{
 	api.EventLinkAdded: api.FileInlinks, api.EventLinkChanged: api.FileInlinks, api.EventLinkRemoved: api.FileInlinks,
 	api.EventCount: api.FileInlinkCounts, api.EventCluster: api.FileClusters, api.EventDomain: api.FileDomains, api.EventPage: api.FilePages,
+	api.EventFeatures: api.FileLinkFeatures, api.EventDomainLink: api.FileDomainLinks, api.EventReferringDomains: referrersField,
 }
 
 func formatRowKey(fileName string, row jsonRow) string {
@@ -49,20 +54,21 @@ type Copy struct {
 	batchEnd client.Token
 }
 
-// New returns the copy of an export at snapshot, given the content of each file. It omits the
-// ranking views, for which the feed has no events.
+// New returns the copy of an export at snapshot, given the content of each file.
 func New(snapshot client.Token, contentByFile map[string][]byte) (*Copy, error) {
 	c := &Copy{Checkpoint: snapshot, EventCounts: map[string]int{}, rows: map[string]jsonRow{}}
 	for fileName, content := range contentByFile {
-		if api.IsRankingFile(fileName) {
-			continue
-		}
 		for line := range bytes.Lines(content) {
 			var row jsonRow
 			if err := json.Unmarshal(line, &row); err != nil {
 				return nil, fmt.Errorf("%s: %w", fileName, err)
 			}
-			delete(row, "referring_domains")
+			if fileName == api.FileDomains {
+				if count, _ := row[referrersField].(float64); count != 0 {
+					c.rows[formatRowKey(referrersField, row)] = jsonRow{"domain": row["domain"], referrersField: count}
+				}
+				delete(row, referrersField)
+			}
 			c.rows[formatRowKey(fileName, row)] = row
 		}
 	}
@@ -122,7 +128,15 @@ func (c *Copy) applyEvent(eventType string, line []byte) (err error) {
 	case api.EventLinkAdded, api.EventLinkChanged, api.EventLinkRemoved:
 		if exists = eventType != api.EventLinkRemoved; (old == nil) != (eventType == api.EventLinkAdded) {
 			err = fmt.Errorf("the previous row is %v", old)
+		} else if row["old_anchor"] != old["anchor"] || !reflect.DeepEqual(row["old_rel"], old["rel"]) {
+			err = fmt.Errorf("expected the old values of the previous row %v", old)
 		}
+		delete(row, "old_anchor")
+		delete(row, "old_rel")
+	case api.EventFeatures, api.EventReferringDomains:
+		exists = row[referrersField] != 0.0
+	case api.EventDomainLink:
+		exists = row["links"] != 0.0
 	case api.EventCount:
 		exists, err = addDeltas(row, old, jsonRow{"count": row["delta"]})
 	case api.EventDomain:

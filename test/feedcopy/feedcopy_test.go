@@ -51,6 +51,8 @@ func TestCopyReportsEachDefectOfBatch(t *testing.T) {
 		{`"target":"b","count"`, `"target":"a","count"`, "second event"},
 		{"link_added", "link_changed", "previous row"},
 		{"link_removed", "link_added", "previous row"},
+		{`"target":"a","source":"s"`, `"target":"a","source":"s","old_anchor":"other"`, "old values"},
+		{`"cluster","content_hash":"h","size":0`, `"features","target":"a","referring_domains":1`, `link_features.jsonl "a"`},
 		{`"count":1`, `"count":2`, "expected the total 1"},
 		{`"cluster"`, `"group"`, "unknown type"},
 		{`"anchor":"new"`, `"anchor":"old"`, `inlinks.jsonl "b" "s"`},
