@@ -131,23 +131,48 @@ func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) err
 	if err := pages.CheckFiles(ctx, defaultBackupParallelism, &r.checkedBytes); err != nil {
 		return err
 	}
-	startRow, endRow := pages.GetRows()
-	request, byteCount := &api.RevertPagesRequest{StartRow: []byte(startRow), Pages: []linkindex.StoredPage{}}, 0
-	for page, err := range pages.ReadPages(ctx) {
-		if err == nil && byteCount >= revertRequestBytes {
-			request.EndRow, byteCount = page.Row, 0
-			err = r.sendPages(ctx, request)
-		}
-		if err != nil || r.state.Load().IsComplete {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// The next pages are read while the gateway compares the last.
+	requests := make(chan *api.RevertPagesRequest)
+	var readErr error
+	go func() {
+		defer close(requests)
+		readErr = readRevertRequests(ctx, pages, requests)
+	}()
+	for request := range requests {
+		if err := r.sendPages(ctx, request); err != nil || r.state.Load().IsComplete {
 			return err
 		}
-		request.Pages, byteCount = append(request.Pages, page), byteCount+len(page.Row)+len(page.Value)+len(page.SHA256)
 	}
-	request.EndRow, request.IsLast = []byte(endRow), true
-	return r.sendPages(ctx, request)
+	return readErr
 }
 
-// sendPages runs steps until they have covered request, and leaves it without pages.
+func readRevertRequests(ctx context.Context, pages backup.PageReader, requests chan<- *api.RevertPagesRequest) error {
+	startRow, endRow := pages.GetRows()
+	batch, byteCount := []linkindex.StoredPage{}, 0
+	sendBatch := func(endRow string, isLast bool) error {
+		select {
+		case requests <- &api.RevertPagesRequest{StartRow: []byte(startRow), EndRow: []byte(endRow), Pages: batch, IsLast: isLast}:
+			startRow, batch, byteCount = endRow, nil, 0
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	for page, err := range pages.ReadPages(ctx) {
+		if err == nil && byteCount >= revertRequestBytes {
+			err = sendBatch(string(page.Row), false)
+		}
+		if err != nil {
+			return err
+		}
+		batch, byteCount = append(batch, page), byteCount+len(page.Row)+len(page.Value)+len(page.SHA256)
+	}
+	return sendBatch(endRow, true)
+}
+
+// sendPages runs steps until they have covered request.
 func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesRequest) error {
 	defer r.comparedCount.Add(int64(len(request.Pages)))
 	for {

@@ -96,8 +96,11 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 	if err != nil {
 		return nil, err
 	}
-	// A restore replaces the index ID, and brings the records of the earlier index.
-	if err := s.index.Reload(ctx); err != nil {
+	// A restore replaces the index ID, and brings the records of the earlier index. A new timestamp reveals it.
+	if _, err := s.cluster.AllocateTimestamp(ctx); err != nil {
+		return nil, err
+	}
+	if err := s.index.Refresh(ctx); err != nil {
 		return nil, err
 	}
 	// Only a restore or a recovery changes the ID of an index.
