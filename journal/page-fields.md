@@ -1,6 +1,6 @@
 # Revisions, deletion reasons and the bound of a revert
 
-A page needed three more facts: a `revision`, so that a corrected parse replaces the original; a `deletion_reason`, so that a PDF is not listed as a broken link; and, for a planned `revert`, the greatest revoked version. Stored pages had to keep their order, and a replay of their input had to write nothing.
+A page needed three more facts: a `revision`, so that a corrected parse replaces the original; a `deletion_reason`, so that a PDF is not listed as a broken link; and, for `revert`, the greatest revoked version. Stored pages had to keep their order, and a replay of their input had to write nothing.
 
 ## Encoding
 
@@ -19,11 +19,9 @@ That fixes the order on ties. The record of a PDF, now `non_html`, must lose aga
 
 ## The bound of a revert
 
-This is decided, and not built.
-
 | Option | Cost |
 |---|---|
 | A column of its own | Every conditional write reads a second cell, for the few pages that have one. |
 | In the source version | None for other pages. Chosen. |
 
-A reverted page has the revoked version's fetch time at the offset that the store compares. Extension flag `0x08` then adds the page's own fetch time and the revoked revision. An older version is superseded in the store, and one with the same time goes to a transaction, where it loses up to that revision. A later version replaces the page with its bound, which it implies. Today's decoder rejects unknown extension flags, so it cannot misread such a page.
+A reverted page has the revoked version's fetch time at the offset that the store compares. Extension flag `0x08` then adds the page's own fetch time, the revoked revision and a [generation](revert.md). An older version is superseded in the store, and one with the same time goes to a transaction, where it loses up to that revision. A later version replaces the page with its bound, which it implies.

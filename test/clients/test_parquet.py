@@ -37,13 +37,17 @@ COLUMN_TYPES_BY_TABLE = {
         "omits_links": "BOOLEAN",
         "revision": "BIGINT",
         "deletion_reason": "VARCHAR",
+        "revoked_through": "TIMESTAMP WITH TIME ZONE",
+        "revoked_revision": "BIGINT",
+        "revert_generation": "BIGINT",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
 PAGE_DEFAULTS = (
     "REPLACE (coalesce(deleted, false) AS deleted, coalesce(links, []) AS links, coalesce(truncated, false) AS truncated,"
     " coalesce(noindex, false) AS noindex, coalesce(omits_links, false) AS omits_links,"
-    " coalesce(revision, 0) AS revision)"
+    " coalesce(revision, 0) AS revision, coalesce(revoked_revision, 0) AS revoked_revision,"
+    " coalesce(revert_generation, 0) AS revert_generation)"
 )
 EDGE_CASE_CHANGES = [
     {"url": "https://a.example/empty", "fetched_at": "1969-12-31T23:59:59.999999Z", "links": []},
@@ -58,6 +62,9 @@ EDGE_CASE_CHANGES = [
         "noindex": True,
         "omits_links": True,
         "revision": 2,
+        "revoked_through": "2020-06-01T00:00:00.000001Z",
+        "revoked_revision": 3,
+        "revert_generation": 1,
         "last_seen_at": "2021-01-01T00:00:00Z",
         "metadata": {"language": "中"},
         "links": [
