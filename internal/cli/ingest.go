@@ -55,7 +55,7 @@ invalid record is reported with its file, position and cause, the others are
 ingested, and the exit code is 1. Submitting a record again has no effect, so an
 ingest is always safe to repeat.
 
---initial-load fills an empty cluster several times faster. The cluster answers no
+--initial-load fills an empty cluster without transactions. The cluster answers no
 query and accepts no write until that is complete. If the command is interrupted,
 run it again. With --partition, all N commands must run at the same time.`,
 		Example: "  cutwater ingest crawl.warc.gz\n  cutwater generate --seed 1 --changes 10000 | cutwater ingest -\n" +
@@ -88,7 +88,7 @@ run it again. With --partition, all N commands must run at the same time.`,
 	command.Flags().BoolVar(&options.overrides.AssumesGET, "assume-get", false, "read a WARC response whose request is missing or ambiguous as a response to a GET")
 	command.Flags().BoolVar(&options.overrides.IgnoresDigests, "ignore-digests", false, "read WARC records that do not match their digests, or follow many zero bytes")
 	command.Flags().BoolVar(&options.printsAcks, "print-acks", false, "print the number of leading records of stdin that are committed or rejected, as it grows")
-	command.Flags().BoolVar(&options.isInitialLoad, "initial-load", false, "fill an empty cluster from sorted files; it serves nothing until that is complete")
+	command.Flags().BoolVar(&options.isInitialLoad, "initial-load", false, "fill an empty cluster without transactions; it serves nothing until that is complete")
 	command.MarkFlagsMutuallyExclusive("initial-load", "priority")
 	command.MarkFlagsMutuallyExclusive("initial-load", "print-acks")
 	return command

@@ -29,7 +29,7 @@ func runInitialLoad(ctx context.Context, connection *connection, files *loader.L
 	switch {
 	case hasErrorCode(err, api.CodeRestoreRefused):
 		return summary, fmt.Errorf("%w\n--initial-load is only for an empty cluster, with the same number of partitions in each command", err)
-	case hasErrorCode(err, api.CodeUnauthorized), hasErrorCode(err, api.CodeForbidden):
+	case hasErrorCode(err, api.CodeUnauthorized), hasErrorCode(err, api.CodeForbidden), summary == nil && hasErrorCode(err, api.CodeInvalidRequest):
 		return summary, err
 	case err != nil:
 		return summary, fmt.Errorf("the initial load is incomplete, and the cluster will not serve until this command is run again: %w", explainInterruption(ctx, err))

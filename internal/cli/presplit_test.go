@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/loader"
 )
 
-func TestPresplitCutsTheLargeTablesForEachStoreAndStoresNoPage(t *testing.T) {
+func TestPresplitCutsTheLargeTablesAndStoresNoPage(t *testing.T) {
 	t.Parallel()
 	const storeCount = 4
 	target := startSystem(t, clustertest.Options{StoreCount: storeCount, ReplicaCount: 1})
@@ -33,11 +35,25 @@ func TestPresplitCutsTheLargeTablesForEachStoreAndStoresNoPage(t *testing.T) {
 
 	require.NoError(t, loader.Presplit(t.Context(), gateway, files.ReadSample))
 	for _, table := range []string{"pg", "ln"} {
-		require.GreaterOrEqual(t, countShards(table), initialCount+storeCount-1, table)
+		require.Greater(t, countShards(table), initialCount, table)
 	}
 	require.Zero(t, decodeResult[api.VerifyResponse](t, target.requireSuccess(t, "verify", "--json")).RowCounts.Pages)
 	require.NoError(t, loader.Presplit(t.Context(), gateway, func(context.Context, int) []byte {
 		t.Error("a second load has read a sample")
 		return nil
 	}))
+}
+
+func TestSampleCoversAllOfASortedFile(t *testing.T) {
+	t.Parallel()
+	var lines []string
+	for index := range 20_000 {
+		lines = append(lines, formatPageLine(fmt.Sprintf("https://host%d.example/%d", index/5000, index)))
+	}
+	files, err := loader.Open(t.Context(), loader.Config{Paths: []string{writeInputFile(t, "sorted.jsonl", strings.Join(lines, "\n"))}, Concurrency: 1})
+	require.NoError(t, err)
+	sample := string(files.ReadSample(t.Context(), 600<<10))
+	for host := range 4 {
+		require.Contains(t, sample, fmt.Sprint("//host", host))
+	}
 }

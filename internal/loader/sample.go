@@ -1,6 +1,7 @@
 package loader
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +29,7 @@ func (l *Loader) listRegularFiles() []*inputFile {
 // CountAllBytes returns the size of the regular files of all partitions.
 func (l *Loader) CountAllBytes() int64 { return sumInputBytes(l.listRegularFiles()) }
 
-// ReadSample returns the first changes of evenly spaced files of all partitions, as JSON lines of at most
+// ReadSample returns changes of evenly spaced files of all partitions, as JSON lines of at most
 // maxBytes. A file's share follows its size. It must precede Run, which reports any invalid input.
 func (l *Loader) ReadSample(ctx context.Context, maxBytes int) []byte {
 	files, budget := l.listRegularFiles(), input.NewBudget(0)
@@ -50,21 +51,48 @@ func (l *Loader) ReadSample(ctx context.Context, maxBytes int) []byte {
 	return slices.Concat(parts...)
 }
 
+// readFileSample reads evenly spaced parts of a local file of plain JSON Lines, which may be sorted by
+// URL, and the start of any other.
 func (l *Loader) readFileSample(ctx context.Context, file *inputFile, budget *input.Budget, maxBytes int) (lines []byte) {
-	// No response then waits for its request.
+	// With AssumesGET, no response waits for its request.
 	options := input.Options{Overrides: input.Overrides{AssumesGET: true, IgnoresDigests: l.config.Overrides.IgnoresDigests}, Budget: budget}
 	_ = new(inputReader).visitFile(ctx, file, func(_ *inputFile, stream io.Reader) error {
-		return input.ReadRecords(ctx, stream, options, func(record input.Record) error {
-			if record.Change == nil {
-				return nil
-			}
-			extended := jsonl.AppendLine(lines, record.Change)
-			if len(extended) > maxBytes {
-				return errSampleComplete
-			}
-			lines = extended
+		content, isSeekable := stream.(io.ReaderAt)
+		if !isSeekable || !startsWithObject(content) {
+			lines = appendSampleLines(ctx, nil, stream, options, maxBytes)
 			return nil
-		})
+		}
+		partCount := maxBytes / minFileSampleBytes
+		for part := range partCount {
+			offset := file.info.Size() * int64(part) / int64(partCount)
+			rest := bufio.NewReader(io.NewSectionReader(content, offset, 4*minFileSampleBytes))
+			if _, err := rest.ReadBytes('\n'); err == nil {
+				lines = appendSampleLines(ctx, lines, rest, options, maxBytes*(part+1)/partCount)
+			}
+		}
+		return nil
+	})
+	return lines
+}
+
+func startsWithObject(content io.ReaderAt) bool {
+	var first [1]byte
+	_, err := content.ReadAt(first[:], 0)
+	return err == nil && first[0] == '{'
+}
+
+// appendSampleLines appends the first changes of stream, while lines stays within maxBytes.
+func appendSampleLines(ctx context.Context, lines []byte, stream io.Reader, options input.Options, maxBytes int) []byte {
+	_ = input.ReadRecords(ctx, stream, options, func(record input.Record) error {
+		if record.Change == nil {
+			return nil
+		}
+		extended := jsonl.AppendLine(lines, record.Change)
+		if len(extended) > maxBytes {
+			return errSampleComplete
+		}
+		lines = extended
+		return nil
 	})
 	return lines
 }

@@ -24,8 +24,8 @@ func (s *survey) checkNoRestoreIsIncomplete(ctx context.Context) error {
 			continue
 		}
 		if s.staysImporting(r.State.Shard.Start) || !s.hasImportedAllChunks(restore, cluster.ImportedRestoreTimestamp) {
-			return fmt.Errorf("the cluster lost a quorum during the restore of backup %q, and has no other data; "+
-				"restore it again into empty data directories", restore.BackupId)
+			return fmt.Errorf("the cluster lost a quorum during the %s, and has no other data; "+
+				"run that again with empty data directories", pb.DescribeImport(restore.BackupId))
 		}
 	}
 	return nil
