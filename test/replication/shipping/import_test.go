@@ -210,6 +210,8 @@ func TestImportSurvivesAPowerLossAtEachDiskOperation(t *testing.T) {
 
 func TestSealedImportYieldsEachCandidateOnceAndRejectsMore(t *testing.T) {
 	runImportTest(t, func(t *testing.T, f *importFixture) {
+		// The safe point advances only once the coordinators reach the stores.
+		f.EnableBalancer()
 		key := client.Key{Table: fixture.TableName, Row: "candidate", Column: "c"}
 		importCandidate := func(number byte) error {
 			return f.admin.ImportCandidates(f.Ctx, importID, func(writer client.ReadWriter) error {
@@ -220,9 +222,9 @@ func TestSealedImportYieldsEachCandidateOnceAndRejectsMore(t *testing.T) {
 		}
 		for _, number := range []byte{0, 1, 2, 1, 3, 4} {
 			require.NoError(t, importCandidate(number))
+			// The next file is stored with a later safe point, and no collection may drop a candidate.
+			time.Sleep(10 * time.Second)
 		}
-		// The safe point passes the import, and no collection may drop a candidate.
-		time.Sleep(30 * time.Second)
 		scanNumbers := func() (numbers []byte, _ error) {
 			for cell, err := range f.admin.ScanCandidates(f.Ctx, importID, client.Range{Table: key.Table}) {
 				if err != nil {
