@@ -5,21 +5,20 @@ import "time"
 // A load is a number of cores.
 const (
 	// A process moves to one core at a load between these, which then falls by about a third.
-	minEntryLoad, maxEntryLoad = 0.05, 0.9
+	minEntryLoad, maxEntryLoad = 0.05, 1.1
 	// It moves back at a mean load of exitLoad over loadWindow.
 	exitLoad   = 0.7
 	loadWindow = time.Second
-	// It also does after maxSaturatedCount consecutive samples with saturatedLoad, or with
-	// saturatedWaitingCount, which also shows a core that other processes use.
-	saturatedLoad         = 0.9
-	saturatedWaitingCount = 6
-	maxSaturatedCount     = 3
+	// It also does after maxSaturatedCount consecutive samples with saturatedLoad.
+	saturatedLoad, maxSaturatedCount = 0.9, 3
+	// If other processes use the core, only maxQueuedCount samples with minWaitingCount show that.
+	minWaitingCount, maxQueuedCount = 6, 12
 	// One sample with saturatedLoad suffices if it is late by preemptionDelay, since a task does not yield.
 	preemptionDelay = 10 * time.Millisecond
 
 	singleCoreSampleInterval = 25 * time.Millisecond
 	// Each stay on one core of under minStayDuration doubles the delay before the next.
-	minStayDuration, maxEntryDelay = 3 * time.Second, 32 * time.Second
+	minStayDuration, maxEntryDelay = 3 * time.Second, 16 * time.Second
 )
 
 type sample struct {
@@ -34,9 +33,9 @@ func (s sample) getLoad() float64 { return s.cpuTime.Seconds() / s.duration.Seco
 type controller struct {
 	isSingleCore bool
 	// stayDuration is the time since isSingleCore has changed.
-	stayDuration, entryDelay time.Duration
-	window                   sample
-	saturatedCount           int
+	stayDuration, entryDelay    time.Duration
+	window                      sample
+	saturatedCount, queuedCount int
 }
 
 func (c *controller) getSampleInterval() time.Duration {
@@ -55,7 +54,7 @@ func (c *controller) recordSample(s sample) bool {
 			*c = controller{isSingleCore: true, entryDelay: c.entryDelay}
 		}
 	case c.fitsSingleCore(s):
-	case c.stayDuration < minStayDuration:
+	case c.stayDuration < minStayDuration && s.getLoad() > minEntryLoad:
 		*c = controller{entryDelay: min(max(2*c.entryDelay, loadWindow), maxEntryDelay)}
 	default:
 		*c = controller{}
@@ -64,10 +63,13 @@ func (c *controller) recordSample(s sample) bool {
 }
 
 func (c *controller) fitsSingleCore(s sample) bool {
-	if c.saturatedCount++; s.getLoad() < saturatedLoad && s.waitingCount < saturatedWaitingCount {
+	if c.saturatedCount++; s.getLoad() < saturatedLoad {
 		c.saturatedCount = 0
 	}
-	if c.saturatedCount == maxSaturatedCount || (s.getLoad() >= saturatedLoad && s.duration >= singleCoreSampleInterval+preemptionDelay) {
+	if c.queuedCount++; s.waitingCount < minWaitingCount {
+		c.queuedCount = 0
+	}
+	if c.saturatedCount == maxSaturatedCount || c.queuedCount == maxQueuedCount || (s.getLoad() >= saturatedLoad && s.duration >= singleCoreSampleInterval+preemptionDelay) {
 		return false
 	}
 	c.window.duration, c.window.cpuTime = c.window.duration+s.duration, c.window.cpuTime+s.cpuTime

@@ -31,7 +31,7 @@ func TestProcessLeavesOneCoreOnceThatIsTooLittle(t *testing.T) {
 		"idle":               {0, 0, 0, time.Second},
 		"heavy load":         {0.8, 0, 0, time.Second},
 		"saturation":         {1, 0, 0, 75 * time.Millisecond},
-		"shared core":        {0.3, 50, 0, 75 * time.Millisecond},
+		"shared core":        {0.3, 50, 0, 300 * time.Millisecond},
 		"task without yield": {1, 1, 15 * time.Millisecond, 40 * time.Millisecond},
 	} {
 		require.Equal(t, test.expected, measureStay(&controller{isSingleCore: true}, test.load, test.waitingCount, test.delay), name)
@@ -42,7 +42,7 @@ func TestFailedAttemptsBecomeRare(t *testing.T) {
 	var c controller
 	require.Equal(t, time.Minute, measureStay(&c, 0, 0, 0))
 	require.Equal(t, time.Minute, measureStay(&c, 1.5, 0, 0))
-	for _, expectedSeconds := range []float64{1, 1, 2, 4, 8, 16, 32, 32} {
+	for _, expectedSeconds := range []float64{1, 1, 2, 4, 8, 16, 16} {
 		require.InDelta(t, expectedSeconds, measureStay(&c, 0.8, 0, 0).Seconds(), 0)
 		measureStay(&c, 0.8, 0, 0)
 	}
