@@ -15,6 +15,8 @@ import (
 const (
 	// requestLoad is the cost of a request apart from its rows, in rows.
 	requestLoad = 10
+	// pointReadLoad is the cost of reading one key, for which a block is often decoded.
+	pointReadLoad = 5
 	// bytesPerLoad is how many written bytes cost as much as a row.
 	bytesPerLoad = 512
 	// All shards end their windows at the same multiples of loadWindow, so that a change of
@@ -111,24 +113,24 @@ type writeSampler struct {
 	// The load is counted in bytes here, so that the bytes of small rows add up.
 	bytesUntilSample float64
 	// requestShare is the part of requestLoad, in bytes, that falls on each byte of the batch.
-	requestShare    float64
-	rowsUntilRollup int
-	load            int
-	rows            [][]byte
-	counters        []*pb.Cell
+	requestShare     float64
+	rowsUntilRollup  int
+	load, loadPerRow int
+	rows             [][]byte
+	counters         []*pb.Cell
 }
 
-func newWriteSampler(batch rowcodec.Batch) writeSampler {
+func newWriteSampler(batch rowcodec.Batch, loadPerRow int) writeSampler {
 	return writeSampler{
 		bytesUntilSample: rand.Float64() * loadSampleInterval * bytesPerLoad, requestShare: requestLoad * bytesPerLoad / float64(max(len(batch), 1)),
-		rowsUntilRollup: rand.N(rollupSampleInterval), load: requestLoad + len(batch)/bytesPerLoad,
+		rowsUntilRollup: rand.N(rollupSampleInterval), load: requestLoad + len(batch)/bytesPerLoad, loadPerRow: loadPerRow,
 	}
 }
 
 // addRow is a visitor for rowcodec.Batch.ValidateAndVisit.
 func (s *writeSampler) addRow(row []byte, mutations rowcodec.Mutations, encodedBytes int) {
-	s.load++
-	s.bytesUntilSample -= float64(bytesPerLoad+len(mutations)) + s.requestShare*float64(encodedBytes)
+	s.load += s.loadPerRow
+	s.bytesUntilSample -= float64(s.loadPerRow*bytesPerLoad+len(mutations)) + s.requestShare*float64(encodedBytes)
 	for ; s.bytesUntilSample < 0; s.bytesUntilSample += loadSampleInterval * bytesPerLoad {
 		s.rows = append(s.rows, bytes.Clone(row))
 	}

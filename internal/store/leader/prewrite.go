@@ -11,7 +11,7 @@ import (
 func (l *Leader) newPrewrite(c *Call, request *pb.PrewriteRequest) (concurrency.Operation, error) {
 	var span rowcodec.RowSpan
 	rows, err := rowcodec.DecodeRows(request)
-	sampler, hasher := newWriteSampler(rows), concurrency.NewCellHasher(rows)
+	sampler, hasher := newWriteSampler(rows, 1), concurrency.NewCellHasher(rows)
 	if err == nil {
 		span, err = rows.ValidateAndVisit(c.Start, c.End, func(row []byte, mutations rowcodec.Mutations, encodedBytes int) {
 			hasher.AddRow(row, mutations)
