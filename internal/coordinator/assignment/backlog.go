@@ -8,6 +8,9 @@ import "time"
 const (
 	baseWorkerLimit      = 4
 	workersPerThroughput = 3
+	// Throughput is measured too late for a step from idle. So a worker for each storesPerWorker is
+	// always allowed, up to maxInitialWorkerLimit.
+	storesPerWorker, maxInitialWorkerLimit = 3, 16
 )
 
 // No workers merge for a time after a backlog or an activation. An overload soon after a merge
@@ -40,12 +43,13 @@ func (b *mergeBackoff) recordActivation(now time.Time) {
 }
 
 // countAvailableForBacklog returns how many more workers a backlog may activate.
-func (p *pool) countAvailableForBacklog() int {
+func (p *pool) countAvailableForBacklog(storeCount int) int {
 	var throughput float64
 	for _, w := range p.active {
 		throughput += w.throughput
 	}
-	return min(max(baseWorkerLimit+int(workersPerThroughput*throughput)-len(p.active), 0), p.countStandby())
+	limit := max(baseWorkerLimit+int(workersPerThroughput*throughput), min(storeCount/storesPerWorker, maxInitialWorkerLimit))
+	return min(max(limit-len(p.active), 0), p.countStandby())
 }
 
 // countWorkers returns how many active workers claim from a store, and at least 1.

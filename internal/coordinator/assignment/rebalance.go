@@ -70,7 +70,7 @@ func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 	if isStandby = len(caller.loads) == 0; isStandby && p.warm[caller.id] == nil && len(p.warm) > 0 {
 		return
 	}
-	availableCount := p.countAvailableForBacklog()
+	availableCount := p.countAvailableForBacklog(len(stores.Directory.GetStores()))
 	switch {
 	// Stores would move back and forth between workers that both have a backlog.
 	case !caller.isBacklogged && p.relieveHeaviest(caller, load.getTotal, availableCount),
