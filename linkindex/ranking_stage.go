@@ -35,6 +35,8 @@ const (
 	// The second stage caches its cells in this share of a worker's memory, or else in the default.
 	rankingCacheDivisor      = 16
 	defaultRankingCacheBytes = 256 << 20
+	// A large worker gives the cache a share of its memory beyond runMemoryBytes instead.
+	runMemoryBytes, spareMemoryDivisor = 2 << 30, 3
 )
 
 // ConfigureRankingViews decides whether the index has the ranking views. Only the first call after
@@ -69,7 +71,7 @@ func (x *Index) RunWorker(ctx context.Context, options observer.Options) error {
 			hasStarted = true
 			rankingOptions := options
 			rankingOptions.Concurrency = cmp.Or(options.Concurrency, ranking.CountConcurrentRuns(options.MemoryBytes/rankingRunDivisor))
-			x.ranking.SetCacheBytes(cmp.Or(options.MemoryBytes/rankingCacheDivisor, defaultRankingCacheBytes))
+			x.ranking.SetCacheBytes(cmp.Or(max(options.MemoryBytes/rankingCacheDivisor, (options.MemoryBytes-runMemoryBytes)/spareMemoryDivisor), defaultRankingCacheBytes))
 			group.Go(func() error { return observer.Run(ctx, x.cluster, rankingOptions, x.RankingObserver()) })
 		}
 		return false, nil

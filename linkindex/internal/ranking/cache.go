@@ -53,13 +53,9 @@ func (c *cellCache) storeCell(key client.Key, value []byte) {
 	if c == nil || c.capacityBytes < cacheBytesPerSlot {
 		return
 	}
-	// The cache starts small, and is replaced by a larger one each time that it is full.
+	// The cache starts small, and doubles each time that it is full.
 	if byteCount := len(c.ring) + slotBytes*len(c.slots); (byteCount < c.capacityBytes && c.end >= 3*uint64(len(c.ring))) || c.end > slotPositionMask/2 {
-		byteCount = min(max(4*byteCount, minCacheBytes), c.capacityBytes)
-		c.slots = make([]uint64, byteCount/cacheBytesPerSlot)
-		c.ring = make([]byte, byteCount-slotBytes*len(c.slots))
-		// An unused slot then has an overwritten position.
-		c.end = 2 * uint64(len(c.ring))
+		c.resize(min(max(2*byteCount, minCacheBytes), c.capacityBytes))
 	}
 	hash, ringBytes := hashKey(key), uint64(len(c.ring))
 	offset, maxEntryBytes := c.end%ringBytes, uint64(len(key.Table)+len(key.Row)+len(value)+3*binary.MaxVarintLen32)
@@ -73,19 +69,36 @@ func (c *cellCache) storeCell(key client.Key, value []byte) {
 	c.end += uint64(len(appendString(appendString(appendString(c.ring[offset:offset], key.Table), key.Row), schema.AliasString(value))))
 }
 
+// resize keeps the entries that are reachable.
+func (c *cellCache) resize(byteCount int) {
+	previous := *c
+	c.slots = make([]uint64, byteCount/cacheBytesPerSlot)
+	c.ring = make([]byte, byteCount-slotBytes*len(c.slots))
+	// An unused slot then has an overwritten position.
+	c.end = 2 * uint64(len(c.ring))
+	for _, slot := range previous.slots {
+		if key, value, exists := previous.readEntry(slot & slotPositionMask); exists {
+			c.storeCell(key, value)
+		}
+	}
+}
+
+func (c *cellCache) readEntry(position uint64) (key client.Key, value []byte, exists bool) {
+	if position > slotPositionMask || c.end-position > uint64(len(c.ring)) {
+		return key, nil, false
+	}
+	reader := valueReader{unread: c.ring[position%uint64(len(c.ring)):]}
+	return buildKey(reader.readString(), reader.readString()), reader.readBytes(), true
+}
+
 // findValue returns a value that the next storeCell may overwrite.
 func (c *cellCache) findValue(key client.Key) (value []byte, isCached bool) {
 	if c == nil || c.slots == nil {
 		return nil, false
 	}
 	hash := hashKey(key)
-	position := *c.getSlot(hash) ^ hash&^slotPositionMask
-	if position > slotPositionMask || c.end-position > uint64(len(c.ring)) {
-		return nil, false
-	}
-	reader := valueReader{unread: c.ring[position%uint64(len(c.ring)):]}
-	table, row, value := reader.readString(), reader.readString(), reader.readBytes()
-	return value, table == key.Table && row == key.Row
+	storedKey, value, exists := c.readEntry(*c.getSlot(hash) ^ hash&^slotPositionMask)
+	return value, exists && storedKey == key
 }
 
 // cachedRead is a BatchGet in which each key has the cache of its bucket.
