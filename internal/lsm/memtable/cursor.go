@@ -93,8 +93,14 @@ func (c *Cursor) Seek(target *kv.SeekTarget) bool {
 	c.locations = c.run.locations[:high]
 	// No entry before start is selected, and no restart point in (start, low] is below the target.
 	start := findRestart(c.locations, low)
-	for high-low > 1 {
-		middle := (low + high) / 2
+	// Most seeks in a group select its first entry, so the search then doubles its steps from there.
+	maxStep := high
+	if high-low < len(c.run.locations) {
+		c.prefetchEntries(start, min(low+2, high, start+prefetchCount))
+		maxStep = prefetchCount
+	}
+	for ; high-low > 1; maxStep = min(2*maxStep, high) {
+		middle := low + min((high-low)/2, maxStep)
 		switch restart := findRestart(c.locations, middle); {
 		case restart <= low:
 			low = middle
@@ -139,11 +145,10 @@ func (c *Cursor) decodeEntry() {
 // A cursor that has made minPrefetchStepCount steps loads prefetchCount entries at a time.
 const minPrefetchStepCount, prefetchCount, cacheLineBytes = 3, 16, 64
 
-// prefetchEntries lets the cache misses of the next entries overlap. Those of a merged run are scattered.
-func (c *Cursor) prefetchEntries() {
-	c.prefetchIndex = min(c.index+prefetchCount, len(c.locations))
+// prefetchEntries lets the cache misses of the entries [start, end) overlap. Those of a merged run are scattered.
+func (c *Cursor) prefetchEntries(start, end int) {
 	var loaded byte
-	for _, l := range c.locations[c.index:c.prefetchIndex] {
+	for _, l := range c.locations[start:end] {
 		entry := c.table.chunks[l.getChunk()][l.getOffset():]
 		loaded |= entry[0] | entry[min(cacheLineBytes, len(entry)-1)]
 	}
@@ -155,7 +160,8 @@ func (c *Cursor) Advance() bool {
 	for c.index++; c.index < len(c.locations); c.index++ {
 		if c.hasChunk(c.locations[c.index]) {
 			if c.index >= c.prefetchIndex {
-				c.prefetchEntries()
+				c.prefetchIndex = min(c.index+prefetchCount, len(c.locations))
+				c.prefetchEntries(c.index, c.prefetchIndex)
 			}
 			c.decodeEntry()
 			return true

@@ -5,18 +5,21 @@ import (
 )
 
 // A filter is a Bloom filter that keeps the bits of one group in one cache line.
-// It passes about 1% of absent groups.
+// It passes about 1% of absent groups with minFilterBitsPerGroup, and 0.1% with the maximum.
 type filter []byte
 
 const (
-	filterLineBytes    = 64
-	filterBitsPerGroup = 11
-	filterProbeCount   = 5
+	filterLineBytes  = 64
+	filterProbeCount = 5
+	// Within these limits a filter has one bit for each dataBytesPerFilterBit, so large rows get more.
+	minFilterBitsPerGroup, maxFilterBitsPerGroup = 11, 20
+	dataBytesPerFilterBit                        = 16
 )
 
-func appendFilter(buffer []byte, hashes []uint64) []byte {
+func appendFilter(buffer []byte, hashes []uint64, dataBytes int) []byte {
+	bitCount := min(max(dataBytes/dataBytesPerFilterBit, len(hashes)*minFilterBitsPerGroup), len(hashes)*maxFilterBitsPerGroup)
 	start := len(buffer)
-	length := (len(hashes)*filterBitsPerGroup/(8*filterLineBytes) + 1) * filterLineBytes
+	length := (bitCount/(8*filterLineBytes) + 1) * filterLineBytes
 	buffer = slices.Grow(buffer, length)[:start+length]
 	clear(buffer[start:])
 	for _, hash := range hashes {

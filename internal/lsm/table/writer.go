@@ -125,7 +125,7 @@ func (w *Writer) endBlock() {
 func (w *Writer) endSection() {
 	dataLength := len(w.data)
 	w.data = append(append(binary.LittleEndian.AppendUint32(w.data, uint32(len(w.ends)/8)), w.ends...), w.separators...)
-	w.data = sealBlock(appendFilter(w.data, w.groupHashes), dataLength, encodingPlain)
+	w.data = sealBlock(appendFilter(w.data, w.groupHashes, dataLength), dataLength, encodingPlain)
 
 	separator := w.separators[:binary.LittleEndian.Uint32(w.ends[4:])]
 	ended := Section{separator: separator, dataLength: dataLength, indexLength: len(w.data) - dataLength, usage: w.usage, maxTimestamp: w.maxTimestamp}
