@@ -17,10 +17,6 @@ const (
 	minFlushFileBytes = 4 << 20
 )
 
-// The first flush of a tree cuts it into partitions of at least minInitialPartitionBytes. A later
-// cut would lose the digests of the runs, and without one the first collection rewrites the whole tree.
-const minInitialPartitionBytes = 24 << 20
-
 // HasFlushed reports whether the entries up to mark are on disk.
 func (t *Tree) HasFlushed(mark Mark) bool { return int(mark) <= t.flushedCount }
 
@@ -41,10 +37,6 @@ func (t *Tree) WriteFlush(ctx context.Context, mark Mark, lower, upper []byte) (
 	writer, it := t.Directory.NewFlushWriter(ctx, table.FlushPolicy, t.GetPartitions(), lower), frozen.NewIterator(IteratorOptions{})
 	for _, unflushed := range frozen.memtables {
 		writer.expectedBytes += unflushed.Summary.Total.ByteCount
-	}
-	if len(writer.Partitions) == 0 && writer.expectedBytes >= minInitialPartitionBytes {
-		writer.remainingCutCount = min(writer.expectedBytes/minInitialPartitionBytes, maxFlushFileCount) - 1
-		writer.cutBytes = writer.expectedBytes / (writer.remainingCutCount + 1)
 	}
 	for isValid := it.Seek(nil); isValid && err == nil; isValid = it.Next() {
 		err = writer.AddEntry(it.GetKey(), it.GetValue())
@@ -86,23 +78,12 @@ func (t *Tree) InstallFlush(mark Mark, flushed table.Runs, commit Commit) error 
 	if invariants.Enabled {
 		t.checkFlush(mark, flushed)
 	}
-	next, err := t.GetPartitions().addFlush(flushed)
+	parts, err := t.GetPartitions().CutRuns(flushed)
 	if err != nil {
 		flushed.Release()
 		return err
 	}
-	return t.switchPartitions(next, flushed, int(mark)-t.flushedCount, commit)
-}
-
-func (p Partitions) addFlush(flushed table.Runs) (next Partitions, err error) {
-	if len(p) > 0 {
-		parts, err := p.CutRuns(flushed)
-		return p.AddRuns(parts), err
-	}
-	for _, run := range flushed {
-		next = append(next, Partition{Lower: run.Lower, Runs: table.Runs{run}})
-	}
-	return next, nil
+	return t.switchPartitions(t.GetPartitions().AddRuns(parts), flushed, int(mark)-t.flushedCount, commit)
 }
 
 // FlushWriter writes the entries of a memtable to a few files, however many partitions they
@@ -114,13 +95,11 @@ type FlushWriter struct {
 	lower, partitionUpper []byte
 	// expectedBytes is the size of all entries, if that is known.
 	expectedBytes int64
-	// The next remainingCutCount runs each end with the row that gives them cutBytes.
-	remainingCutCount, cutBytes int64
 }
 
 // NewFlushWriter returns a writer for keys from lower on, in a tree that has partitions.
 func (d *Directory) NewFlushWriter(ctx context.Context, policy table.WritePolicy, partitions Partitions, lower []byte) *FlushWriter {
-	return &FlushWriter{RunWriter: d.NewRunWriter(ctx, policy, 0), Partitions: partitions, lower: lower, partitionUpper: partitions.getUpper(0)}
+	return &FlushWriter{d.NewRunWriter(ctx, policy, 0), partitions, lower, partitions.getUpper(0), 0}
 }
 
 // AddEntry appends an entry whose key is above all earlier ones.
@@ -132,15 +111,6 @@ func (w *FlushWriter) AddEntry(key, value []byte) error {
 		}
 		index := w.Partitions.FindPartition(key)
 		w.lower, w.partitionUpper = w.Partitions[index].Lower, w.Partitions.getUpper(index)
-	}
-	if w.remainingCutCount > 0 {
-		if boundary := w.FindRowBoundary(key, w.cutBytes); boundary != nil {
-			w.EndRun(w.lower, boundary)
-			if err := w.RotateFile(0); err != nil {
-				return err
-			}
-			w.lower, w.remainingCutCount = boundary, w.remainingCutCount-1
-		}
 	}
 	return w.Add(key, value)
 }

@@ -12,23 +12,6 @@ import (
 	"github.com/cutwater/cutwater/test/lsmtest"
 )
 
-func TestOnlyFirstLargeFlushCutsTreeBetweenRows(t *testing.T) {
-	t.Parallel()
-	f := lsmtest.OpenFixture(t, vfs.NewMem())
-	tree, value := f.Directory.NewTree(nil), make([]byte, 5<<20)
-	for flushCount := 1; flushCount <= 2; flushCount++ {
-		for _, key := range append(lsmtest.ListNumberedKeys(5, 2*flushCount), lsmtest.ListNumberedKeys(5, 2*flushCount+1)...) {
-			tree.Add([]byte(key), value)
-		}
-		tree.Publish()
-		f.FlushTree(tree)
-		partitions := tree.GetPartitions()
-		require.Len(t, partitions, 2)
-		require.Equal(t, "0003/", string(partitions[1].Lower))
-		require.EqualValues(t, 4*flushCount, partitions[1].Runs.Summarize().Total.KeyCount)
-	}
-}
-
 func TestFlushThatFailsInLaterFileLeavesNone(t *testing.T) {
 	t.Parallel()
 	for _, failingName := range []string{"3.run", "4.run"} {

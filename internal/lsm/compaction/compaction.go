@@ -139,21 +139,26 @@ func (c *Compaction) getPartitionBytes() int64 {
 
 // collectView cuts its output into equal partitions of at most about getPartitionBytes.
 func (c *Compaction) collectView(t *task, view *lsm.View, span kv.Span) error {
-	liveBytes := float64(t.inputs.Summarize().Total.ByteCount)
+	options, liveBytes := &c.tree.Directory.Options, float64(t.inputs.Summarize().Total.ByteCount)
 	if estimate := c.view.Partitions[t.partitionIndex].Estimate; estimate != nil {
 		liveBytes *= 1 - estimate.ByteShare
 	}
 	partCount := max(int(math.Ceil(liveBytes/float64(c.getPartitionBytes()))), 1)
-	partBytes := int64(liveBytes) / int64(partCount)
+	partBytes := int(liveBytes) / partCount
+	// lastRow is nil until the open run is full.
+	var lastRow []byte
+	var runBytes int
 	err := c.collector.runCheckedFilter(view, &t.removed, func(key, value []byte) error {
-		if len(t.boundaries)+1 < partCount {
-			if boundary := c.writer.FindRowBoundary(key, partBytes); boundary != nil {
-				c.writer.EndRun(span.Lower, boundary)
-				t.boundaries, span.Lower = append(t.boundaries, boundary), boundary
-				if err := c.startRun(); err != nil {
-					return err
-				}
+		if lastRow != nil && !bytes.HasPrefix(key, lastRow) {
+			boundary := bytes.Clone(key[:options.Schema.GetRowLength(key)])
+			c.writer.EndRun(span.Lower, boundary)
+			t.boundaries, span.Lower, lastRow, runBytes = append(t.boundaries, boundary), boundary, nil, 0
+			if err := c.startRun(); err != nil {
+				return err
 			}
+		}
+		if runBytes += len(key) + len(value); runBytes >= partBytes && lastRow == nil && len(t.boundaries)+1 < partCount {
+			lastRow = bytes.Clone(key[:options.Schema.GetRowLength(key)])
 		}
 		return c.writer.Add(key, value)
 	})

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"bytes"
 	"context"
 	"slices"
 
@@ -36,17 +35,6 @@ func (w *RunWriter) EndRun(lower, upper []byte) {
 		}
 		w.Descriptors, w.Ended = append(w.Descriptors, RunDescriptor{w.number, lower, upper, added, 0}), written
 	}
-}
-
-// FindRowBoundary returns the row of the next key if that is new and the open run has minBytes, or nil.
-func (w *RunWriter) FindRowBoundary(key []byte, minBytes int64) []byte {
-	if w.summary.Total.ByteCount+w.usage.ByteCount-w.Ended.Total.ByteCount < max(minBytes, 1) {
-		return nil
-	}
-	if row := key[:w.directory.Options.Schema.GetRowLength(key)]; !bytes.HasPrefix(w.lastKey, row) {
-		return bytes.Clone(row)
-	}
-	return nil
 }
 
 // RotateFile follows EndRun. It starts a new file if the runs of the open one have minBytes before compression.
