@@ -21,7 +21,7 @@ const (
 	// byte that it frees.
 	maxGarbageShare = 1.0 / 5
 	// settledGarbageShare applies instead to the partitions whose last write the safe point has passed.
-	settledGarbageShare = 1.0 / 7
+	settledGarbageShare = 1.0 / 10
 	// keyCostBytes is how many stored bytes can be rewritten with the CPU that one more key takes.
 	keyCostBytes = 28
 	// lowDiskGarbageShare trades three times the rewriting for a third of the garbage.

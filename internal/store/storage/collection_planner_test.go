@@ -59,8 +59,8 @@ func TestPartitionWithSmallEntriesMayHaveMoreGarbage(t *testing.T) {
 		"small entries over the limit":   {manyKeys, 27, 0, maxGarbageShare, 1},
 		"large entries within the limit": {0, 13, 0, maxGarbageShare, 0},
 		"large entries over the limit":   {0, 14, 0, maxGarbageShare, 1},
-		"idle within the limit":          {manyKeys, 18, 1, maxGarbageShare, 0},
-		"idle over the limit":            {manyKeys, 20, 1, maxGarbageShare, 1},
+		"idle within the limit":          {manyKeys, 13, 1, maxGarbageShare, 0},
+		"idle over the limit":            {manyKeys, 14, 1, maxGarbageShare, 1},
 		"low disk":                       {manyKeys, 7, 0, lowDiskGarbageShare, 1},
 	} {
 		shards := []shardStats{newShard(test.ledKeyCount, test.garbagePercent, test.safePoint, false), newShard(manyKeys-test.ledKeyCount, 90, test.safePoint, true)}
