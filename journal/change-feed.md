@@ -104,3 +104,9 @@ Each of these mutations fails a test: no pin after an export, no pin during a ba
 A longer run had a retention of 8 s, 41 splits, 170 collections, and kills of two stores, a worker and three times the gateway. A separate Python consumer applied 3.9 million events with totals to the first export, and got the last export, with 1.8 million links, exactly. A second consumer that stalled for 45 s got the retention error.
 
 One wrong answer turned up late, by reasoning and not by a test: a recreated cluster has no safe point for its first retention period, so it accepted a checkpoint of its predecessor and sent its whole index as additions. A checkpoint below the index's creation is now refused.
+
+## Ranking rows and old link values
+
+Both come from point reads at the batch's start, so indexing writes nothing more for them. Storing the old anchor in each link's tombstone was not built, since every index would pay for it. A batch of 60,000 page changes had 1.67 million events, 222,000 of them with old values. It took 2.04, 1.79 and 1.77 s, against 1.71, 1.71 and 1.70 s without the reads, alternately on one store with 8 cores. Its `link_features` were 45,450 events in 0.21 s. Cold reads were not measured.
+
+A ranking cell is compared with its earlier value, because it is also written when only its page's state changes.
