@@ -122,3 +122,34 @@ The profiles are flat now, and mostly cache misses: a batch moves about 6 MB of 
 The effect is not established. In three alternating pairs at a load average of 100 to 200, the hot read's p99 was 1,186, 248 and 124 ms before, and 431, 166 and 38 ms after.
 
 `hot-cluster` needs three requests in sequence: the page, the size and the members. Sending the last two at once would add a scan for the 90% of pages that are alone in their cluster.
+
+## Fewer passes
+
+`perf` at 10,000 changes and 1,000 queries a second, after these changes and before [the single core](single-core.md), on a contended host where everything costs about 1.4 times the quiet figure:
+
+| Role | µs a change | Parts | Floor |
+|---|---|---|---|
+| Gateway, ingest | 26 | Parse 10, encode 6, read 2, batch and send 7 | 18 |
+| Gateway, queries | 65 | Scheduler 22, sockets 14, handlers and JSON 14, `net/http` and the rest | |
+| Workers | 60 | Diff and buffer 17, sort and encode 14, compress and copy 7, page faults 4, sockets and scheduler 12 | 15 |
+
+**The workers are still far from their floor.** No function has over 7%; most of the time is cache misses on a batch of 3 MB.
+
+Microbenchmarks give the sum of each batch's least time over 12 passes, since means varied twofold.
+
+| Commit | Change | Measure, µs a change | Before | After |
+|---|---|---|---|---|
+| `b4b658e1` | The check that a URL is normal also proves that its string has no escape. UTF-8 is validated with SIMD. The encoder validates only the bytes that a target does not share. | Parse and encode: the generator's lines | 11.2 | 8.7 |
+| | | Shuffled, with duplicates, as Python writes them | 21.7 | 19.5 |
+| | Root-relative references skip the general path. | Bare relative strings | 22 to 28 | 19 to 20 |
+| `d3a9fca9` | Equal links are decoded once, and the page's origin is kept. | `BenchmarkDiff` varied more than the change. The differ in a worker's profile: | 19 | 16 |
+| `701d3282` | Lists of inlinks without reflection, and one write for a response | JSON's share of the gateway | 4.8% | 3.6% |
+| `78c1c007` | The sort reads the next 96 items in one loop, so that their misses overlap. | Sort and encode, means of interleaved batches | 12.6, 12.2 | 11.5, 10.9 |
+
+The old and the new parser gave the same stored bytes, counts and errors for 1.2 million randomly edited lines of those three forms. The last two parse figures still include the first of these losers:
+
+| Lost | Result |
+|---|---|
+| Sorting a page's links by integer digits | A fifth of the sort, or 1 µs, for 35 lines |
+| Skipping the transaction's sort for items that already ascend | No gain |
+| Fewer cells | None of the 47 can go without a read in the first stage, or counts that the store derives. |

@@ -70,6 +70,36 @@ On the same overloaded machine, one run each:
 - `bench many-inlinks`, with 1 million links from 100,000 domains and with 250,000 anchors, took 28,506 additions and 11,900 deletions a second through both stages. Every answer was right. `features` had a p50 of 5.0 ms, and 5.2 ms after 99% of the links were gone, against 1.5 ms for the count.
 - On an idle index of 200,000 changes, the p50 of a list of 100 was 4.5 ms for `referrers`, 11 to 17 ms for `top urls`, 20 ms for `top domains` and 73 ms for `top clusters`, against 1.2 ms for a count.
 
-Not shown: the cost of the workload `external-links`, 40,000 changes a second on one target, 10 million inlinks, or a p99 of 10 ms. All updates of one target domain are in one bucket, whose runs are serial, so that is the first limit to expect.
+All updates of one target domain are in one bucket, whose runs are serial, so that is the first limit to expect.
 
 On a quiet machine, the cache and the slower runs took the added CPU from 47% to [32%](../docs/performance.md#the-present-code). The two series differ in duration and in other commits.
+
+## A slow mode on 30 stores
+
+At 50,000 changes a second the lag was 9 s at the median. Through a zone outage it grew to 230 s, and the queue's leader delayed the first stage. The causes came from profiles and from the code:
+
+| Cause | Change in 58b38fe3 |
+|---|---|
+| Under a backlog, a run fetched at least 256 cells of each bucket, and discarded most. | Its requests follow its remaining budget. |
+| A worker had three slots for 16 buckets each, and divided its claims among all its stores: 13 buckets a round. Rows were then always left, so the interval never applied either. | 16 slots of four buckets, and no division |
+| A backlog made workers share a store. Buckets then changed workers, and lost their caches just when reads were dearest. | Stores move, and are shared only for lack of slots. |
+
+The next run kept up, with a median lag of 6 s and a p99 of 34 s through the outage, so **the limit of 3 s is still missed there.** One store spent three of its four cores on decoding blocks for point reads, which placement counted like written rows. They now count fivefold, and the cache is larger; neither was measured alone. One machine does not show the slow mode: 2.4 million queued updates on 12 stores drained in 6.3 s before and 5.7 s after, with 857 and 642 MB of traffic.
+
+## Cost of the worker
+
+`BenchmarkSecondStage` counts, for each change, 7.6 writes of 720 bytes, 300 bytes of queue and 3.4 reads. The lists are 3.1 of the writes, pairs 1.9 and targets 1.6.
+
+80cdcaa1 streams the summaries through one buffer, reuses a run's memory, and replaces the cache's maps by a ring. The benchmark fell from 15 to 12 µs. The stage's share of the workers fell from 50 to 31 and 24 µs, and the added CPU of the cluster from 28% to 19% and 11%, in single pairs of 20 s on eight contended cores. Saturation hides fixed costs there, so a quiet machine will show more.
+
+| Not built | Why |
+|---|---|
+| Inexact tiers below 64 | About 5 µs, but a mirrored site has a million URLs with one small score, and `top` would read them all. Tiers from 64 on became four times as wide. |
+| A bucket at the start of every row | A run's reads would share more blocks: half of the decoding at 4 million pages, and none at full size. |
+
+One run each, on those eight cores:
+
+- `many-inlinks` with 1.5 million links from 150,000 domains took 56,300 additions and 55,700 deletions a second. `features` had a p99 of 3.7 ms, and 6.6 ms after the deletions.
+- `external-links` on nine stores with 3 ms links saturated the cores at 3,200 changes a second, with 1.8 ms of CPU a change and 3.8 KB a page.
+- At 4,000 changes a second, the p50 and p99 were 5.6 and 16 ms for `top urls`, 7.7 and 25 ms for `top domains`, 26 and 66 ms for `top clusters`, and 2.6 and 10 ms for `features`, against 1.9 and 7.9 ms for a count. **`top` misses 10 ms.**
+- Three pages at the input limits, in three shapes, took 3.8 to 10 s from ingest to the end of `wait` before these changes, 3.1 to 3.9 s after them, and 1.7 to 2.5 s in e3957db. An earlier report of 60 to 116 s, from an overloaded machine, did not repeat.

@@ -24,3 +24,14 @@ With one core, Go polls the sockets only when nothing is runnable, or after 10 m
 
 ## Measurements
 
+One run each of 20 s, on eight cores that the cluster and the load shared, of a contended host:
+
+| Changes/s | Gateway, µs a change: all cores | One core | Count p50 and p99, ms: all cores | One core |
+|---|---|---|---|---|
+| 5,000 | 176 | 128 | 2.1, 14 | 2.4, 27 |
+| 10,000 | 86 | 68, on one core half of the time | 4.2, 41 | 10, 95, at twice the host's load |
+
+So on a machine without an idle core the tail may suffer: when the kernel preempts the one thread, every query waits.
+
+- The first controller left the core after 75 ms with six waiting goroutines. Bursts after a stalled store did that, and it spent under a second of a run there.
+- An idle period counted as a failed attempt, which delayed the next by up to 32 s.
