@@ -57,7 +57,7 @@ func (s *Survey) measurePeers(sets []copyset) float64 {
 		peerCount := max(len(slices.Compact(stores))-1, 0)
 		maxCount, totalCount = max(maxCount, peerCount), totalCount+peerCount
 	}
-	if s.hasLargeStores() {
+	if s.hasLargeStores {
 		return float64(totalCount) / float64(len(s.liveStores))
 	}
 	return float64(maxCount)

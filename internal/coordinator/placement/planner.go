@@ -142,7 +142,7 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused {
 		p.severeTime = now
 	}
-	if replicaImbalance > 1 && p.attemptCount == 0 && s.hasLargeStores() && !s.hasSurplusShards() {
+	if replicaImbalance > 1 && p.attemptCount == 0 && s.hasLargeStores && !s.hasSurplusShards() {
 		s.singleMoveLayout = s.computeSingleMoveLayout()
 	}
 	isDegraded := s.singleMoveLayout == nil && replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool {

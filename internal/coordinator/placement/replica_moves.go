@@ -9,13 +9,9 @@ const (
 	minLargeStoreBytes = 8 << 30
 	minLargeStoreCount = 48
 	// Single moves take a store to settledImbalance, and no other above maxSideEffectImbalance.
-	settledImbalance       = 0.7
-	maxSideEffectImbalance = 0.9
+	settledImbalance       = 0.85
+	maxSideEffectImbalance = 0.95
 )
-
-func (s *Survey) hasLargeStores() bool {
-	return len(s.liveStores) >= minLargeStoreCount && s.computeStoreMean(dimensionBytes) >= minLargeStoreBytes
-}
 
 // replicaMover corrects the few stores that are beyond the tolerance by moving single replicas of
 // whole shards. That copies only the bytes that those stores lack or have in excess, but adds peers.

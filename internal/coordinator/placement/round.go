@@ -19,6 +19,7 @@ type storeView struct {
 	isFull       bool
 	spareBytes   int64
 	replicaCount int64
+	sizeBytes    int64
 
 	isBalancingSuspended                bool
 	moveCost, transferCount, mergeCount int
@@ -63,6 +64,7 @@ type round struct {
 	shards     []shardView
 	// replicaTolerance is the difference in replica counts that is left alone.
 	replicaTolerance int64
+	hasLargeStores   bool
 	// peers is a lazily built matrix of the stores that share a shard.
 	peers      []bool
 	operations []Operation
@@ -86,10 +88,11 @@ func newRound(stores []Store, shards []Shard, running []Operation, replicaCount 
 	}
 	p.addShards(shards)
 	p.applyRunning(running)
-	var total int64
+	var total, totalBytes int64
 	for i := range p.stores {
-		total += p.stores[i].replicaCount
+		total, totalBytes = total+p.stores[i].replicaCount, totalBytes+p.stores[i].sizeBytes
 	}
+	p.hasLargeStores = len(p.liveStores) >= minLargeStoreCount && totalBytes >= minLargeStoreBytes*int64(len(p.liveStores))
 	p.replicaTolerance = computeTolerance(total, len(p.liveStores))
 	return p
 }
@@ -150,6 +153,7 @@ func (p *round) addShards(shards []Shard) {
 		for _, replica := range s.Replicas {
 			store := p.resolveStore(replica.Store)
 			p.stores[store].replicaCount++
+			p.stores[store].sizeBytes += s.SizeBytes
 			if replica.Learner {
 				s.learners = append(s.learners, store)
 				continue
@@ -247,6 +251,7 @@ func (p *round) applyRelocation(s *shardView, moves []Move) {
 func (p *round) moveTotals(s *shardView, from, to storeIndex) {
 	if s.hasReplica(from) {
 		p.stores[from].replicaCount--
+		p.stores[from].sizeBytes -= s.SizeBytes
 		p.stores[from].spareBytes += s.DiskBytes
 	}
 	// A learner may have received any part of its copy.
@@ -255,6 +260,7 @@ func (p *round) moveTotals(s *shardView, from, to storeIndex) {
 	}
 	if to != noStore && !s.hasReplica(to) {
 		p.stores[to].replicaCount++
+		p.stores[to].sizeBytes += s.SizeBytes
 	}
 }
 

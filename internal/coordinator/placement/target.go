@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// Large stores that differ by less than 1/byteResolution of a shard are equally good targets for it.
+const byteResolution = 4
+
 // countDomainVoters returns how many voters of s, other than excluded, are in domain.
 func (p *round) countDomainVoters(s *shardView, domain int, excluded storeIndex) int {
 	count := 0
@@ -63,12 +66,19 @@ func (p *round) addPeers(s *shardView, from, to storeIndex) {
 // Among stores that are not noticeably fuller than the emptiest, it prefers
 // those that already share shards with the remaining voters.
 func (p *round) chooseTarget(s *shardView, from storeIndex, limit int) storeIndex {
+	// Large stores are compared by bytes, since no layout follows their repair.
+	measureStore, tolerance := func(view *storeView) int64 { return view.replicaCount }, p.replicaTolerance
+	if p.hasLargeStores {
+		measureStore, tolerance = func(view *storeView) int64 {
+			return byteResolution * view.sizeBytes / max(s.SizeBytes, minBytesTolerance)
+		}, 1
+	}
 	minConflicts, minCount := math.MaxInt, int64(math.MaxInt64)
 	for _, store := range p.liveStores {
 		if s.hasReplica(store) || !p.hasSpace(s, store, limit) {
 			continue
 		}
-		conflicts, count := p.countConflicts(s, from, store), p.stores[store].replicaCount
+		conflicts, count := p.countConflicts(s, from, store), measureStore(&p.stores[store])
 		if conflicts < minConflicts || (conflicts == minConflicts && count < minCount) {
 			minConflicts, minCount = conflicts, count
 		}
@@ -79,10 +89,10 @@ func (p *round) chooseTarget(s *shardView, from storeIndex, limit int) storeInde
 		if view.moveCost >= limit || s.hasReplica(store) || !p.hasSpace(s, store, limit) || p.countConflicts(s, from, store) > minConflicts {
 			continue
 		}
-		excess := max(0, view.replicaCount+1-minCount-p.replicaTolerance)
+		excess := max(0, measureStore(view)+1-minCount-tolerance)
 		rank := [3]int64{excess, int64(p.countNewPeers(s, from, store)), view.replicaCount}
 		// A replica on a much fuller store would be copied again, as when the emptiest replaces a lost one.
-		if excess <= p.replicaTolerance && (best == noStore || slices.Compare(rank[:], bestRank[:]) < 0) {
+		if excess <= tolerance && (best == noStore || slices.Compare(rank[:], bestRank[:]) < 0) {
 			best, bestRank = store, rank
 		}
 	}
