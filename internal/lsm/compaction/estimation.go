@@ -18,6 +18,8 @@ import (
 const (
 	sampledBytesDivisor, minSampledBytes = 512, 64 << 10
 	minSampleCount, maxSampleCount       = 2, 128
+	// The estimate of a partition that is no longer written is its last, and has more samples.
+	minFinalSampleCount, bytesPerFinalSample = 8, 2 << 20
 	// A low disk must also find a few percent of garbage, whatever that costs.
 	lowDiskSampledBytesDivisor = 4
 )
@@ -95,7 +97,7 @@ func isDiskLow(options *table.Options) bool {
 }
 
 // countSamples returns 1 for runs that are read whole.
-func countSamples(r table.Runs, options *table.Options) int {
+func countSamples(r table.Runs, options *table.Options, timestamp uint64) int {
 	byteCount := r.Summarize().Total.ByteCount
 	if byteCount <= int64(options.SectionBytes) {
 		return 1
@@ -105,7 +107,11 @@ func countSamples(r table.Runs, options *table.Options) int {
 		divisor = lowDiskSampledBytesDivisor
 	}
 	seekCount := int(max(byteCount/divisor, minSampledBytes)) / options.BlockBytes
-	return min(max(seekCount/len(r), minSampleCount), maxSampleCount)
+	minCount := minSampleCount
+	if sumUnexamined(r, timestamp).KeyCount == 0 {
+		minCount = min(minFinalSampleCount, minSampleCount+int(byteCount/bytesPerFinalSample))
+	}
+	return min(max(seekCount/len(r), minCount), maxSampleCount)
 }
 
 // estimateGarbage runs the collector's own filter and the compression on a sample of the rows, so it
@@ -113,7 +119,7 @@ func countSamples(r table.Runs, options *table.Options) int {
 func estimateGarbage(ctx context.Context, r table.Runs, options *table.Options, collector Collector) (_ *lsm.GarbageEstimate, err error) {
 	s := sampler{runs: r, schema: &options.Schema, filter: collector.Filter, localIndexes: table.NewLocalIndexes(), output: table.NewSizeEstimator(options)}
 	spans, isCoarse := []table.Sample{{Span: r.GetSpan()}}, !isDiskLow(options)
-	if sampleCount := countSamples(r, options); sampleCount > 1 {
+	if sampleCount := countSamples(r, options, collector.Timestamp); sampleCount > 1 {
 		if spans, err = r.SampleRows(s.schema, sampleCount, s.localIndexes); err != nil {
 			return nil, err
 		}

@@ -90,7 +90,7 @@ func DescribePartitions(tree *lsm.Tree, collector Collector) []PartitionStatus {
 		// A split discards the estimate.
 		if !status.NeedsSplit {
 			status.EstimateState, status.ChangedShare = getEstimateState(p, collector, isDiskLow(options))
-			status.EstimateSeekCount = countSamples(p.Runs, options) * len(p.Runs) * max(options.BlockBytes/seekCostBytes, 1)
+			status.EstimateSeekCount = countSamples(p.Runs, options, collector.Timestamp) * len(p.Runs) * max(options.BlockBytes/seekCostBytes, 1)
 		}
 	}
 	return statuses
