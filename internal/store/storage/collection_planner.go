@@ -148,7 +148,8 @@ func getBuiltGarbageShare(shards []shardStats, garbageShare float64) float64 {
 			p, share := &shard.partitions[index], garbageShare
 			byteCount, weight := float64(p.DiskBytes), getGarbageWeight(p, garbageShare)
 			if shard.safePoint > p.MaxTimestamp {
-				share = min(share, settledGarbageShare)
+				// Dead ranges keep the larger limit: freeing one rewrites all partitions that share its file.
+				share = min(share, settledGarbageShare+float64(p.DeadBytes)/max(byteCount, 1))
 			}
 			if diskBytes, weightedBytes = diskBytes+byteCount, weightedBytes+weight*byteCount; !shard.isFollower {
 				builtBytes, allowedBytes = builtBytes+byteCount, allowedBytes+share*weight*byteCount
