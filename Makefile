@@ -48,7 +48,7 @@ TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -115,6 +115,9 @@ bin/tools/minio@%/bin/minio:
 check-kafka: build $(CLIENTS_VENV)/installed ## Run the Kafka example against a broker through kills, which needs Java and Maven.
 	mvn --quiet --file test/clients/kafka/pom.xml dependency:copy-dependencies -DoutputDirectory=$(CURDIR)/bin/tools/kafka
 	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_kafka
+
+check-upgrade: ## Upgrade a loaded cluster to a build with a gated change, roll back, and finalize.
+	$(GO) test -count=1 -run TestRollingUpgrade $(TEST_FLAGS) ./test/endtoend -upgrade
 
 check-install: ## Run HEAD from a release archive and from "go install", outside the checkout.
 	test/install/run.sh

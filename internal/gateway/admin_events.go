@@ -33,12 +33,12 @@ var eventKindsByPath = map[string]string{
 }
 
 // getEventKind returns the command of an admin request, or "" if it only reads. A request with a
-// body is a later step of its command.
+// body or a cursor is a later step of its command.
 func (r *route) getEventKind(incoming *request) string {
 	if kind, isListed := eventKindsByPath[r.path]; isListed {
 		return kind
 	}
-	if r.scope != security.ScopeAdmin || r.method == http.MethodGet || (r.takesBody() && incoming.ContentLength != 0) || incoming.parameters.Get("after") != "" {
+	if r.scope != security.ScopeAdmin || r.method == http.MethodGet || (r.takesBody() && incoming.ContentLength != 0) || incoming.parameters.Get("after")+incoming.parameters.Get("cursor") != "" {
 		return ""
 	}
 	isLaterRevertStep := r.path == "/v1/revert" && incoming.parameters.Has("snapshot")

@@ -3,6 +3,7 @@
 package endtoend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -33,6 +34,8 @@ type process struct {
 	deployment                          *deployment
 	role, name, address, monitorAddress string
 	flags                               []string
+	// binaryPath, unless empty, replaces the binary under test.
+	binaryPath string
 	// runtimeDirectory is empty until cutPower has been called.
 	runtimeDirectory string
 	// command is nil while the node is stopped. exited is closed once it has exited.
@@ -119,6 +122,7 @@ func (p *process) start(extraFlags ...string) {
 	require.NoError(t, err)
 	defer log.Close()
 	command, exited := newCommand(context.Background(), append(append(arguments, p.flags...), extraFlags...)...), make(chan struct{})
+	command.Path = cmp.Or(p.binaryPath, command.Path)
 	command.Stderr, command.Env = log, append(command.Environ(), "RUNTIME_DIRECTORY="+p.runtimeDirectory)
 	_, err = command.StdinPipe()
 	require.NoError(t, err)

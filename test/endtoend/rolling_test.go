@@ -54,6 +54,10 @@ type balancedLoad struct {
 	durations map[[2]string][]time.Duration
 }
 
+func newBalancedLoad(d *deployment) *balancedLoad {
+	return &balancedLoad{gateways: d.gateways, isHealthy: make([]atomic.Bool, len(d.gateways)), generator: synthetic.New(*seedFlag), durations: map[[2]string][]time.Duration{}}
+}
+
 type acknowledgedCommit struct {
 	api.IngestResponse
 	sendTime time.Time
@@ -178,7 +182,7 @@ func (l *balancedLoad) logDurations(t *testing.T, phase string) {
 func TestRollingRestartFailsNoRequest(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 3, "--split-bytes=4MiB")
-	l := &balancedLoad{gateways: d.gateways, isHealthy: make([]atomic.Bool, len(d.gateways)), generator: synthetic.New(*seedFlag), durations: map[[2]string][]time.Duration{}}
+	l := newBalancedLoad(d)
 	clients, ctx := l.startClients(t.Context())
 	t.Cleanup(func() { _ = clients.Wait() }) // The test's context has ended by then.
 	waitForProgress := func(changeCount int) {

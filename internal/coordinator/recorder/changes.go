@@ -34,13 +34,17 @@ type changeTracker struct {
 	leaderTerms map[uint64]uint64
 }
 
-// newChangeTracker continues from the node states that earlier leaders have recorded in history.
-func newChangeTracker(history []*pb.Event) *changeTracker {
+// newChangeTracker continues from the node states that earlier leaders have recorded in history, and
+// from the terms that they have granted.
+func newChangeTracker(history []*pb.Event, commits map[uint64]*pb.ShardCommit) *changeTracker {
 	t := &changeTracker{nodes: map[nodeKey]nodeState{}, storeNames: map[uint64]string{}, leaderTerms: map[uint64]uint64{}}
 	for _, event := range history {
 		if event.Kind == kindNodeState {
 			t.nodes[nodeKey{event.StoreName, event.CoordinatorAddress}] = nodeState{state: event.State}
 		}
+	}
+	for shardID, commit := range commits {
+		t.leaderTerms[shardID] = commit.GrantedTerm
 	}
 	return t
 }
@@ -114,8 +118,7 @@ func (t *changeTracker) observeLeaders(shards []*pb.ShardStatus) (events []*pb.E
 		shardID := status.Report.Shard.Id
 		previousTerm, isKnown := t.leaderTerms[shardID]
 		t.leaderTerms[shardID] = status.Report.Term
-		// Without an earlier report to this coordinator, only a leader that has not measured its load is known to be new.
-		if isKnown && previousTerm != status.Report.Term || !isKnown && status.Report.IsLoadUnknown && (t.shards == nil || t.shards[shardID] != nil) {
+		if isKnown && previousTerm != status.Report.Term {
 			name := t.getStoreName(status.LeaderNodeId)
 			shardIDsByStore[name] = append(shardIDsByStore[name], strconv.FormatUint(shardID, 10))
 		}

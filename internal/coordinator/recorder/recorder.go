@@ -28,10 +28,14 @@ const sampleInterval = time.Second
 type Recorder struct {
 	term *leadership.Term
 	lag  lagTracker
+	// initialCommits is the commit registry at the start of the term.
+	initialCommits map[uint64]*pb.ShardCommit
 }
 
 // New returns the Recorder of term.
-func New(term *leadership.Term) *Recorder { return &Recorder{term: term} }
+func New(term *leadership.Term) *Recorder {
+	return &Recorder{term: term, initialCommits: term.State.Registry.CopyCommits()}
+}
 
 // RecordHeartbeat takes the watermarks of request. It is safe for concurrent use.
 func (r *Recorder) RecordHeartbeat(request *pb.HeartbeatRequest) {
@@ -41,7 +45,7 @@ func (r *Recorder) RecordHeartbeat(request *pb.HeartbeatRequest) {
 // Run returns when the term ends. address is that of this coordinator.
 func (r *Recorder) Run(address string, buildStatus func() *pb.ClusterStatus) {
 	history := r.term.State.Events.Export().Events
-	changes := newChangeTracker(history)
+	changes := newChangeTracker(history, r.initialCommits)
 	election := &pb.Event{Kind: kindElection, CoordinatorAddress: address, Message: "coordinator " + address + " leads"}
 	r.appendLog(&pb.EventLog{Events: append(finishLagEvents(history), election)})
 	rpc.Repeat(r.term.Context, sampleInterval, func() {

@@ -1,0 +1,38 @@
+package upgrade
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestFinalVersionNeedsAllCoordinatorsAndRunningStores(t *testing.T) {
+	newUsage := func(version uint32) *pb.ProcessUsage {
+		return &pb.ProcessUsage{Build: &pb.Build{MaxClusterVersion: version}}
+	}
+	for _, testCase := range []struct {
+		coordinatorState, storeState     string
+		coordinatorVersion, storeVersion uint32
+		expectedVersion                  uint32
+		expectedError                    string
+	}{
+		{"follower", "live", 8, 8, 8, ""},
+		{"follower", "suspect", 8, 7, 8, ""},
+		{"down", "live", 7, 7, 7, ""},
+		{"follower", "draining", 8, 7, 0, "store s supports only version 7"},
+		{"learner", "live", 7, 8, 0, "coordinator c supports only version 7"},
+		{"down", "live", 8, 8, 0, "coordinator c is down"},
+	} {
+		version, err := SelectFinalVersion(&pb.ClusterStatus{
+			History:      &pb.History{ClusterVersion: 7},
+			Coordinators: []*pb.CoordinatorStatus{{Address: "c", State: testCase.coordinatorState, Usage: newUsage(testCase.coordinatorVersion)}},
+			Stores:       []*pb.StoreStatus{{Store: &pb.StoreRecord{Name: "s"}, State: testCase.storeState, Usage: newUsage(testCase.storeVersion)}},
+		})
+		require.Equal(t, testCase.expectedVersion, version, "%+v", testCase)
+		if testCase.expectedError != "" {
+			require.ErrorContains(t, err, testCase.expectedError)
+		}
+	}
+}
