@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/security"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -75,4 +77,30 @@ func (s *service) handleBlocks(ctx context.Context, _ *request) (any, error) {
 		response.Blocks[index] = api.BlockStatus{Block: convertBlock(status.Block), State: string(status.State)}
 	}
 	return response, err
+}
+
+func (s *service) handlePageBlocks(ctx context.Context, incoming *request) (any, error) {
+	url, urlError := incoming.getURL()
+	options, optionsError := incoming.getReadOptions()
+	if err := cmp.Or(urlError, optionsError); err != nil {
+		return nil, err
+	}
+	var page linkindex.PageBlocks
+	snapshot, err := s.readViews(ctx, options, func(reader client.Reader) (err error) {
+		page, err = s.index.GetPageBlocks(ctx, reader, url)
+		return err
+	})
+	response := api.PageBlocksResponse{Blocks: convertBlocks(page.Blocks), HiddenLinkCount: page.HiddenLinkCount, Snapshot: snapshot}
+	// These would reveal the targets of the hidden links.
+	if incoming.grantedScope == security.ScopeAdmin {
+		response.LinkBlocks = convertBlocks(page.LinkBlocks)
+	}
+	return response, err
+}
+
+func convertBlocks(blocks []linkindex.Block) (converted []api.Block) {
+	for _, block := range blocks {
+		converted = append(converted, convertBlock(block))
+	}
+	return converted
 }

@@ -55,7 +55,7 @@ func TestConsoleSearch(t *testing.T) {
 	browser := startBrowser(t, gateway)
 	browser.openRoute("")
 	browser.typeKeys("/HTTP://Target.com\r")
-	browser.waitForText("h1, .choices a", `^http://target.com/\|Inlinks120\|Duplicates0\|Outlinks1$`)
+	browser.waitForText("h1, .choices a", `^http://target.com/\|Inlinks120\|Duplicates0\|Outlinks1\|Anchors1\|Referrers1$`)
 	require.Equal(t, []string{"1", "120", "120", "1"}, browser.listTexts(".statistic strong"))
 	browser.checkLayout("search-url")
 
@@ -201,6 +201,7 @@ func TestConsoleFollowsBacklogQuarantineAndOutage(t *testing.T) {
 	cluster.StoreNodes[0].Stop()
 	browser.typeKeys("1")
 	browser.waitForText(".alert strong", `^\d+ shards unavailable\|Freshness and backlog unknown\|1 store not responding$`)
+	browser.waitForText(".alert, .statistic", `store-\d: suspect.*\|Locks–unknown in \d+ shards\|`)
 	browser.checkLayout("overview-outage")
 	cluster.CoordinatorNodes[0].Stop()
 	browser.waitForText("#health, .alert", `^No coordinator quorum\|No current data.*coordinators.*Showing the sample of`)

@@ -264,6 +264,27 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/page/blocks:
+    get:
+      operationId: getPageBlocks
+      tags: [queries]
+      summary: Get the blocks that affect a page
+      parameters:
+        - $ref: "#/components/parameters/url"
+        - $ref: "#/components/parameters/fresh"
+        - $ref: "#/components/parameters/min_snapshot"
+        - $ref: "#/components/parameters/indexed_through"
+        - $ref: "#/components/parameters/snapshot"
+        - $ref: "#/components/parameters/index_id"
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The blocks.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PageBlocksResponse"}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/features:
     get:
       operationId: getFeatures
@@ -1789,6 +1810,15 @@ components:
     BlockResponse:
       allOf:
         - $ref: "#/components/schemas/Block"
+        - $ref: "#/components/schemas/Snapshot"
+    PageBlocksResponse:
+      allOf:
+        - type: object
+          required: [hidden_links]
+          properties:
+            blocks: {type: array, items: {$ref: "#/components/schemas/Block"}, description: Those that match the URL.}
+            hidden_links: {$ref: "#/components/schemas/Count"}
+            link_blocks: {type: array, items: {$ref: "#/components/schemas/Block"}, description: Those that match the hidden links. Only for scope `admin`.}
         - $ref: "#/components/schemas/Snapshot"
     BlockStatus:
       allOf:

@@ -63,6 +63,7 @@ func listRoutes() []route {
 		{get, "/v1/duplicates", read, (*service).handleDuplicates, reading("url", "limit", "cursor"), queryTimeout, queries},
 		{get, "/v1/domain", read, (*service).handleDomain, reading("name"), queryTimeout, queries},
 		{get, "/v1/page", read, (*service).handlePage, reading("url"), queryTimeout, queries},
+		{get, "/v1/page/blocks", read, (*service).handlePageBlocks, reading("url"), queryTimeout, newConcurrencyLimit("requests for the blocks of a page", 16)},
 		{get, "/v1/features", read, (*service).handleFeatures, reading("url", "consolidate"), queryTimeout, queries},
 		{get, "/v1/referrers", read, (*service).handleReferrers, reading("domain", "limit", "cursor"), queryTimeout, queries},
 		{get, "/v1/top/urls", read, (*service).handleTopURLs, reading("limit", "domain", "state"), queryTimeout, queries},

@@ -12,7 +12,6 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -37,7 +36,9 @@ type sampler struct {
 
 // clusterSample is immutable.
 type clusterSample struct {
-	expiry time.Time
+	startTime, expiry time.Time
+	// deferred is nil unless the sample has rates.
+	deferred map[string]deferredCounts
 	// overview has all samples of the last historyLength.
 	overview api.OverviewResponse
 	// shards is in key order.
@@ -74,7 +75,7 @@ func (s *sampler) getSample(ctx context.Context) (*clusterSample, error) {
 // newClusterSample summarizes status, read at startTime. previous may be nil.
 func newClusterSample(status *api.StatusResponse, startTime time.Time, previous *clusterSample) *clusterSample {
 	interval := max(minSampleInterval, time.Duration(len(status.Cluster.Shards))*sampleIntervalPerShard)
-	sample := &clusterSample{expiry: startTime.Add(interval)}
+	sample := &clusterSample{startTime: startTime, expiry: startTime.Add(interval)}
 	sample.overview, sample.shards = summarizeStatus(status)
 	sample.overview.Workers = slices.DeleteFunc(status.Cluster.Workers, func(worker admin.WorkerStatus) bool { return worker.Observer != linkindex.ObserverName })
 	sample.overview.IntervalMilliseconds = interval.Milliseconds()
@@ -88,7 +89,7 @@ func newClusterSample(status *api.StatusResponse, startTime time.Time, previous 
 		history = listSamplesAfter(previous.overview.Samples, startTime.Add(-historyLength).UnixMilli())
 		// After a pause, the mean over the pause would pass for the current rate.
 		if startTime.Sub(previous.expiry) < maxSampleDelay+2*interval {
-			point.PerSecond = computeRates(previous.overview.Stores, status.Cluster.Stores)
+			point.PerSecond, sample.deferred = computeRates(previous, status.Cluster.Stores, startTime.Sub(previous.startTime))
 		}
 	}
 	sample.overview.Samples = slices.Concat(history, []api.Sample{point})
@@ -100,46 +101,4 @@ func listSamplesAfter(samples []api.Sample, unixMilliseconds int64) []api.Sample
 		samples = samples[1:]
 	}
 	return samples
-}
-
-// computeRates divides each store's events by its own uptime, so that the timing
-// of heartbeats and samples adds no noise. It returns nil if no store has sent a
-// heartbeat in between, or if one that is in touch has no earlier counts.
-func computeRates(previous []api.StoreOverview, current []admin.StoreStatus) *api.Rates {
-	previousByID := make(map[string]admin.StoreStatus, len(previous))
-	for _, store := range previous {
-		previousByID[store.ID] = store.StoreStatus
-	}
-	var rates *api.Rates
-	for _, store := range current {
-		earlier, isKnown := previousByID[store.ID]
-		switch {
-		case store.Events == nil || store.UptimeMilliseconds == earlier.UptimeMilliseconds:
-			continue
-		case isKnown && earlier.Events == nil:
-			// The coordinator's leader was new, and had not heard from the store.
-			return nil
-		case hasRestarted(earlier, store):
-			earlier = admin.StoreStatus{}
-		}
-		seconds := float64(max(store.UptimeMilliseconds-earlier.UptimeMilliseconds, 1)) / 1000
-		getRate := func(event string) float64 { return float64(store.Events[event]-earlier.Events[event]) / seconds }
-		if rates == nil {
-			rates = &api.Rates{}
-		}
-		rates.Ingested += getRate(pb.FormatObserverEvent(pb.EventNotifiedChanges, linkindex.ObserverName))
-		rates.Indexed += getRate(pb.FormatObserverEvent(pb.EventProcessedChanges, linkindex.ObserverName))
-		rates.Commits += getRate(pb.EventCommits)
-		rates.Conflicts += getRate(pb.EventConflicts)
-	}
-	return rates
-}
-
-func hasRestarted(earlier, later admin.StoreStatus) bool {
-	for event, count := range earlier.Events {
-		if later.Events[event] < count {
-			return true
-		}
-	}
-	return later.UptimeMilliseconds < earlier.UptimeMilliseconds
 }

@@ -41,7 +41,30 @@ func TestRatesFollowEachStoresOwnClock(t *testing.T) {
 		for _, store := range testCase.previous {
 			previous = append(previous, api.StoreOverview{StoreStatus: store})
 		}
-		require.Equal(t, testCase.expected, computeRates(previous, testCase.current), name)
+		rates, _ := computeRates(&clusterSample{overview: api.OverviewResponse{Stores: previous}}, testCase.current, time.Second)
+		require.Equal(t, testCase.expected, rates, name)
+	}
+}
+
+func TestRatesAreSteadyAndCountEachBurstExactly(t *testing.T) {
+	const heartbeatMilliseconds, burstCount = 600, 5000
+	for burstMilliseconds := int64(5000); burstMilliseconds < 8000; burstMilliseconds += 300 {
+		var sample *clusterSample
+		for milliseconds := int64(1000); milliseconds <= 12_000; milliseconds += 1000 {
+			uptime := milliseconds - milliseconds%heartbeatMilliseconds
+			count := uint64(uptime)
+			if uptime >= burstMilliseconds {
+				count += burstCount
+			}
+			sample = newClusterSample(&api.StatusResponse{Cluster: &admin.Status{Stores: []admin.StoreStatus{newStoreStatus("a", uptime, count)}}}, time.UnixMilli(milliseconds), sample)
+		}
+		var excessCount float64
+		for _, point := range sample.overview.Samples[1:] {
+			if excessCount += point.PerSecond.Ingested - 1000; point.UnixMilliseconds < burstMilliseconds {
+				require.InDelta(t, 1000, point.PerSecond.Ingested, 0.01)
+			}
+		}
+		require.InDelta(t, burstCount, excessCount, 0.01, "burst at %d ms", burstMilliseconds)
 	}
 }
 

@@ -35,6 +35,16 @@ type BlocksResponse struct {
 	Snapshot
 }
 
+// PageBlocksResponse says how blocks affect one page.
+type PageBlocksResponse struct {
+	// Blocks match its URL.
+	Blocks          []Block `json:"blocks,omitempty"`
+	HiddenLinkCount int     `json:"hidden_links"`
+	// LinkBlocks match those links, and are listed only for the scope admin.
+	LinkBlocks []Block `json:"link_blocks,omitempty"`
+	Snapshot
+}
+
 // AddBlock returns once the block has reached all pages. It is safe to repeat.
 func (c *Client) AddBlock(ctx context.Context, block Block) (*BlockResponse, error) {
 	return call[BlockResponse](ctx, c, http.MethodPost, "/v1/block", url.Values{block.Kind: {block.Pattern}}, nil)

@@ -28,13 +28,20 @@ function splitSegments(samples, getValue, maxGap) {
   return segments;
 }
 
+/** Returns undefined if time is. */
+export function findNearestSample(samples, time) {
+  const getDistance = (sample) => Math.abs(sample.time_ms - time);
+  return time && samples.reduce((nearest, sample) => (getDistance(sample) < getDistance(nearest) ? sample : nearest), samples[0]);
+}
+
 /**
  * chart has title, description, minimumScale, formatValue, formatTick and series, each
- * with label and getValue(sample). range has samples, startTime, endTime, maxGap and
- * selectedSample, which is undefined to show the newest values.
+ * with label and getValue(sample). range has samples, startTime, endTime and maxGap.
+ * selectedTime is undefined to show the newest values.
  */
-export function renderChart(chart, range) {
-  const { samples, startTime, endTime, selectedSample } = range;
+export function renderChart(chart, range, selectedTime) {
+  const { samples, startTime, endTime } = range;
+  const selectedSample = findNearestSample(samples, selectedTime);
   const segmentsBySeries = chart.series.map((series) => splitSegments(samples, series.getValue, range.maxGap));
   const values = segmentsBySeries.flat(2).map(([, value]) => value);
   const maximum = computeAxisMaximum(Math.max(chart.minimumScale, ...values));

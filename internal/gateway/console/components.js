@@ -9,7 +9,7 @@ export const PAGE_SIZE = 50;
 const SEVERITY_BY_STATE = new Map(Object.entries({
   good: ["live", "healthy", "leader", "active"],
   info: ["draining", "moving", "learner", "redirect", "canonical"],
-  warning: ["suspect", "stalled", "degraded", "retrying", "pending", "truncated"],
+  warning: ["suspect", "stalled", "degraded", "retrying", "pending", "truncated", "blocked", "lag", "slow", "disk_low", "disk_full"],
   critical: ["dead", "lost", "down", "unavailable", "quarantined", "deleted"],
 }).flatMap(([severity, states]) => states.map((state) => [state, severity])));
 
@@ -69,6 +69,11 @@ export function renderFilter(route, placeholder) {
     type: "text", name: "filter", value: route.parameters.filter ?? "", placeholder, "aria-label": placeholder,
     "aria-keyshortcuts": "f", autocomplete: "off", spellcheck: "false",
   });
+}
+
+/** Returns a column of renderTable for the integer row[fieldName]. */
+export function createCountColumn(title, fieldName) {
+  return { title, isNumeric: true, renderCell: (row) => formatInteger(row[fieldName]) };
 }
 
 /**

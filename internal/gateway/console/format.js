@@ -8,6 +8,7 @@ export const formatInteger = integerFormat.format;
 export const formatCompact = compactFormat.format;
 /** Returns Unix milliseconds as a local time of day. */
 export const formatClock = clockFormat.format;
+export const formatDateTime = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "medium" }).format;
 
 export function formatRate(perSecond) {
   return (perSecond < 10 ? decimalFormat : integerFormat).format(perSecond);

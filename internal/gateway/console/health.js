@@ -8,7 +8,7 @@ const MAX_NAMED_STORE_COUNT = 10;
 /** Returns what is wrong in an overview, worst first: severity, title, explanation and href. */
 export function listProblems(overview) {
   const { unavailable = 0, degraded = 0 } = overview.shards.count_by_state;
-  const silentStoreCount = overview.stores.filter(isStoreSilent).length;
+  const silentStores = overview.stores.filter(isStoreSilent);
   const downCoordinatorCount = overview.coordinators.filter((coordinator) => coordinator.state === "down").length;
   const stalledCoordinators = overview.coordinators.filter((coordinator) => coordinator.stall_cause);
   const reportingStores = overview.stores.filter(isStoreReporting);
@@ -21,7 +21,8 @@ export function listProblems(overview) {
     !overview.index && ["critical", "Freshness and backlog unknown", "They need an answer from every shard that holds pages.", formatRoute("shards", { order: "state" })],
     overview.workers.length === 0 && !overview.leader_is_new && [overview.index?.backlog > 0 ? "critical" : "warning", "No worker is running", "Pages are committed, but not indexed.", formatRoute("nodes", { role: "workers" })],
     quarantinedCount && ["warning", `${formatCount(quarantinedCount, "page")} quarantined`, "They hold the watermark back. Other pages are still indexed.", formatRoute("quarantine")],
-    silentStoreCount && ["warning", `${formatCount(silentStoreCount, "store")} not responding`, storeAdvice, formatRoute("nodes", { order: "state" })],
+    silentStores.length && ["warning", `${formatCount(silentStores.length, "store")} not responding`,
+      `${describeStores(silentStores, (store) => store.state)} ${storeAdvice}`, formatRoute("nodes", { order: "state" })],
     downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
     stalledCoordinators.length && ["warning", `${formatCount(stalledCoordinators.length, "coordinator")} stalled`,
       stalledCoordinators.map(({ address, stall_cause }) => `${address}: ${stall_cause}.`).join(" "), formatRoute("nodes", { role: "coordinators" })],

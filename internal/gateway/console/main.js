@@ -1,25 +1,28 @@
 // Holds the state, fetches what the current page needs, and renders after each change.
 
+import { findNearestSample } from "./chart.js";
 import { renderAlert, renderEmptyState, renderLoadingState } from "./components.js";
 import { createElement, escapeControls, updateChildren } from "./dom.js";
+import { eventsPage } from "./events.js";
 import { formatClock } from "./format.js";
 import { listProblems } from "./health.js";
 import { nodesPage } from "./nodes.js";
-import { getChartRange, overviewPage } from "./overview.js";
+import { overviewPage } from "./overview.js";
 import { loadOverview } from "./overview_query.js";
 import { quarantinePage } from "./quarantine.js";
 import { changeRoute, formatRoute, parseRoute } from "./route.js";
 import { searchPage } from "./search.js";
 import { shardsPage } from "./shards.js";
 import { addTokenListener, renderTokenForm } from "./token.js";
+import { topPage } from "./top.js";
 
 const HISTORY_MS = 15 * 60_000;
 const RETRY_DELAY_MS = 1000;
 const LABEL_BY_ERROR_CODE = new Map([["unreachable", "Disconnected"], ["no_leader", "No coordinator leader"], ["no_quorum", "No coordinator quorum"]]);
 
 // A page has title and render(state), and may have loadResult(route, signal),
-// reloadsWithSamples and needsNoOverview.
-const NAVIGATION_PAGES = [["", overviewPage], ["nodes", nodesPage], ["shards", shardsPage], ["quarantine", quarantinePage]];
+// getChartRange(state), reloadsWithSamples and needsNoOverview.
+const NAVIGATION_PAGES = [["", overviewPage], ["nodes", nodesPage], ["shards", shardsPage], ["quarantine", quarantinePage], ["events", eventsPage], ["top", topPage]];
 const PAGE_BY_NAME = new Map([...NAVIGATION_PAGES, ["search", searchPage]]);
 const missingPage = {
   title: "Not found", needsNoOverview: true,
@@ -153,8 +156,9 @@ function handleKey(event) {
   } else if (NAVIGATION_PAGES[event.key - 1]) {
     navigateTo(formatRoute(NAVIGATION_PAGES[event.key - 1][0]));
   } else if (step && event.target.matches(".plot")) {
-    const { samples, selectedSample = samples.at(-1) } = getChartRange(state);
-    selectTime((samples[samples.indexOf(selectedSample) + step] ?? selectedSample).time_ms);
+    const { samples } = getPage().getChartRange(state);
+    const selectedSample = findNearestSample(samples, state.selectedTime) ?? samples.at(-1);
+    selectTime((samples[samples.indexOf(selectedSample) + step] ?? selectedSample)?.time_ms);
   } else {
     return;
   }
@@ -184,7 +188,7 @@ pageElement.addEventListener("click", (event) => {
 });
 pageElement.addEventListener("pointermove", (event) => {
   const box = event.target.closest(".plot")?.getBoundingClientRect();
-  const range = box && getChartRange(state);
+  const range = box && getPage().getChartRange(state);
   selectTime(range && range.startTime + ((range.endTime - range.startTime) * (event.clientX - box.left)) / box.width);
 });
 pageElement.addEventListener("pointerleave", () => selectTime(undefined));

@@ -34,16 +34,11 @@ const CHARTS = [
   },
 ];
 
-/** Returns the range of renderChart. selectedTime is undefined, or selects the nearest sample. */
-export function getChartRange({ route, overview, samples, selectedTime }) {
+function getChartRange({ route, overview, samples }) {
   const [, , period] = PERIODS.find(([name]) => name === route.parameters.period) ?? PERIODS[0];
   const endTime = samples.at(-1).time_ms;
   const shownSamples = samples.filter((sample) => sample.time_ms >= endTime - period);
-  const getDistance = (sample) => Math.abs(sample.time_ms - selectedTime);
-  return {
-    samples: shownSamples, startTime: endTime - period, endTime, maxGap: 3 * overview.interval_ms + MAX_SAMPLE_DELAY_MS,
-    selectedSample: selectedTime && shownSamples.reduce((nearest, sample) => (getDistance(sample) < getDistance(nearest) ? sample : nearest)),
-  };
+  return { samples: shownSamples, startTime: endTime - period, endTime, maxGap: 3 * overview.interval_ms + MAX_SAMPLE_DELAY_MS };
 }
 
 function renderSummary({ stores, coordinators, workers, shards, index }) {
@@ -61,7 +56,10 @@ function renderSummary({ stores, coordinators, workers, shards, index }) {
       detail: `${formatInteger(degraded)} degraded, ${formatInteger(moving)} moving`, severity: unavailable > 0 ? "critical" : undefined,
     },
     { label: "Data", value: formatBytes(shards.size_bytes), detail: "in one replica", href: formatRoute("shards", { order: "size" }) },
-    { label: "Locks", value: formatInteger(shards.lock_count), detail: "rows being committed", href: formatRoute("shards", { order: "locks" }) },
+    {
+      label: "Locks", value: unavailable > 0 ? "–" : formatInteger(shards.lock_count), href: formatRoute("shards", { order: "locks" }),
+      detail: unavailable > 0 ? `unknown in ${formatCount(unavailable, "shard")}` : "rows being committed",
+    },
     {
       label: "Quarantined", value: index ? formatInteger(quarantinedCount) : "–", href: formatRoute("quarantine"),
       detail: index ? `${formatCount(index.blocked_count - quarantinedCount, "other page")} retrying` : "unknown", severity: quarantinedCount > 0 ? "warning" : undefined,
@@ -71,6 +69,7 @@ function renderSummary({ stores, coordinators, workers, shards, index }) {
 
 export const overviewPage = {
   title: "Overview",
+  getChartRange,
   render(state) {
     const range = getChartRange(state);
     return [
@@ -79,7 +78,7 @@ export const overviewPage = {
       createElement("div.alerts", listProblems(state.overview).map(({ severity, title, explanation, href }) =>
         renderAlert(severity, createElement("a", { href }, title), explanation))),
       renderSummary(state.overview),
-      createElement("div.charts", CHARTS.map((chart) => renderChart(chart, range))),
+      createElement("div.charts", CHARTS.map((chart) => renderChart(chart, range, state.selectedTime))),
     ];
   },
 };

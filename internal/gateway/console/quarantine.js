@@ -21,7 +21,7 @@ export const quarantinePage = {
   title: "Quarantine",
   render({ route, overview }) {
     const { blocked_count: blockedCount, blocked_rows: rows } = overview.index ?? {};
-    const title = blockedCount > rows?.length ? `${formatInteger(rows.length)} of ${formatInteger(blockedCount)} blocked pages, the oldest of each shard` : "Blocked pages";
+    const title = blockedCount > rows?.length ? `${formatInteger(rows.length)} of ${formatInteger(blockedCount)} failing pages, the oldest of each shard` : "Failing pages";
     return [
       renderHeading("Quarantine", "A page that fails three times is quarantined and retried with backoff, never dropped."),
       renderCard(title, renderFilter(route, "Filter by URL or error"), renderRows(route, overview)),

@@ -1,5 +1,5 @@
 import {
-  PAGE_SIZE, renderAlert, renderBadge, renderCard, renderChoices, renderCountedLabel, renderEmptyState, renderHeading, renderLoadingState,
+  PAGE_SIZE, createCountColumn, renderAlert, renderBadge, renderCard, renderChoices, renderCountedLabel, renderEmptyState, renderHeading, renderLoadingState,
   renderPagedTable, renderPager, renderSearchLink, renderStatistics, renderTable,
 } from "./components.js";
 import { createElement } from "./dom.js";
@@ -31,7 +31,22 @@ function renderList(route, result) {
   if (result.tab === "outlinks") {
     return list.links.length > 0
       ? renderPagedTable(listLinkColumns("Target", (link) => link.url), list.links, route)
-      : renderEmptyState("No outlinks", selected.page.state === "live" ? "The indexed version has no links." : "Only live pages have links.");
+      : renderEmptyState("No outlinks", result.blocks.hidden_links > 0 ? "Blocks hide all links of the indexed version."
+        : selected.page.state === "live" ? "The indexed version has no links." : "Only live pages have links.");
+  }
+  if (result.tab === "anchors") {
+    return list.anchors.length > 0
+      ? renderTable([{ title: "Commonest anchor texts", renderCell: (anchor) => createElement("span.crawled", anchor.text) }, createCountColumn("External links", "links")], list.anchors)
+      : renderEmptyState("No anchors", "No link from another domain has an anchor text.");
+  }
+  if (result.tab === "referrers") {
+    const columns = [
+      { title: `Domain that links to ${list.domain}`, renderCell: (referrer) => renderSearchLink(referrer.source_domain) },
+      createCountColumn("Links", "links"), createCountColumn("Followed", "followed_links"),
+    ];
+    return list.referrers.length > 0
+      ? renderCursorPage(route, result, columns, list.referrers, list.referring_domains)
+      : renderEmptyState("No referrers", `No other domain links to ${list.domain}.`);
   }
   if (result.tab === "duplicates") {
     const columns = [
@@ -44,12 +59,21 @@ function renderList(route, result) {
   }
   return list.count > 0
     ? renderCursorPage(route, result, listLinkColumns("Source", (link) => link.source), list.inlinks, list.count)
-    : renderEmptyState("No inlinks", "No indexed page links to this URL, or a block hides the links.");
+    : renderEmptyState("No inlinks", result.blocks.blocks ? "A block hides all links to this URL." : "No indexed page links to this URL.");
+}
+
+function renderBlockAlerts({ blocks, hidden_links: hiddenLinkCount, link_blocks: linkBlocks }) {
+  const renderBlocks = (list, effect) => list.map(({ kind, pattern }) => [`The block of ${kind} `, createElement("code.crawled", pattern), ` ${effect}. `]);
+  return createElement("div.alerts",
+    blocks && renderAlert("warning", "This URL is blocked", renderBlocks(blocks, "keeps its page out of the index, and hides the links to it")),
+    hiddenLinkCount > 0 && renderAlert("warning", `${formatCount(hiddenLinkCount, "outlink")} hidden`,
+      linkBlocks ? renderBlocks(linkBlocks, "matches a target") : "Blocks match their targets. An admin token shows which."));
 }
 
 function renderDomain({ selected: { domain }, isDomainQuery }) {
   const share = domain.inlinks > 0 && `${Math.round((100 * domain.external_inlinks) / domain.inlinks)}% of its inlinks`;
-  return renderCard(["Domain ", isDomainQuery ? domain.domain : renderSearchLink(domain.domain)], null, renderStatistics([
+  const topLink = domain.referring_domains > 0 && createElement("a", { href: formatRoute("top", { filter: domain.domain }) }, "Its top URLs");
+  return renderCard(["Domain ", isDomainQuery ? domain.domain : renderSearchLink(domain.domain)], topLink, renderStatistics([
     { label: "Live pages", value: formatInteger(domain.pages) },
     { label: "Inlinks", value: formatInteger(domain.inlinks) },
     { label: "External inlinks", value: formatInteger(domain.external_inlinks), detail: share },
@@ -57,12 +81,16 @@ function renderDomain({ selected: { domain }, isDomainQuery }) {
   ]));
 }
 
-function renderPage({ selected: { url, count, page, duplicates }, variants, isDomainQuery }) {
+function renderPage({ selected: { url, count, page, duplicates }, variants, isDomainQuery, features, blocks }) {
+  const state = blocks.blocks && page.state === "absent" ? "blocked" : page.state;
   const facts = [
     isDomainQuery && ["URL", renderSearchLink(url)],
-    ["State", [renderBadge(page.state, page.state === "absent" ? "not crawled" : page.state),
+    ["State", [renderBadge(state, state === "absent" ? "not crawled" : state),
       page.pending && renderBadge("pending", "newer version not yet indexed"), page.truncated && renderBadge("truncated", "links truncated"), page.noindex && renderBadge("noindex")]],
     ["Inlinks", formatInteger(count)],
+    features && ["External inlinks", `${formatInteger(features.external_inlinks)}, of which ${formatInteger(features.followed_external_inlinks)} followed`],
+    features && ["Referring domains", formatInteger(features.referring_domains)],
+    page.deletion_reason && ["Deletion reason", page.deletion_reason],
     page.fetched_at && ["Fetched", page.fetched_at],
     page.last_seen_at && ["Last seen", page.last_seen_at],
     page.redirect_to && ["Redirects to", renderSearchLink(page.redirect_to)],
@@ -100,14 +128,16 @@ export const searchPage = {
     const { selected, snapshot, isDomainQuery } = result;
     // Tabs and pages stay on the snapshot. The link of the first view has none, so it does not expire.
     const pinnedRoute = { ...resultRoute, parameters: { ...resultRoute.parameters, snapshot } };
-    const tabs = [["", "Inlinks", selected.count], ["duplicates", "Duplicates", selected.duplicates.size > 1 ? selected.duplicates.size : 0], ["outlinks", "Outlinks", selected.page.link_count]]
+    const tabs = [["", "Inlinks", selected.count], ["duplicates", "Duplicates", selected.duplicates.size > 1 ? selected.duplicates.size : 0], ["outlinks", "Outlinks", selected.page.link_count],
+      ...(result.features ? [["anchors", "Anchors", result.features.anchors.length], ["referrers", "Referrers", selected.domain.referring_domains]] : [])]
       .map(([name, label, count]) => [name, renderCountedLabel(label, count)]);
     const cards = [renderPage(result), renderDomain(result)];
     return [
       renderHeading(createElement("span.crawled", isDomainQuery ? query : selected.url), `At snapshot ${snapshot.split(".")[0]}, ${formatClock(getTimestampTime(snapshot))}`,
         createElement("button.button", { name: "refresh" }, "Refresh")),
+      renderBlockAlerts(result.blocks),
       createElement("div.columns", isDomainQuery ? cards.toReversed() : cards),
-      renderCard(null, [renderChoices(pinnedRoute, "tab", tabs, result.tab), isDomainQuery && createElement("p", "of the home page")], renderList(pinnedRoute, result)),
+      renderCard(null, [renderChoices(pinnedRoute, "tab", tabs, result.tab), isDomainQuery && result.tab !== "referrers" && createElement("p", "of the home page")], renderList(pinnedRoute, result)),
     ];
   },
 };

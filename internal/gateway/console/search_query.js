@@ -5,7 +5,7 @@ import { PAGE_SIZE } from "./components.js";
 import { getOffset } from "./route.js";
 
 const MAX_LIST_LIMIT = 10_000;
-const ENDPOINT_BY_TAB = new Map([["", "inlinks"], ["duplicates", "duplicates"], ["outlinks", "page"]]);
+const ENDPOINT_BY_TAB = new Map([["", "inlinks"], ["duplicates", "duplicates"], ["outlinks", "page"], ["anchors", "features"], ["referrers", "referrers"]]);
 
 // Browsers accept any number of slashes after http and https.
 const SCHEME_PATTERN = /^(https?:|[a-z][a-z\d+.-]*:\/\/)/i;
@@ -31,7 +31,7 @@ async function findCursor(endpoint, listParameters, offset, signal) {
   for (let remainingCount = offset; remainingCount > 0;) {
     const list = await callGateway(endpoint, { ...listParameters, cursor, limit: Math.min(remainingCount, MAX_LIST_LIMIT) }, signal);
     if (!(cursor = list.next_cursor)) throw new GatewayError("invalid_request", `The list has no item at offset ${offset}.`);
-    remainingCount -= (list.inlinks ?? list.members).length;
+    remainingCount -= (list.inlinks ?? list.members ?? list.referrers).length;
   }
   return cursor;
 }
@@ -56,10 +56,17 @@ export async function loadSearchResult({ parameters }, signal) {
     throw hasScheme ? new GatewayError("invalid_request", `Its host "${domain}" is not a domain name, and is not in the index.`) : createNoHostError();
   }
 
-  const tab = ENDPOINT_BY_TAB.has(parameters.tab) ? parameters.tab : "";
+  const pageParameters = { url: selected.url, snapshot: lookup.snapshot };
+  // A domain has that field only while the ranking views are complete.
+  const hasRankingViews = selected.domain.referring_domains !== undefined;
+  const tab = ENDPOINT_BY_TAB.has(parameters.tab) && (hasRankingViews || !["anchors", "referrers"].includes(parameters.tab)) ? parameters.tab : "";
   const endpoint = ENDPOINT_BY_TAB.get(tab);
-  const listParameters = { url: selected.url, snapshot: lookup.snapshot };
-  const paging = tab === "outlinks" ? {} : { limit: PAGE_SIZE, cursor: parameters.cursor || await findCursor(endpoint, listParameters, getOffset({ parameters }), signal) };
-  const list = await callGateway(endpoint, { ...listParameters, ...paging }, signal);
-  return { query, isDomainQuery, selected, variants, tab, list, cursor: paging.cursor, snapshot: lookup.snapshot };
+  const listParameters = tab === "referrers" ? { domain, snapshot: lookup.snapshot } : pageParameters;
+  const paging = ["outlinks", "anchors"].includes(tab) ? {}
+    : { limit: PAGE_SIZE, cursor: parameters.cursor || await findCursor(endpoint, listParameters, getOffset({ parameters }), signal) };
+  const [list, blocks, features] = await Promise.all([
+    callGateway(endpoint, { ...listParameters, ...paging }, signal), callGateway("page/blocks", pageParameters, signal),
+    hasRankingViews && callGateway("features", pageParameters, signal),
+  ]);
+  return { query, isDomainQuery, selected, variants, tab, list, blocks, features, cursor: paging.cursor, snapshot: lookup.snapshot };
 }

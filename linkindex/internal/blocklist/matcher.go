@@ -55,7 +55,22 @@ func (m *Matcher) MatchesURL(url string) bool {
 		m.isDomainBlocked = len(m.domains) > 0 && m.domains[m.Resolver.GetDomain(urlnorm.GetHost(m.origin))]
 		m.originBlocks = m.byOrigin[m.origin]
 	}
-	return m.isDomainBlocked || slices.ContainsFunc(m.originBlocks, func(block Block) bool {
-		return url == block.Pattern || (block.Kind == BlockPrefix && strings.HasPrefix(url, block.Pattern))
-	})
+	return m.isDomainBlocked || slices.ContainsFunc(m.originBlocks, func(block Block) bool { return block.matchesURL(url) })
+}
+
+// ListMatches returns the blocks for which MatchesURL holds.
+func (m *Matcher) ListMatches(url string) []Block {
+	if !m.MatchesURL(url) {
+		return nil
+	}
+	blocks := slices.DeleteFunc(slices.Clone(m.originBlocks), func(block Block) bool { return !block.matchesURL(url) })
+	if m.isDomainBlocked {
+		blocks = append(blocks, Block{Kind: BlockDomain, Pattern: m.Resolver.GetDomain(urlnorm.GetHost(m.origin))})
+	}
+	return blocks
+}
+
+// matchesURL is for a block of a URL or a prefix.
+func (b Block) matchesURL(url string) bool {
+	return url == b.Pattern || (b.Kind == BlockPrefix && strings.HasPrefix(url, b.Pattern))
 }
