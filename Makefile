@@ -35,6 +35,7 @@ GENERATORS := $(foreach tool,$(BUF) $(PROTOC_PLUGINS),$(call get_tool_binary,$(t
 LINTER := $(call get_tool_binary,$(GOLANGCI_LINT))
 VENV := bin/tools/venv
 CLIENTS_VENV := bin/tools/clients-venv
+SEARCH_VENV := bin/tools/search-venv
 OXLINT := bin/tools/oxlint@1.101.0
 MINIO_VERSION := 2025.01.20.14.49.07
 MINIO ?= bin/tools/minio@$(MINIO_VERSION)/bin/minio
@@ -48,7 +49,7 @@ TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-python check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -83,13 +84,19 @@ check-links: $(VENV)/installed ## Compare link extraction with Python libraries 
 check-parquet: build $(CLIENTS_VENV)/installed ## Compare a Parquet export, read with DuckDB, with the JSON Lines export.
 	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_local_cluster test_parquet
 
+check-python: build $(SEARCH_VENV)/installed $(LINT_VENV)/installed ## Install and test the Python client, and keep a tantivy index current through crashes.
+	$(SEARCH_VENV)/bin/python -m pip install --quiet --disable-pip-version-check ./python
+	$(LINT_VENV)/bin/mypy --cache-dir /dev/null --python-executable $(SEARCH_VENV)/bin/python --disallow-untyped-defs python/cutwater examples/search
+	cd test/clients && $(abspath $(SEARCH_VENV))/bin/python -B -m unittest test_python_client
+
 check-crawlers: build $(CLIENTS_VENV)/installed ## Crawl and recrawl a local site with wget and Scrapy, and check the views.
 	cd test/clients && echo test_crawlers test_scrapy_pipeline test_site_spider | xargs -n 1 -P 3 ../../$(CLIENTS_VENV)/bin/python -B -m unittest
 
 $(VENV)/installed: test/linkcheck/requirements.txt
 $(CLIENTS_VENV)/installed: test/clients/requirements.txt
 $(LINT_VENV)/installed: tools/lint-requirements.txt
-$(VENV)/installed $(CLIENTS_VENV)/installed $(LINT_VENV)/installed:
+$(SEARCH_VENV)/installed: examples/search/requirements.txt
+$(VENV)/installed $(CLIENTS_VENV)/installed $(LINT_VENV)/installed $(SEARCH_VENV)/installed:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/python -m pip install --quiet --disable-pip-version-check -r $<
 	touch $@
@@ -178,7 +185,7 @@ check-generated: ## Fail if "make generate" changes a file.
 
 tools: $(GENERATORS) $(LINTER) ## Install the pinned tools under bin/tools.
 
-python-environments: $(VENV)/installed $(CLIENTS_VENV)/installed $(LINT_VENV)/installed ## Install the Python packages of the checks under bin/tools.
+python-environments: $(VENV)/installed $(CLIENTS_VENV)/installed $(LINT_VENV)/installed $(SEARCH_VENV)/installed ## Install the Python packages of the checks under bin/tools.
 
 clean: ## Remove the binary, the tools and the archives.
 	rm -rf bin dist

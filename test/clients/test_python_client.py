@@ -1,0 +1,159 @@
+"""Test the installed package cutwater, and examples/search, against a local cluster."""
+
+import contextlib
+import http.server
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+import unittest
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import tantivy
+from cutwater import Client, CutwaterError, RejectedRecordsError
+from local_cluster import BINARY_PATH, COMMAND_TIMEOUT_SECONDS, REPOSITORY_ROOT, Cluster, run_cluster
+
+sys.path.append(str(REPOSITORY_ROOT / "examples" / "search"))
+import anchor_search
+
+
+def build_page(url: str, *targets: str) -> dict[str, object]:
+    return {"url": url, "fetched_at": "2020-01-01T00:00:00Z", "content_hash": "h", "links": [{"url": target, "anchor": "zürich tram"} for target in targets]}
+
+
+def get_timestamp(token: str | None) -> int:
+    return int((token or "0").split(".")[0])
+
+
+def wait_until(condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + COMMAND_TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the condition is false after {COMMAND_TIMEOUT_SECONDS} s")
+        time.sleep(0.02)
+
+
+@contextlib.contextmanager
+def run_faulty_proxy(endpoint: str, byte_limits: list[int]) -> Iterator[str]:
+    """Yield the endpoint of a proxy that pops one of byte_limits for each response, and cuts it there. Zero selects status 502."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            remaining_bytes = byte_limits.pop(0) if byte_limits else sys.maxsize
+            self.send_response_only(200 if remaining_bytes else 502)
+            self.end_headers()
+            with urllib.request.urlopen(endpoint + self.path) as response, contextlib.suppress(ConnectionError):
+                while chunk := response.read1(min(remaining_bytes, 1 << 16)):
+                    remaining_bytes -= self.wfile.write(chunk)
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+class ClientTest(unittest.TestCase):
+    cluster: Cluster
+    client: Client
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.cluster = cls.enterClassContext(run_cluster())
+        cls.client = cls.enterClassContext(Client(cls.cluster.endpoint))
+
+    def test_lists_are_paged_at_one_snapshot(self) -> None:
+        target = "http://paged.org/" + "%2F" * 1000
+        sources = [f"http://source{index}.com/" for index in range(2500)]
+        self.client.ingest_changes(build_page(source, target) for source in sources)
+        self.client.wait_until_indexed()
+        self.assertEqual(self.client.get_features(target)["anchors"], [{"text": "zürich tram", "links": 2500}])
+        self.assertEqual(self.client.list_top("urls", domain="paged.org")[0]["referring_domains"], 2500)
+        self.assertEqual(len(list(self.client.iterate_referrers("paged.org"))), self.client.get_domain("paged.org")["referring_domains"])
+        self.assertLessEqual(set(sources), set(self.client.iterate_duplicates(sources[0])))
+        self.assertEqual([result["count"] for result in self.client.look_up_urls([*sources, target])], [0] * 2500 + [2500])
+
+        inlinks = self.client.iterate_inlinks(target)
+        first_inlink = next(inlinks)
+        result = self.client.ingest_changes([build_page("http://z.org/", target)])
+        self.assertEqual(self.client.get_count(target, indexed_through=result["commit_timestamp"]), 2501)
+        self.assertCountEqual([inlink["source"] for inlink in [first_inlink, *inlinks]], sources)
+
+    def test_errors_name_their_cause(self) -> None:
+        with self.assertRaisesRegex(RejectedRecordsError, "number 2: .*ftp") as rejection:
+            self.client.ingest_changes([build_page("http://valid.com/"), build_page("ftp://invalid.com/")])
+        self.assertEqual(rejection.exception.result["committed"], 1)
+        with self.assertRaisesRegex(CutwaterError, "^invalid_request: "):
+            next(self.client.watch_changes("123"))
+        with self.assertRaisesRegex(ValueError, "https://"):
+            Client(self.cluster.endpoint, token="secret")
+        with run_faulty_proxy(self.cluster.endpoint, [0]) as endpoint, self.assertRaisesRegex(CutwaterError, "HTTP status 502"):
+            Client(endpoint, retry_timeout_seconds=0).get_count("http://valid.com/")
+
+    def test_interrupted_batch_is_yielded_exactly_once(self) -> None:
+        since = self.client.create_feed("interrupted")["checkpoint"]
+        self.addCleanup(self.client.delete_feed, "interrupted")
+        sources = [f"http://watched.com/{index}" for index in range(500)]
+        self.client.ingest_changes(build_page(source, "http://watched.org/") for source in sources)
+        self.client.wait_until_indexed()
+        for until in (None, "now"):
+            byte_limits, actual_sources = [0, 50, 9000, 4000, 30_000], []
+            with run_faulty_proxy(self.cluster.endpoint, byte_limits) as endpoint, Client(endpoint) as client:
+                checkpoint_count = 0
+                for event in client.watch_changes(since, ["inlinks"], until=until, domain="watched.org", interval="100ms"):
+                    checkpoint_count += event["type"] == "checkpoint"
+                    if event["type"] == "link_added":
+                        actual_sources.append(event["source"])
+                    elif checkpoint_count == 3:
+                        break
+            self.assertEqual((byte_limits, checkpoint_count), ([], 1 if until else 3))
+            self.assertCountEqual(actual_sources, sources)
+
+    def test_truncated_export_raises_error(self) -> None:
+        self.client.ingest_changes(build_page(f"http://exported.com/{index}") for index in range(100))
+        snapshot = self.client.wait_until_indexed()["snapshot"]
+        with run_faulty_proxy(self.cluster.endpoint, [0, 8000]) as endpoint, self.assertRaisesRegex(CutwaterError, "before its last line"):
+            list(Client(endpoint).export_view("pages", snapshot))
+
+    def test_search_index_equals_export_after_consumer_crashes(self) -> None:
+        generated = subprocess.run([BINARY_PATH, "generate", "--changes", "6000"], capture_output=True, check=True)
+        changes = [json.loads(line) for line in generated.stdout.splitlines()]
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        index, command = anchor_search.open_index(directory), [sys.executable, "-B", anchor_search.__file__, str(directory)]
+        deletions = [{"url": change["url"], "fetched_at": change["fetched_at"], "revision": 1, "deleted": True} for change in changes[::3]]
+        self.client.ingest_changes([*changes[:1000], build_page("http://search.com/", "http://found.org/")])
+        for batch in (changes[1000:3000], changes[3000:], deletions, []):
+            timestamp = get_timestamp(self.client.wait_until_indexed()["snapshot"])
+            with subprocess.Popen(command, env=os.environ | {"CUTWATER_ENDPOINT": self.cluster.endpoint}) as consumer:
+                try:
+                    wait_until(lambda: consumer.poll() is not None or get_timestamp(anchor_search.read_checkpoint(index)) >= timestamp)
+                    self.assertIsNone(consumer.poll())
+                    self.client.ingest_changes(batch)
+                finally:
+                    consumer.kill()
+
+        expected_rows = {row["target"]: row for row in self.client.export_view("link_features", self.client.wait_until_indexed()["snapshot"])}
+        payloads = map(json.loads, anchor_search.find_payloads(index, tantivy.Query.all_query(), 2 * len(expected_rows)))
+        actual_rows = [payload for payload in payloads if isinstance(payload, dict)]
+        self.assertGreater(len(expected_rows), 1000)
+        self.assertCountEqual([row["target"] for row in actual_rows], expected_rows.keys())
+        self.assertEqual([row for row in actual_rows if row != expected_rows[row["target"]]], [])
+        self.assertIn(b'"http://found.org/"', subprocess.run([*command, "Zürich"], capture_output=True, check=True).stdout)
+
+
+class TLSTest(unittest.TestCase):
+    def test_token_and_certificate_are_checked(self) -> None:
+        with run_cluster("--tls") as cluster:
+            variables = cluster.get_credential_variables("read")
+            with Client(cluster.endpoint, token=variables["CUTWATER_TOKEN"], ca_file=variables["CUTWATER_CA_FILE"]) as client:
+                self.assertEqual(client.get_count("http://a.com/"), 0)
+                with self.assertRaisesRegex(CutwaterError, "^forbidden: "):
+                    client.create_feed("search")
+            with self.assertRaisesRegex(CutwaterError, "^tls_error: "):
+                Client(cluster.endpoint).get_count("http://a.com/")
