@@ -102,7 +102,7 @@ func TestConsoleSearch(t *testing.T) {
 	browser.openRoute("#/search?q=unknown.org/page")
 	browser.waitForText("h1, .badge, .empty strong", `https://unknown.org/page\|not crawled\|No inlinks$`)
 	browser.checkLayout("search-empty")
-	require.Contains(t, browser.listTexts(".empty")[0], "or a block hides the links")
+	require.Contains(t, browser.listTexts(".empty")[0], "No indexed page links to this URL.")
 	for _, query := range []string{"https://target.com,", "https://https://target.com/"} {
 		browser.openRoute("#/search?q=" + url.QueryEscape(query))
 		browser.waitForText(".alert", "not valid.*is not a domain name")
