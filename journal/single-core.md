@@ -24,14 +24,14 @@ With one core, Go polls the sockets only when nothing is runnable, or after 10 m
 
 ## Measurements
 
-One run each of 20 s, on eight cores that the cluster and the load shared, of a contended host:
+One run of 40 s at 10,000 changes a second, on 16 cores of a contended host, in which the mode was forced to change every second. Each column has 20,000 queries.
 
-| Changes/s | Gateway, µs a change: all cores | One core | Count p50 and p99, ms: all cores | One core |
-|---|---|---|---|---|
-| 5,000 | 176 | 128 | 2.1, 14 | 2.4, 27 |
-| 10,000 | 86 | 68, on one core half of the time | 4.2, 41 | 10, 95, at twice the host's load |
+| | All cores | One core |
+|---|---|---|
+| Gateway, µs a change | 116 | 69 |
+| Query p50, p90, p99 and p99.9, ms | 2.1, 4.0, 10.2, 25 | 2.3, 5.3, 14.0, 25 |
 
-So on a machine without an idle core the tail may suffer: when the kernel preempts the one thread, every query waits.
+**So 40% of the gateway's CPU costs 4 ms at p99,** at the highest load that stays on one core. On eight saturated cores, p99 doubled in two pairs of runs. In a trace, the longest pauses were the write of a round's pages and, apparently, the kernel's preemptions of the one thread.
 
 - The first controller left the core after 75 ms with six waiting goroutines. Bursts after a stalled store did that, and it spent under a second of a run there.
 - An idle period counted as a failed attempt, which delayed the next by up to 32 s.
