@@ -33,5 +33,7 @@ One run of 40 s at 10,000 changes a second, on 16 cores of a contended host, in 
 
 **So 40% of the gateway's CPU costs 4 ms at p99,** at the highest load that stays on one core. On eight saturated cores, p99 doubled in two pairs of runs. In a trace, the longest pauses were the write of a round's pages and, apparently, the kernel's preemptions of the one thread.
 
+On a quiet machine, 0bcd7d55 had a gateway of 51 µs a change, against 69 before this and [the other changes](gateway-and-worker.md#fewer-passes). The p99 of inlinks was 8.1, 10.4 and 7.5 ms in three runs, against about 9. So it stays.
+
 - The first controller left the core after 75 ms with six waiting goroutines. Bursts after a stalled store did that, and it spent under a second of a run there.
 - An idle period counted as a failed attempt, which delayed the next by up to 32 s.
