@@ -127,7 +127,7 @@ func runBenchmark(command *cobra.Command, options bench.Options, outputFile stri
 			return newUsageError("--output: %w", err)
 		}
 	}
-	defer runtime.KeepAlive(tuneCollector(command.Name()))
+	defer runtime.KeepAlive(tuneCollector(command.Name(), 0))
 	options.Logf = newConsole(command.ErrOrStderr()).printLine
 	options.Cluster.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelWarn}))
 	report, err := bench.Run(command.Context(), options)

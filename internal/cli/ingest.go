@@ -140,7 +140,7 @@ func withResponseTimeout(ctx context.Context, timeout time.Duration) (context.Co
 }
 
 func ingestFiles(ctx context.Context, connection *connection, arguments []string, stdin io.Reader, options ingestOptions) (err error) {
-	defer runtime.KeepAlive(tuneCollector("ingest"))
+	defer runtime.KeepAlive(tuneCollector("ingest", 0))
 	if isWholeProcess(ctx) {
 		limitIngestMemory(options.concurrency)
 	}

@@ -20,6 +20,9 @@ const executableBytes = 32 << 20
 // minHugePageBudget leaves room for the free parts of huge pages, which stay resident.
 const minHugePageBudget memory.Budget = 1 << 30
 
+// From minRelaxedCollectorBudget on, a store has the memory to collect half as often.
+const minRelaxedCollectorBudget memory.Budget = 2 << 30
+
 // minBudgets has the least --memory of each role. A gateway needs its minimum to parse
 // one record of the largest size, and a worker to index one such page.
 var minBudgets = map[string]memory.Budget{
@@ -50,7 +53,7 @@ func getDefaultBudget(role string, available memory.Budget, logger *slog.Logger)
 // tuneCollector sets the pace of Go's collector for a role, unless GOGC does. The
 // result must stay reachable. It is a strings.Builder because Grow does not clear its
 // memory. make does whenever a part has been used before, and it is then all resident.
-func tuneCollector(role string) (ballast *strings.Builder) {
+func tuneCollector(role string, budget memory.Budget) (ballast *strings.Builder) {
 	ballast = new(strings.Builder)
 	switch {
 	case os.Getenv("GOGC") != "":
@@ -59,8 +62,12 @@ func tuneCollector(role string) (ballast *strings.Builder) {
 	case role == "store":
 		// Most of a store's heap is cache without pointers, which is cheap to mark.
 		// Until the cache has filled, 30% of it would be a collection every few
-		// megabytes, so untouched memory adds 77 MiB to that distance.
-		debug.SetGCPercent(30)
+		// megabytes, so untouched memory adds at least 77 MiB to that distance.
+		if budget >= minRelaxedCollectorBudget {
+			debug.SetGCPercent(60)
+		} else {
+			debug.SetGCPercent(30)
+		}
 		ballast.Grow(256 << 20)
 	default:
 		// Gateways, workers and clients allocate far more than they keep. Untouched memory

@@ -100,7 +100,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		}
 		defer stopMonitor()
 		options.logger.Info("starting", "role", command.Name(), "name", cmp.Or(options.name, "-"), "pid", os.Getpid(), "version", readBuildInfo().Version, "memory", options.budget.String())
-		ballast := tuneCollector(command.Name())
+		ballast := tuneCollector(command.Name(), options.budget)
 		defer runtime.KeepAlive(ballast)
 		if isWholeProcess(ctx) {
 			// The default logger receives the records of gRPC and of package log.
