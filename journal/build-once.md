@@ -28,7 +28,7 @@ A later change has the leader put the digest of a compressed prewrite into its l
 | Who checks a compaction? | The builder checks every entry, and each follower the input's digest and a sample of the rows. | A follower that filters its whole input and decodes the output repeats most of the build. |
 | Which hash names a file? | XXH3-128 | SHA-256 would run over every written byte on each replica. |
 
-The sample finds a filter that is often wrong, but not one wrong decision. That is the one protection that three independent builds gave and this design does not.
+The sample finds a filter that is often wrong, but not one wrong decision. That is the one protection that three independent builds gave and this design did not, until [each decision was checked](checked-collections.md).
 
 ## Network against CPU
 
