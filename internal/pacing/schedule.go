@@ -56,7 +56,7 @@ func NewSchedule(freshnessTarget time.Duration) Schedule {
 func GetFreshnessTarget(storeCount int) time.Duration {
 	switch {
 	case storeCount <= 8:
-		return 500 * time.Millisecond
+		return 800 * time.Millisecond
 	case storeCount <= 64:
 		return time.Second
 	default:
