@@ -41,6 +41,16 @@ const workerConcurrencyUsage = "batches that a worker processes at once (default
 
 const storeMemoryUsage = "bound on the memory of each store (default 4GiB; together at most half of the machine or cgroup)"
 
+// adaptCoreCount runs singlecore.FollowLoad, unless the node shares its process.
+func adaptCoreCount(ctx context.Context, options nodeOptions) {
+	if !isWholeProcess(ctx) {
+		return
+	}
+	if err := singlecore.FollowLoad(ctx); err != nil {
+		options.logger.Warn("GOMAXPROCS does not follow the load", "error", err)
+	}
+}
+
 func newCoordinatorCommand() *cobra.Command {
 	config := coordinator.Config{Node: node.Config{ListenAddress: defaultCoordinatorAddress}}
 	command := newNodeCommand(&cobra.Command{
@@ -72,6 +82,7 @@ it is the only coordinator.`,
 		if err := config.CheckDataLossIsAccepted(); err != nil {
 			return usageError{err}
 		}
+		go adaptCoreCount(ctx, options)
 		return coordinator.Run(ctx, config)
 	})
 	command.Flags().StringSliceVar(&config.LostPeers, "declare-lost", nil, "`addresses` of coordinators that are down, and that this restart need not wait for")
@@ -147,13 +158,7 @@ func newGatewayCommand() *cobra.Command {
 			}
 			reportExpiry(options, "gateway", config.Credentials.TLS)
 		}
-		if isWholeProcess(ctx) {
-			go func() {
-				if err := singlecore.FollowLoad(ctx); err != nil {
-					options.logger.Warn("GOMAXPROCS does not follow the load", "error", err)
-				}
-			}()
-		}
+		go adaptCoreCount(ctx, options)
 		return gateway.Run(ctx, config)
 	})
 	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
