@@ -30,7 +30,7 @@ func (p *Pipeline) proposePacedChanges() {
 	p.paced.mutex.Unlock()
 
 	var reports chan func()
-	proposals := changes.buildProposals(func(report func()) { reports <- report })
+	proposals := p.background.moveTo(changes).buildProposals(func(report func()) { reports <- report })
 	reports = make(chan func(), len(proposals))
 	p.ProposeAll(proposals)
 	var held []func()

@@ -36,6 +36,8 @@ const (
 	Deferred
 	// Paced holds the change until the next tick of the cluster's schedule.
 	Paced
+	// Background holds the change until the next batch of other changes, or for one round.
+	Background
 )
 
 // Config has the dependencies of a Pipeline.
@@ -51,8 +53,9 @@ type Config struct {
 // with the load. Changes in flight together are applied in any order.
 type Pipeline struct {
 	Config
-	ctx   context.Context
-	paced pacedChanges
+	ctx        context.Context
+	paced      pacedChanges
+	background backgroundChanges
 
 	mutex sync.Mutex
 	// queued waits for the next batch.
@@ -75,6 +78,8 @@ func (p *Pipeline) Submit(target *Target, change *Change, priority Priority) {
 		p.ProposeAll([]multiraft.Proposal{target.buildCommandProposal(change)})
 	case priority == Paced:
 		p.proposeAtNextTick(target, change)
+	case priority == Background:
+		p.proposeWithNextBatch(target, change)
 	case priority == Deferred:
 		p.enqueueChange(target, change)
 	case change.countBytes() > maxSharedLockBytes:
@@ -137,7 +142,7 @@ func (p *Pipeline) Flush() {
 func (p *Pipeline) runProposer() {
 	const averagedBatchCount = 8
 	for batch := p.takeQueued(); batch != nil; batch = p.takeQueued() {
-		latency := p.proposeAndWait(batch, min(max(2*p.usualLatency, minBatchTimeout), maxBatchTimeout))
+		latency := p.proposeAndWait(p.background.moveTo(batch), min(max(2*p.usualLatency, minBatchTimeout), maxBatchTimeout))
 		p.usualLatency += (latency - p.usualLatency) / averagedBatchCount
 	}
 }

@@ -51,7 +51,7 @@ func (l *Leader) writeRollups() {
 			}
 		}
 	})
-	if err == nil && len(command.Rollups) > 0 && l.SubmitMaintenance(command, true) == nil {
+	if err == nil && len(command.Rollups) > 0 && l.set.Pipeline.SubmitAndWait(&l.target, &commit.Change{Maintenance: command}, commit.Background) == nil {
 		l.set.Events.Record(events.Rollup, len(command.Rollups))
 	}
 }
