@@ -18,6 +18,9 @@ const (
 	tickTimePerRow = 30 * time.Microsecond
 	// rateWindow is the time constant of a store's measured rate.
 	rateWindow = time.Second
+	// Below minStreamRate rows a second, writers are not paced and may wait for each run. A worker
+	// then claims twice a round.
+	minStreamRate = 200
 )
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.
@@ -75,7 +78,7 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	schedule := g.client.GetSchedule()
-	_, remainingCount := g.sumSources(now)
+	rowsPerSecond, remainingCount := g.sumSources(now)
 	if now.Sub(g.lastRoundTime) > schedule.GetPeriod() {
 		return 0, false
 	}
@@ -83,7 +86,11 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 		// Ticks would limit the throughput of small batches.
 		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > minSlotLimit
 	}
-	return schedule.GetPhaseDelay(now, pacing.PhaseClaim), true
+	delay = schedule.GetPhaseDelay(now, pacing.PhaseClaim)
+	if rowsPerSecond < minStreamRate && delay > schedule.GetPeriod()/2 {
+		delay -= schedule.GetPeriod() / 2
+	}
+	return delay, true
 }
 
 // awaitInterval returns once GetRoundInterval has passed, and reports whether it has waited.

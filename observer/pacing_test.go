@@ -16,7 +16,7 @@ func newTestGatherer(t *testing.T, concurrency int) *gatherer {
 	c, err := client.Open(client.Config{Coordinators: []string{"127.0.0.1:0"}})
 	require.NoError(t, err)
 	t.Cleanup(func() { c.Close() })
-	g := newGatherer(&worker{client: workerclient.New(c), slots: newSlotPool(Options{Concurrency: concurrency})}, Observer{MaxBatchRows: 2000})
+	g := newGatherer(&worker{client: workerclient.New(c), slots: newSlotPool(Options{Concurrency: concurrency})}, Observer{MaxBatchRows: 3000})
 	g.setStores([]workerclient.StoreID{1})
 	return g
 }
