@@ -18,9 +18,9 @@ const (
 	tickTimePerRow = 30 * time.Microsecond
 	// rateWindow is the time constant of a store's measured rate.
 	rateWindow = time.Second
-	// Below minStreamRate rows a second, writers are not paced and may wait for each run. A worker
-	// then claims twice a round.
-	minStreamRate = 200
+	// Below minStreamRate rows a second, writers may be waiting for each run. A worker then claims
+	// twice a round.
+	minStreamRate = 50
 )
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.

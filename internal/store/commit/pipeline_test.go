@@ -130,3 +130,21 @@ func TestPacedChangesShareTheEntryOfTheNextTick(t *testing.T) {
 		require.NoError(t, errors.Join(<-f.results, <-f.results))
 	})
 }
+
+func TestBackgroundChangeWaitsForNextBatchOrOneRound(t *testing.T) {
+	runWithPipeline(t, func(t *testing.T, f *pipelineFixture) {
+		for _, writePriorities := range [][]Priority{{Immediate}, {Paced}, nil} {
+			f.submitChange(&Change{Maintenance: &pb.MaintenanceCommand{}}, Background)
+			time.Sleep(f.GetSchedule().GetPeriod() / 2)
+			require.Empty(t, f.proposals)
+			for _, priority := range writePriorities {
+				f.submitChange(newWrite(1), priority)
+			}
+			time.Sleep(f.GetSchedule().GetPeriod() / 2)
+			proposal, command := f.takeProposal()
+			require.Len(t, command.GetLocking().Maintenance, 1)
+			require.Len(t, command.GetLocking().Writes, len(writePriorities))
+			proposal.Done(nil)
+		}
+	})
+}
