@@ -29,6 +29,8 @@ type source struct {
 	isPolling bool
 	// claimedCount and remainingCount are the rows that the last claim took and left.
 	claimedCount, remainingCount int
+	// isRetry is set if that claim had rows that have failed before, and so no fresh one.
+	isRetry bool
 	// rowsPerSecond is the rate of claimed rows as of rateTime.
 	rowsPerSecond float64
 	rateTime      time.Time
@@ -39,7 +41,7 @@ type source struct {
 func (s *source) recordFailure() { s.failureTime.Store(time.Now().UnixNano()) }
 
 func (s *source) recordClaim(claim *workerclient.Claim, now time.Time) {
-	s.claimedCount, s.remainingCount = len(claim.Rows), claim.RemainingRowCount
+	s.claimedCount, s.remainingCount, s.isRetry = len(claim.Rows), claim.RemainingRowCount, claim.IsRetry
 	s.rowsPerSecond, s.rateTime = s.getRate(now)+float64(len(claim.Rows))/rateWindow.Seconds(), now
 }
 
@@ -72,6 +74,16 @@ func (g *gatherer) sumSources(now time.Time) (rowsPerSecond float64, remainingCo
 	return rowsPerSecond, remainingCount
 }
 
+// hasClaimedRetries requires the mutex.
+func (g *gatherer) hasClaimedRetries() bool {
+	for _, s := range g.sources {
+		if s.isRetry && s.claimedCount > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // getRoundDelay returns the time until the next round. Neither the first change after a
 // pause nor a backlog waits for the schedule.
 func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bool) {
@@ -87,7 +99,7 @@ func (g *gatherer) getRoundDelay(now time.Time) (delay time.Duration, isPaced bo
 		return 0, g.maxBatchRows >= defaultMaxBatchRows && g.slots.getCapacity() > minSlotLimit
 	}
 	delay = schedule.GetPhaseDelay(now, pacing.PhaseClaim)
-	if rowsPerSecond < minStreamRate && delay > schedule.GetPeriod()/2 {
+	if (rowsPerSecond < minStreamRate || g.hasClaimedRetries()) && delay > schedule.GetPeriod()/2 {
 		delay -= schedule.GetPeriod() / 2
 	}
 	return delay, true

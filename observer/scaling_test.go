@@ -169,7 +169,7 @@ func TestLoadStepWithSlowTransactionsActivatesWorkers(t *testing.T) {
 
 func TestSteadyLoadKeepsOneWorkerAndOneBatchInEachRound(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		const roundCount, roundPeriod = 60, 150 * time.Millisecond
+		const roundCount, roundPeriod = 60, 240 * time.Millisecond
 		steady := startScalingFixture(t, 4<<30, 0).runLoad(80, roundCount*roundPeriod)
 		require.Equal(t, 1, slices.Max(steady.activeCounts))
 		require.LessOrEqual(t, steady.batchCount, roundCount+2)
