@@ -20,7 +20,7 @@ const (
 	rateWindow = time.Second
 	// Below minStreamRate rows a second, writers may be waiting for each run. A worker then claims
 	// twice a round.
-	minStreamRate = 50
+	minStreamRate = 12
 )
 
 // source is an assigned store. The gatherer's mutex guards all fields but failureTime.

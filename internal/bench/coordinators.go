@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -97,6 +98,9 @@ func runCoordinators(ctx context.Context, s *session) error {
 	for index := range stores {
 		stores[index] = newEmulatedStore(index, relays[index%len(relays)])
 	}
+	// As in runOracle, a collection would stall all emulated stores.
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(maxOracleMemoryBytes / 8))
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	var order orderCheck
 	var staleCount atomic.Int64
 	s.Logf("Sending the calls of %d stores through %d relays for %s", len(stores), len(relays), s.Duration)
