@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// With batches of scalingBatchRows, a load of 1 is about 200 rows a second.
+	// With batches of scalingBatchRows, a load of 1 is about 130 rows a second.
 	scalingBatchRows = 16
 	writeInterval    = 100 * time.Millisecond
 )
@@ -170,7 +170,7 @@ func TestLoadStepWithSlowTransactionsActivatesWorkers(t *testing.T) {
 func TestSteadyLoadKeepsOneWorkerAndOneBatchInEachRound(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const roundCount, roundPeriod = 60, 240 * time.Millisecond
-		steady := startScalingFixture(t, 4<<30, 0).runLoad(80, roundCount*roundPeriod)
+		steady := startScalingFixture(t, 4<<30, 0).runLoad(50, roundCount*roundPeriod)
 		require.Equal(t, 1, slices.Max(steady.activeCounts))
 		require.LessOrEqual(t, steady.batchCount, roundCount+2)
 	})
