@@ -28,7 +28,7 @@ CPU profiles of three stores at 10,000 changes and 1,000 queries a second, witho
 | `490bc27e` | Hashes and samples are taken during validation | |
 | `f12e3468` | A large lock is indexed only once others look in its rows | It gains only where batches do not overlap, as with one active worker. |
 | `53e7c577` | A lone read sends its own response | Time in `futex` did not fall, so this gain is doubtful. |
-| | Stores of 2 GiB or more collect at 60% instead of 30% | Their heap grows by up to a quarter, within `--memory`. |
+| `cb9f74c9` | Stores of 2 GiB or more collect at 60% instead of 30% | Their heap grows by up to a quarter, within `--memory`. |
 
 Neither cache has an invalidation path. A prefetched row is current unless one of its cells has a lock, or an entry in the commit cache that prewrites already check. A sum at the stable timestamp never changes. It is unusable below the safe point, since a collection drops all deltas of a counter whose sum is zero there.
 
@@ -55,3 +55,5 @@ Small transactions do not gain from waiting. With 1,000 synchronous clients a st
 | The same, and gets of a busy shard always wait for its next entry instead of a probe | 4,250; 4,012; 3,980 | 3,913; 4,691; 4,378 |
 
 Their profile is flat. The coordinators have 27% of the CPU. Of the stores' part, applies are 18%, system calls 16%, reads 14% and evaluation 8%. `ececcbfc` removed several allocations from each write, for no gain beyond the noise.
+
+At `cb9f74c9`, without PGO, they did 3,649, 3,834 and 3,999 per CPU-second, alternating with 4,291, 4,262 and 3,999 for `e3957db`. The target of 1.2 times that build is missed.
