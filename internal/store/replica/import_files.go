@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,10 +35,10 @@ func (s *Set) FetchRuns(ctx context.Context, receiver *transfer.Receiver, list *
 	return receiver.OpenPartitions(manifest.Partitions)
 }
 
-// ReadStoredReplica serves Config.FetchStoredReplica.
+// ReadStoredReplica serves Config.FetchStoredReplica. A shard with ID zero stands for any with its start.
 func (s *Set) ReadStoredReplica(shard *pb.ShardDescriptor) (*pb.StoredReplica, error) {
-	r := s.FindShardReplica(shard)
-	if r == nil {
+	r := s.FindReplica(shard.GetStart())
+	if r == nil || !bytes.Equal(r.GetShard().Start, shard.GetStart()) || (shard.GetId() != 0 && shard.Id != r.ID.Group) {
 		return nil, pb.ErrWrongStore
 	}
 	stored, err := r.Storage.ReadStoredReplica()
@@ -58,11 +59,7 @@ func (a *applier) openImportedRuns(list *pb.RunList) (table.Runs, error) {
 		partitions, err := receiver.OpenPartitions(manifest.Partitions)
 		return partitions.ListRuns(), err
 	}
-	runs, err := a.fetchImportedRuns(receiver, list)
-	if err == nil {
-		a.lacksImportedFiles.Store(false)
-	}
-	return runs, err
+	return a.fetchImportedRuns(receiver, list)
 }
 
 func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunList) (table.Runs, error) {
@@ -82,7 +79,6 @@ func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunLis
 		for _, nodeID := range a.listPeers() {
 			partitions, err := a.set.FetchRuns(ctx, receiver, list, nodeID)
 			if errors.Is(err, transfer.ErrFileNotFound) {
-				a.lacksImportedFiles.Store(true)
 				err = a.restartFromPeer(ctx, checkpointReceiver, nodeID)
 			}
 			if err == nil || (ctx.Err() == nil && !errors.Is(err, table.ErrIncompleteTransfer) && !errors.Is(err, diskspace.ErrNoSpace)) {
@@ -117,7 +113,7 @@ func (a *applier) restartFromPeer(ctx context.Context, receiver *transfer.Receiv
 	if index := stored.GetCheckpoint().GetState().GetAppliedIndex(); err == nil && index < a.state.AppliedIndex {
 		err = fmt.Errorf("the peer has stored only index %d", index)
 	} else if err == nil {
-		_, err = s.listReplaced(r.ID, stored.Checkpoint.State)
+		_, err = s.listReplacedByRestart(r, stored.Checkpoint.State)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", table.ErrIncompleteTransfer, err)
@@ -126,22 +122,39 @@ func (a *applier) restartFromPeer(ctx context.Context, receiver *transfer.Receiv
 	if err != nil {
 		return err
 	}
+	right, err := s.fetchSplitOffReplica(ctx, stored.Checkpoint.State)
+	if err != nil {
+		runs.Release()
+		return err
+	}
 	s.Tasks.Go(func() {
 		defer runs.Release()
-		_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error { return s.restartReplica(r, stored.Checkpoint, runs) }))
+		defer right.runs.Release()
+		_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error { return s.restartReplica(r, replicaImage{stored.Checkpoint, runs}, right) }))
 	})
 	return multiraft.ErrStopped
 }
 
-// restartReplica starts r again from checkpoint, or from its own if that can no longer be installed.
-// The caller holds the lifecycle lock.
-func (s *Set) restartReplica(r *Replica, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
+// listReplacedByRestart is listReplaced for a replica that cannot apply its log up to a pending split.
+func (s *Set) listReplacedByRestart(r *Replica, state *pb.ShardState) ([]*Replica, error) {
+	state = state.CloneVT()
+	state.PendingSplit = nil
+	return s.listReplaced(r.ID, state)
+}
+
+// restartReplica starts r again from image, or from its own checkpoint if that can no longer be
+// installed. right is from fetchSplitOffReplica. The caller holds the lifecycle lock.
+func (s *Set) restartReplica(r *Replica, image, right replicaImage) error {
 	if s.FindShardReplica(r.GetShard()) != r {
 		return nil
 	}
-	replaced, err := s.listReplaced(r.ID, checkpoint.State)
+	var images []replicaImage
+	replaced, err := s.listReplacedByRestart(r, image.checkpoint.State)
+	if err == nil {
+		replaced, images, err = s.includeSplitOffReplica(replaced, image, right)
+	}
 	if s.stopReplica(r); err != nil {
 		return s.startReplica(r.ID.Group, false)
 	}
-	return s.storeReplacement(replaced, r.ID, checkpoint, runs)
+	return s.storeReplacement(replaced, r.ID, images)
 }

@@ -35,8 +35,6 @@ type Replica struct {
 	leader atomic.Pointer[leadership]
 	// isSalvageSource keeps a membership change from destroying the last copy of the rows.
 	isSalvageSource atomic.Bool
-	// lacksImportedFiles is set while the replica cannot apply an import for lack of its files.
-	lacksImportedFiles atomic.Bool
 	// These are for HasSuccessors.
 	hasSuccessors, isCheckingSuccessors atomic.Bool
 

@@ -35,13 +35,28 @@ func (s *Set) CheckSnapshot(id raftlog.ID, state *pb.ShardState) error {
 
 // InstallSnapshot implements snapshot.Target.
 func (s *Set) InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
+	right, err := s.fetchSplitOffReplica(s.ctx, checkpoint.State)
+	if err != nil {
+		return err
+	}
+	defer right.runs.Release()
 	return s.WithLifecycle(s.ctx.Done(), func() error {
 		replaced, err := s.listReplaced(id, checkpoint.State)
 		if err != nil {
 			return err
 		}
-		return s.Engine.CheckError(s.replaceReplicas(replaced, id, checkpoint, runs))
+		replaced, images, err := s.includeSplitOffReplica(replaced, replicaImage{checkpoint, runs}, right)
+		if err != nil {
+			return err
+		}
+		return s.Engine.CheckError(s.replaceReplicas(replaced, id, images))
 	})
+}
+
+// replicaImage is a received replica whose files are durable.
+type replicaImage struct {
+	checkpoint *pb.Checkpoint
+	runs       lsm.Partitions
 }
 
 // listReplaced returns the local replicas that the snapshot overlaps, or an error
@@ -55,13 +70,10 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 	if s.Engine.Catalog.HasReplica(shard.Id) && s.FindShardReplica(shard) == nil {
 		return nil, fmt.Errorf("snapshot of shard %d has the ID of a replica with other rows", shard.Id)
 	}
-	replaced := slices.DeleteFunc(s.ListReplicas(), func(r *Replica) bool {
-		return bytes.Compare(r.GetShard().End, shard.Start) <= 0 || bytes.Compare(r.GetShard().Start, shard.End) >= 0
-	})
+	replaced := s.listOverlappingReplicas(shard)
 	for _, r := range replaced {
 		isOlderCopy := r.ID.Group == id.Group && r.ID.Replica <= id.Replica
-		// A replica that lacks imported files is no copy of the right shard's rows, and may never reach the split.
-		if r.ID == id && !r.lacksImportedFiles.Load() {
+		if r.ID == id {
 			if err := r.requireSplitApplied(state.PendingSplit); err != nil {
 				return nil, err
 			}
@@ -77,6 +89,12 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 	return replaced, nil
 }
 
+func (s *Set) listOverlappingReplicas(shard *pb.ShardDescriptor) []*Replica {
+	return slices.DeleteFunc(s.ListReplicas(), func(r *Replica) bool {
+		return bytes.Compare(r.GetShard().End, shard.Start) <= 0 || bytes.Compare(r.GetShard().Start, shard.End) >= 0
+	})
+}
+
 // FreeSpaceForSnapshot deletes the replica that the snapshot would replace, if the disk
 // holds only one of the two. The sender's log no longer reaches that replica, so a majority
 // has committed more than it has. The commit registry has the bounds of its promises.
@@ -89,20 +107,20 @@ func (s *Set) FreeSpaceForSnapshot(state *pb.ShardState, lackingBytes int64) {
 	}
 }
 
-func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
+func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, images []replicaImage) error {
 	if index := slices.IndexFunc(replaced, func(r *Replica) bool { return r.ID == id }); index >= 0 {
 		s.stopReplica(replaced[index])
 		// The log may have caught up during the transfer. Resetting it would then
 		// drop entries that the replica has acknowledged.
-		if s.host.HasPosition(id, multiraft.GetAppliedPosition(checkpoint.State)) {
+		if s.host.HasPosition(id, multiraft.GetAppliedPosition(images[0].checkpoint.State)) {
 			return s.startReplica(id.Group, false)
 		}
 	}
-	return s.storeReplacement(replaced, id, checkpoint, runs)
+	return s.storeReplacement(replaced, id, images)
 }
 
-// storeReplacement starts the replica id from checkpoint. If that replica is in replaced, it must have stopped.
-func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
+// storeReplacement starts the replicas of images, the first of which is id. If that replica is in replaced, it must have stopped.
+func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, images []replicaImage) error {
 	edit := &storage.CatalogEdit{}
 	var removedLogs []raftlog.ID
 	for _, r := range replaced {
@@ -117,12 +135,20 @@ func (s *Set) storeReplacement(replaced []*Replica, id raftlog.ID, checkpoint *p
 		edit.RemoveReplica(r.ID.Group, s.recordTombstone(r.ID.Group, tombstone, nil))
 		removedLogs = append(removedLogs, r.ID)
 	}
-	if err := s.Engine.Catalog.Commit(edit.PutReplica(checkpoint, runs)); err != nil {
+	for _, image := range images {
+		edit.PutReplica(image.checkpoint, image.runs)
+	}
+	if err := s.Engine.Catalog.Commit(edit); err != nil {
 		return err
 	}
 	if err := s.removeLogs(removedLogs...); err != nil {
 		return err
 	}
 	s.Events.Record(events.Snapshot, 1)
-	return s.startReplica(id.Group, false)
+	for _, image := range images {
+		if err := s.startReplica(image.checkpoint.State.Shard.Id, false); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -69,7 +69,8 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 //   - A replica whose log has the split applies it, before it accepts a snapshot.
 //   - The left shard removes no member, and takes no part in a merge or another split.
 //
-// A replica whose log lacks the split is not of that majority, and may drop the rows.
+// A replica whose log lacks the split is not of that majority, and may drop the rows, unless
+// the shard has had an import: see import_split.go.
 
 var errSplitNotApplied = errors.New("the replica's log has a split that it must apply first")
 
