@@ -69,17 +69,21 @@ func (a *applier) queueCheckpoint() {
 // changeRange runs the change of a split or a merge under the lifecycle lock. It flushes the
 // preceding entries first: a flush waits for disk space, which only a holder of that lock frees.
 func (a *applier) changeRange(change func() error) error {
-	position, checksum := multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
-	setPosition(a.state, a.previousPosition, a.previousChecksum)
-	a.publishState()
-	c := a.freezeCheckpoint(a.state)
-	a.copyState()
-	setPosition(a.state, position, checksum)
-
+	a.publishPreviousEntries()
+	c := a.freezeCheckpoint(a.GetState())
 	if err := a.runFlush(func() error { return a.Storage.StoreCheckpoint(c) }); err != nil {
 		return err
 	}
 	return a.set.WithLifecycle(a.Group.Stopping(), change)
+}
+
+// publishPreviousEntries publishes the state before the current entry, which must not have changed it yet.
+func (a *applier) publishPreviousEntries() {
+	position, checksum := multiraft.GetAppliedPosition(a.state), a.state.AppliedChecksum
+	setPosition(a.state, a.previousPosition, a.previousChecksum)
+	a.publishState()
+	a.copyState()
+	setPosition(a.state, position, checksum)
 }
 
 // runFlush cancels flush, which may wait for disk space, if the group stops.

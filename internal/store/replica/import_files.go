@@ -59,6 +59,10 @@ func (a *applier) openImportedRuns(list *pb.RunList) (table.Runs, error) {
 		partitions, err := receiver.OpenPartitions(manifest.Partitions)
 		return partitions.ListRuns(), err
 	}
+	// The fetch may take any time, and a checkpoint that waited for it would hold a flush slot of the store.
+	a.publishPreviousEntries()
+	a.applyMutex.Unlock()
+	defer a.applyMutex.Lock()
 	return a.fetchImportedRuns(receiver, list)
 }
 
