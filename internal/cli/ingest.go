@@ -149,13 +149,14 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 		acknowledge = connection.startPrintingAcks()
 	}
 	load, err := loader.Open(ctx, loader.Config{
-		Paths:          arguments,
-		Acknowledge:    acknowledge,
-		Stdin:          stdin,
-		Partition:      options.partition,
-		Overrides:      options.overrides,
-		Concurrency:    options.concurrency,
-		CheckpointPath: options.checkpointPath,
+		Paths:            arguments,
+		Acknowledge:      acknowledge,
+		Stdin:            stdin,
+		Partition:        options.partition,
+		Overrides:        options.overrides,
+		Concurrency:      options.concurrency,
+		CheckpointPath:   options.checkpointPath,
+		DefersIndexCheck: options.isInitialLoad,
 		GetIndexID: func(ctx context.Context) (client.Timestamp, error) {
 			return callGateway(ctx, connection, connection.gateway.GetIndexID)
 		},

@@ -156,6 +156,10 @@ func TestInitialLoadResumesAfterEachRequest(t *testing.T) {
 		require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "until this command is run again")
 	}
 	requireEqualViews(t, expected, target)
+	for gateway, expectedError := range map[string]string{target.endpoint: "has already completed", startGateway(t).endpoint: "delete it to start again"} {
+		result := runCommand(t, "ingest", "--initial-load", "--checkpoint", checkpointPath, directory, "--endpoint", gateway)
+		require.Contains(t, result.requireExitCode(t, exitFailure).stderr, expectedError)
+	}
 }
 
 func TestInitialLoadExplainsMisuse(t *testing.T) {

@@ -114,7 +114,7 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	case err != nil || json.Unmarshal(line, &header) != nil || header.IndexID == 0:
 		return errors.New("the file exists and is not a checkpoint")
 	case header.IndexID != indexID:
-		return fmt.Errorf("it records an ingest into index %s, but the gateway serves index %s; delete it to start again", header.IndexID, indexID)
+		return &OtherIndexError{header.IndexID, indexID}
 	}
 	for err == nil {
 		line, err = lines.ReadBytes('\n')
@@ -208,3 +208,10 @@ func (c *checkpoint) saveProgress() error {
 
 // close saves the remaining progress and releases the lock.
 func (c *checkpoint) close() error { return errors.Join(c.saveProgress(), c.file.Close()) }
+
+// OtherIndexError reports a checkpoint of another index than the gateway's.
+type OtherIndexError struct{ recordedID, servedID client.Timestamp }
+
+func (e *OtherIndexError) Error() string {
+	return fmt.Sprintf("it records an ingest into index %s, but the gateway serves index %s; delete it to start again", e.recordedID, e.servedID)
+}

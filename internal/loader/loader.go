@@ -29,6 +29,9 @@ type Config struct {
 	Concurrency int
 	// CheckpointPath is empty if no progress is recorded.
 	CheckpointPath string
+	// DefersIndexCheck has Run, and not Open, fail with an OtherIndexError. The end of an initial load
+	// changes the index ID, and a command that repeats only that end reads no file.
+	DefersIndexCheck bool
 	// GetIndexID identifies the index that Send writes to. Only a checkpoint needs it.
 	GetIndexID func(context.Context) (client.Timestamp, error)
 	// CheckCommits fails unless the index has the records of the response whose
@@ -94,6 +97,8 @@ type Loader struct {
 	pipeline   *pipeline
 	// indexID is that of the checkpoint, or zero.
 	indexID client.Timestamp
+	// deferredError is for Config.DefersIndexCheck.
+	deferredError error
 }
 
 // Open lists the input files, and loads and locks the checkpoint.
@@ -101,7 +106,10 @@ func Open(ctx context.Context, config Config) (*Loader, error) {
 	l := &Loader{config: config, startTime: time.Now()}
 	l.selectFiles(ctx)
 	if config.CheckpointPath != "" {
-		if err := l.resumeFromCheckpoint(ctx); err != nil {
+		err := l.resumeFromCheckpoint(ctx)
+		if _, isOtherIndex := errors.AsType[*OtherIndexError](err); isOtherIndex && config.DefersIndexCheck {
+			l.deferredError = err
+		} else if err != nil {
 			return nil, errors.Join(err, l.Close())
 		}
 	}
@@ -155,7 +163,12 @@ func (l *Loader) Run(ctx context.Context) (*Summary, error) {
 		pipeline: l.pipeline, stdin: l.config.Stdin, budget: input.NewBudget(0), allFiles: l.allFiles,
 		overrides: l.config.Overrides, resolver: revisit.NewResolver(l.config.Overrides),
 	}
-	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error { return reader.readFiles(ctx, l.files) })
+	summary, err := l.pipeline.run(ctx, func(ctx context.Context) error {
+		if l.deferredError != nil {
+			return l.deferredError
+		}
+		return reader.readFiles(ctx, l.files)
+	})
 	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = l.ignoredCount, l.resumed.RecordCount, l.resumed.RejectedCount
 	summary.Complete = err == nil && summary.UnreadableFiles == 0
 	summary.ElapsedSeconds = time.Since(l.startTime).Round(time.Millisecond).Seconds()
