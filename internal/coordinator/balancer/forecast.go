@@ -15,6 +15,8 @@ const (
 	// A cluster with more than these in all its shards has better samples than a forecast.
 	maxForecastBytes = 64 << 20
 	maxForecastLoad  = 10_000
+	// The polls of idle workers grow with the cluster, up to maxIdleStoreLoad for each store.
+	maxIdleStoreLoad = 500
 	// A forecast expires after forecastLifetime if the shards do not settle. Until then, those of
 	// the other partitions of a load are ignored.
 	forecastLifetime = time.Minute
@@ -54,7 +56,7 @@ func (b *Balancer) countStoresForForecast() int {
 		byteCount, load = byteCount+status.Report.ByteCount, load+status.Report.Load
 	}
 	live := slices.DeleteFunc(b.stores.ListPlacementStores(), func(store placement.Store) bool { return store.State != placement.StoreLive })
-	if byteCount > maxForecastBytes || load > maxForecastLoad || len(live) <= b.replicaCount {
+	if byteCount > maxForecastBytes || load > max(maxForecastLoad, maxIdleStoreLoad*float64(len(live))) || len(live) <= b.replicaCount {
 		return 0
 	}
 	return len(live)

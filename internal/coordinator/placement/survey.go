@@ -40,6 +40,8 @@ const (
 	maxWideBytesTolerance = 8 << 30
 	// A store is unused below unusedFraction of its quota.
 	unusedFraction = 0.25
+	// Among hundreds of stores a few always are, so it takes an empty one or one in unusedStoreDivisor.
+	unusedStoreDivisor = 8
 	// A lesser excess than these is not worth an operation: about 1% of a core, a second of
 	// copying, and two shards.
 	minLoadTolerance  = 500
@@ -124,12 +126,14 @@ func (s *Survey) setTolerances(isPaused bool) {
 	for dimension, minimum := range (vector{minLoadTolerance, minBytesTolerance, minPinsTolerance}) {
 		s.tolerance[dimension] = max(minimum, relativeTolerance*s.computeStoreMean(dimension))
 	}
-	isBusy := false
+	isBusy, hasEmptyStore, unusedCount := false, false, 0
 	for store, weight := range s.sumStoreWeights() {
 		isBusy = isBusy || weight[dimensionLoad] >= s.config.BusyLoad
-		s.hasUnusedStore = s.hasUnusedStore || s.normalize(weight).computeSum() < unusedFraction*s.quotas[store]*s.normalize(s.total).computeSum()
+		if s.normalize(weight).computeSum() < unusedFraction*s.quotas[store]*s.normalize(s.total).computeSum() {
+			hasEmptyStore, unusedCount = hasEmptyStore || s.stores[store].replicaCount == 0, unusedCount+1
+		}
 	}
-	if s.hasUnusedStore {
+	if s.hasUnusedStore = hasEmptyStore || unusedCount > len(s.liveStores)/unusedStoreDivisor; s.hasUnusedStore {
 		return
 	}
 	s.tolerance[dimensionBytes] = max(s.tolerance[dimensionBytes], min(maxWideBytesTolerance, wideTolerance*s.computeStoreMean(dimensionBytes)))
