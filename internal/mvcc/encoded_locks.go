@@ -21,8 +21,11 @@ func (w *Writer) AddLockRecord(record *pb.LockRecord) {
 	}
 }
 
-// DecodeLocks moves all encoded locks to w.Locks, and returns that table.
+// DecodeLocks moves all encoded locks to w.Locks, and returns that table. A new leader may call it
+// while another goroutine calls GetCheckpoint.
 func (w *Writer) DecodeLocks() LockTable {
+	w.decodeMutex.Lock()
+	defer w.decodeMutex.Unlock()
 	for _, records := range w.encodedLocks {
 		for _, record := range records {
 			w.Locks.Add(NewLock(record))

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -42,6 +43,7 @@ type Writer struct {
 
 	// encodedLocks has records with a summary, by start timestamp. It is empty on a leader.
 	encodedLocks           map[uint64][]*pb.LockRecord
+	decodeMutex            sync.Mutex
 	notificationKeys       map[string]struct{}
 	key                    []byte
 	versions               versionCursor

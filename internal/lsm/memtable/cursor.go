@@ -143,14 +143,14 @@ func (c *Cursor) decodeEntry() {
 }
 
 // A cursor that has made minPrefetchStepCount steps loads prefetchCount entries at a time.
-const minPrefetchStepCount, prefetchCount, cacheLineBytes = 3, 16, 64
+const minPrefetchStepCount, prefetchCount = 3, 16
 
 // prefetchEntries lets the cache misses of the entries [start, end) overlap. Those of a merged run are scattered.
 func (c *Cursor) prefetchEntries(start, end int) {
 	var loaded byte
 	for _, l := range c.locations[start:end] {
-		entry := c.table.chunks[l.getChunk()][l.getOffset():]
-		loaded |= entry[0] | entry[min(cacheLineBytes, len(entry)-1)]
+		// A later byte may belong to an entry that is being written.
+		loaded |= c.table.chunks[l.getChunk()][l.getOffset()]
 	}
 	c.prefetchedBits = loaded
 }
