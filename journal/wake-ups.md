@@ -63,4 +63,4 @@ These lost:
 | `GOMAXPROCS=1` in a store or coordinator under half a core and without a background job (c77f31c, removed in 3618cba) | 24 stores at 10,000/s, quiet host: changes per CPU-second | 721, 785, 859 | 913, 825, 715 |
 | | p99 freshness, ms | 861, 678, 708 | 709, 1,059, 2,657 |
 
-A round of 192 ms instead of 150 on small clusters was not measured. It slows all work that advances once a round, and `TestBackfillContinuesPastQuarantinedRows` timed out.
+Longer rounds are in [cost-of-a-round.md](cost-of-a-round.md).

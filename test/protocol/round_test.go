@@ -123,3 +123,20 @@ func TestPacedWritesWaitForTickAndAreVisibleOnceApplied(t *testing.T) {
 		require.WithinRange(t, time.Now(), tickTime, tickTime.Add(workerclient.New(f.client).GetSchedule().GetTick()/2))
 	})
 }
+
+func TestClaimOfRoundWaitsForConditionalWriteInFlight(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		f.subscribe()
+		f.waitForAllStable()
+		worker := workerclient.New(f.client)
+		schedule := worker.GetSchedule()
+		time.Sleep(schedule.GetTickDelay(time.Now()))
+		go f.client.SetIfNewerWithOptions(f.ctx, client.WriteOptions{IsPaced: true}, client.VersionedColumn{Table: "t", Column: column},
+			[]client.RowValue{{Row: "a", Value: []byte(encodeVersioned(1))}}, func([]client.SetResult) {})
+		time.Sleep(schedule.GetTick() / 2)
+		round, err := worker.BeginRound(f.ctx)
+		require.NoError(t, err)
+		require.Equal(t, []string{"a"}, f.claimInRound(round))
+	})
+}
