@@ -53,3 +53,7 @@ Under 200,000 unpaced transactions a second, none of 1,000 stores is idle. For a
 |---|---|---|---|
 | Before | 43,145 | 59,772 | 3.6; 3.7 |
 | Step 1, a heap ballast, and a log of 24 instead of 4 MiB (21f0990b) | 45,608 | 64,140 | 2.6; 2.6 |
+| Also rare collections in the load process | 45,775 | 66,327 | 2.7; 2.6 |
+| Also the logs in memory | 59,072 | 75,264 | 2.9; 2.7 |
+
+That is 0.9 to 1.3 times the need on the disk, against an aim of 2. The leader used under 2 cores there, and the rate rises with the callers, so these runs do not separate the coordinators' limit from that of the load process. No redesign was built. The next steps are a run on separate machines, and then a registry divided among several groups.
