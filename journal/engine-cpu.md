@@ -64,6 +64,8 @@ The third row saves 20 µs a change, but only by leaving garbage, and one more l
 
 The last had 8% of estimated garbage and about 600 MiB resident. Its 25 s include hardly any collection, and its preload once stalled for 10 s, for an unknown cause.
 
+A repetition on other, busier cores passed `verify`. It had a p99 freshness of 0.47 s, at most 693 MiB resident, and 2,358 bytes a page once settled. The store took 521 µs a change, against 513 with 50,000 pages, but neither run covers whole collection cycles.
+
 - **Failover** with 590 MiB of memtables on each store and four threads, at 7,000 changes/s: commits resumed after 1.26 s, and indexing after 1.65 s.
 - **A rebuild** sent 841 MB in 3.0 s, and about 520 MB/s at its peak. The shared disk wrote 225 and 755 MB/s with `dd`, in synced blocks of 4 and 16 MiB.
 - **One saturated store with 512 MiB** preloaded 129,000 pages in 20 s, against 148,000 with e3957db. Its live heap is at Go's limit: the collector takes 18% of the CPU, and returning pages 7%. Memtables held 98 MB, the tables of locks and commits 66, and messages about 70. This is open.
