@@ -20,3 +20,7 @@ The test of the snapshot also showed that a checkpoint waited for the fetch of t
 ## Tests
 
 `TestReplicaWithoutImportedFilesCompletesQuorumAfterSplit` and `TestReplicaWithoutImportedFilesKeepsEntriesOfPendingSplit`.
+
+## Limit
+
+The same assumption is in `FreeSpaceForSnapshot`. A lagging store that is nearly full may delete its replica while the other follower still lacks imported files, and only the leader then has them. This follows from the code, and has not been reproduced.
