@@ -21,6 +21,9 @@ var errKilled = errors.New("the node was killed")
 
 // Node is one coordinator or store. Its methods are for one goroutine at a time.
 type Node struct {
+	// AllowedExitError, if not nil, is a failure of the node that does not fail the test when the node is stopped.
+	AllowedExitError error
+
 	Name, Address string
 	// Disk is the node's file system. Replace it only while the node is stopped.
 	Disk *vfs.MemFS
@@ -134,7 +137,7 @@ func (n *Node) stop(cause error) {
 	n.cancel(cause)
 	err := n.WaitForExit()
 	// A killed node can notice its disk or its listener before the end of its context.
-	if isCausedByKill := n.isKilled.Load() && (errors.Is(err, errKilled) || errors.Is(err, net.ErrClosed)); err != nil && !isCausedByKill {
+	if isCausedByKill := n.isKilled.Load() && (errors.Is(err, errKilled) || errors.Is(err, net.ErrClosed)); err != nil && !isCausedByKill && !errors.Is(err, n.AllowedExitError) {
 		n.cluster.t.Errorf("%s failed: %v", n.Name, err)
 	}
 }

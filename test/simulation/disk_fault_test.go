@@ -52,7 +52,11 @@ func (f *fault) isolateStaleMajority(target *process) {
 
 func (f *fault) copyDisk(target *process, logAttributes ...any) *vfs.MemFS {
 	f.logger.With("fault", f.name, "target", target.name).Info("disk is copied", logAttributes...)
-	return target.node.CopyDisk()
+	diskCopy := target.node.CopyDisk()
+	for _, repairCopy := range target.copyRepairFunctions {
+		repairCopy(diskCopy)
+	}
+	return diskCopy
 }
 
 func (f *fault) replaceDisk(target *process, disk *vfs.MemFS) {

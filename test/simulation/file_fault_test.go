@@ -70,7 +70,7 @@ func (f *fault) damageRunFiles() {
 		slices.Sort(names)
 		var revertFunctions []func()
 		for _, name := range names {
-			revertFunctions = append(revertFunctions, f.damageFile(p.node.Disk, path.Join(runDirectory, name)))
+			revertFunctions = append(revertFunctions, f.damageFile(p, path.Join(runDirectory, name)))
 		}
 		f.sleepSeconds(1, 6)
 		if p.HasExited() {
@@ -78,7 +78,10 @@ func (f *fault) damageRunFiles() {
 				f.abort(fmt.Errorf("%s exited with damaged files, but for another cause: %w", p.name, err))
 			}
 		}
+		// The store may have failed, and not yet exited.
+		p.node.AllowedExitError = table.ErrCorrupted
 		p.Kill()
+		p.node.AllowedExitError, p.copyRepairFunctions = nil, nil
 		for _, revertDamage := range revertFunctions {
 			revertDamage()
 		}
@@ -88,13 +91,13 @@ func (f *fault) damageRunFiles() {
 }
 
 // damageFile inverts up to 4 bytes at a random offset.
-func (f *fault) damageFile(disk vfs.FS, filePath string) (revertDamage func()) {
+func (f *fault) damageFile(p *process, filePath string) (revertDamage func()) {
 	requireSuccess := func(err error) {
 		if err != nil {
 			f.abort(fmt.Errorf("damage %s: %w", filePath, err))
 		}
 	}
-	file, err := disk.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
+	file, err := p.node.Disk.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
 	requireSuccess(err)
 	info, err := file.Stat()
 	requireSuccess(err)
@@ -102,26 +105,34 @@ func (f *fault) damageFile(disk vfs.FS, filePath string) (revertDamage func()) {
 		return func() { requireSuccess(file.Close()) }
 	}
 	offset := f.random.Int64N(info.Size())
-	readBytes := func() []byte {
+	readBytes := func(file vfs.File) []byte {
 		content := make([]byte, min(4, info.Size()-offset))
 		_, err := file.ReadAt(content, offset)
 		requireSuccess(err)
 		return content
 	}
-	invertBytes := func() {
-		content := readBytes()
+	invertBytes := func(file vfs.File) {
+		content := readBytes(file)
 		for index := range content {
 			content[index] ^= 0xff
 		}
 		_, err := file.WriteAt(content, offset)
 		requireSuccess(errors.Join(err, file.Sync()))
 	}
-	invertBytes()
-	damaged := readBytes()
-	return func() {
-		if bytes.Equal(readBytes(), damaged) {
-			invertBytes()
+	invertBytes(file)
+	damaged := readBytes(file)
+	repairAndClose := func(file vfs.File) {
+		if bytes.Equal(readBytes(file), damaged) {
+			invertBytes(file)
 		}
 		requireSuccess(file.Close())
 	}
+	p.copyRepairFunctions = append(p.copyRepairFunctions, func(diskCopy vfs.FS) {
+		if copyInfo, err := diskCopy.Stat(filePath); err == nil && copyInfo.Size() >= info.Size() {
+			fileCopy, err := diskCopy.OpenReadWrite(filePath, vfs.WriteCategoryUnspecified)
+			requireSuccess(err)
+			repairAndClose(fileCopy)
+		}
+	})
+	return func() { repairAndClose(file) }
 }

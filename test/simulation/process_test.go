@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/test/faults/network"
 	"github.com/cutwater/cutwater/test/faults/workload"
@@ -49,6 +51,8 @@ type process struct {
 	// isExitAllowed is set by a fault that handles the exit of the process.
 	isExitAllowed bool
 	staller       network.Staller
+	// copyRepairFunctions revert the present damage of run files in a copy of the disk.
+	copyRepairFunctions []func(diskCopy vfs.FS)
 	// storage has the connection of the present run of a worker or a client.
 	storage *workload.Storage
 }
