@@ -70,3 +70,7 @@ Neither fix has run on 400 stores.
 - With the ranking views and millions of pages, settled data is 2.6 to 2.9 KB a page, and the peak 3.3 to 3.8 KB.
 - On an overloaded machine with 24 stores, the balancer was seen to send about 500 move requests a second. A retry may lack a backoff.
 - Not run: an hour of load, cold data, a burst to 100,000 a second, and whole-index work beside ingest.
+
+## One machine, for comparison
+
+Changes per CPU-second in three alternating runs of `bench --rate 10000 --duration 25s --gc-retention 5s --seed 3110`, without the ranking views: e3957db 1,849 (1,793 to 1,956), 464a509 2,212 (1,935 to 2,221), and 0bcd7d5 2,504 (2,235 to 2,523). Before all this tuning, e2fb65a did 2,104 against 1,897 in runs of 40 s.
