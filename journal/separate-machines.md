@@ -74,3 +74,11 @@ Neither fix has run on 400 stores.
 ## One machine, for comparison
 
 Changes per CPU-second in three alternating runs of `bench --rate 10000 --duration 25s --gc-retention 5s --seed 3110`, without the ranking views: e3957db 1,849 (1,793 to 1,956), 464a509 2,212 (1,935 to 2,221), and 0bcd7d5 2,504 (2,235 to 2,523). Before all this tuning, e2fb65a did 2,104 against 1,897 in runs of 40 s.
+
+## Further questions
+
+These are too large for one machine too:
+
+7. On 400 stores, do the presplit and the throttled layouts keep freshness, and what does a store spend its time on when nothing fails?
+8. How fast are an initial load, `verify` and `export` on 400 stores?
+9. Do 30 stores with cold data hold 50,000 changes a second for an hour, through a zone's outage, a lost store and a burst, with flat memory and disk?
