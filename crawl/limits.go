@@ -7,7 +7,7 @@ import (
 	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
-// The limits on input. docs/input.md says what happens past each one.
+// The limits on input. docs/reference/input.md says what happens past each one.
 const (
 	// MaxURLBytes bounds a normalized URL.
 	MaxURLBytes = urlnorm.MaxURLBytes

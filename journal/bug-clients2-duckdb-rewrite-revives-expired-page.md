@@ -6,7 +6,7 @@
 
 **Cause:** the tombstone was dated 1 ns after its page. DuckDB and Parquet keep microseconds, so the two tied, and a live page wins a tie. DuckDB also reformats a column whose values are all times.
 
-**Fix:** the tombstone is dated at the next whole microsecond, or at the cutoff if that is earlier. Tombstones that are already stored keep their date. The change of `metadata` has no fix here: the rewritten line is the one that a crawler with that value would write. docs/input.md names it, and the script still reports it.
+**Fix:** the tombstone is dated at the next whole microsecond, or at the cutoff if that is earlier. Tombstones that are already stored keep their date. The change of `metadata` has no fix here: the rewritten line is the one that a crawler with that value would write. docs/reference/input.md names it, and the script still reports it.
 
 **Test:** `TestExpiryDateIsAWholeMicrosecondUnlessThatFollowsTheCutoff`.
 

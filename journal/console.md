@@ -10,7 +10,7 @@ The console needs cluster-wide rates and a list of up to 20,000 shards, and must
 | The sum of the stores' counters, divided by the time between samples | Not built. Heartbeats come every 500 ms, so a sample a second holds one, two or three of them, and a restart makes the sum fall. |
 | Each store's counters, divided by its own uptime, which it sends with them | Chosen. Restarts, new stores and a new coordinator each have a case in `TestRatesFollowEachStoresOwnClock`. |
 
-Stores count notifications per observer, on leaders only, so neither replicas nor another application inflate the rate. A client that offered 1,200 to 1,800 changes a second, with a burst of 2,200 more, gave the chart in docs/console.png.
+Stores count notifications per observer, on leaders only, so neither replicas nor another application inflate the rate. A client that offered 1,200 to 1,800 changes a second, with a burst of 2,200 more, gave the chart in images/console.png.
 
 ## Shards
 

@@ -1,6 +1,6 @@
 # What no node can detect
 
-Each case of [the fault model's last class](../docs/guarantees.md#beyond-the-model) has the same proof. There are two runs, one with a lost commit and one without, in which the running nodes have equal disks, memory and messages. They must serve in the second, so they serve in the first.
+Each case of [the fault model's last class](../docs/concepts/guarantees.md#beyond-the-model) has the same proof. There are two runs, one with a lost commit and one without, in which the running nodes have equal disks, memory and messages. They must serve in the second, so they serve in the first.
 
 | Case | The run without a loss | What is left to do |
 |---|---|---|

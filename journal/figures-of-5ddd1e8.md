@@ -6,7 +6,7 @@ These are the pages on performance, scaling and capacity as that release publish
 
 Unless stated, figures are for three stores with three replicas and fsync, on one otherwise idle VM with 32 AMD EPYC cores, 128 GiB and one virtual disk. There were two kinds of such VM, A and B, and the same run costs every role about a third more CPU on B. The load generator shares the machine, and its CPU is not counted.
 
-A range follows the median of three runs; a figure without one is a single run. Every run passed its checks, except the one that is named. `bench/suite.py` has the arguments of each run, and [benchmarking.md](../docs/benchmarking.md) the method.
+A range follows the median of three runs; a figure without one is a single run. Every run passed its checks, except the one that is named. `bench/suite.py` has the arguments of each run, and [benchmarking.md](../docs/internals/benchmarking.md) the method.
 
 ### The crawl
 
@@ -85,7 +85,7 @@ On B. `hot-counter`, `contended-cell`, `small-transactions` and `oracle` write n
 | `export` | 4.5 million links in 4.5 s (3.8 to 5.1); verified in 6.1 s (5.8 to 6.4) | |
 | `many-inlinks --inlinks 10000000`, on 8-core VMs | The first page at p99 2.1 ms (2.0 to 2.8), and 3.0 ms (3.0 to 4.9) after the first 99% are deleted. **The first query after that takes 2.4 s** (1.8 to 2.8). | 10 ms |
 
-The costs of [a change feed](../docs/change-feed.md) and of [TLS](../docs/security.md) are on their pages.
+The costs of [a change feed](../docs/guides/change-feed.md) and of [TLS](../docs/operations/security.md) are on their pages.
 
 ### Peers
 
@@ -107,7 +107,7 @@ Cutwater does 1.5 times PostgreSQL's work per CPU-second (1.14 to 1.57). **That 
 
 Cutwater sustains 50,000 changes a second on 32 stores, at a p99 freshness of 1.7 s. 400 stores with 1,000 workers hold that rate too, but **miss the 2 s target** with 3.8 s, at four times the CPU.
 
-The machines are AMD EPYC VMs with 4 GiB a core, on an overlay network with a round trip of 2 to 3 ms. Its tunnels run on each machine's own cores and add about 70% to a store's CPU time, which the figures do not count. Processors and steal time vary between machines. Each figure is one run unless it has a range. "24 stores" are six-core machines, with ten 8-core machines for gateways, workers and load. Only the 32-store run is a [sustained rate](../docs/benchmarking.md#sustained-rates).
+The machines are AMD EPYC VMs with 4 GiB a core, on an overlay network with a round trip of 2 to 3 ms. Its tunnels run on each machine's own cores and add about 70% to a store's CPU time, which the figures do not count. Processors and steal time vary between machines. Each figure is one run unless it has a range. "24 stores" are six-core machines, with ten 8-core machines for gateways, workers and load. Only the 32-store run is a [sustained rate](../docs/internals/benchmarking.md#sustained-rates).
 
 ### 50,000 changes a second
 
@@ -184,7 +184,7 @@ The peak of 6 s in the first seconds is not a fault. It is the load returning af
 | SIGSTOP for 5 s; 29 of the 90 were active | 6 rollbacks and 104 roll-forwards, within 2.2 s. Freshness p99 peaked at 3.1 to 3.6 s. | The same |
 | 50 random workers killed every 10 s, for 50 s, with 48 splits | 0.68% of observer runs were redundant. 3 of the 250 were active. With the two faults above, which aim at active workers, it was 2.7%. | 2% |
 
-`bench kill-committing`, `pause-committing` and `churn` inject these faults [on one machine](../docs/benchmarking.md#through-the-pipeline).
+`bench kill-committing`, `pause-committing` and `churn` inject these faults [on one machine](../docs/internals/benchmarking.md#through-the-pipeline).
 
 #### The oracle's leader
 
@@ -235,7 +235,7 @@ On stores of four and six cores, one counter took 70,000 to 83,000 transactions 
 | Initial load without live traffic | 56,000 pages a second, from an empty cluster | The preload of 3 million pages on 32 stores |
 | `verify` | 0.9 million links a second on 32 stores; 0.5 million on 400 | 350 million links through one 8-core gateway, beside the page checksum |
 
-Synthetic text [compresses less](../docs/benchmarking.md#properties) than a real crawl, so real pages probably take less disk.
+Synthetic text [compresses less](../docs/internals/benchmarking.md#properties) than a real crawl, so real pages probably take less disk.
 
 ### Initial load beside live traffic, measured
 

@@ -6,7 +6,7 @@
 
 ## Decision
 
-First, within one package, four types took over the state of `Index`: the metadata cache, the block list's cache with its sweeper, the indexer and the verifier. None has a pointer to `Index`. Then they moved to [their packages](../docs/architecture.md#packages), above `schema`.
+First, within one package, four types took over the state of `Index`: the metadata cache, the block list's cache with its sweeper, the indexer and the verifier. None has a pointer to `Index`. Then they moved to [their packages](../docs/internals/architecture.md#packages), above `schema`.
 
 | Question | Choice |
 |---|---|

@@ -14,7 +14,7 @@ A reader sees only bytes. If two histories write the same bytes and need differe
 
 In all but the last two, a refusal would refuse intact files, so they are beyond the fault model.
 
-In the last two neither file is valid, and the exit code is 1. The overwritten member is a detected fault: nothing wrong is committed, and the rejection names the remedy. The forgery is a trade-off. Resuming only at an offset that the user passes would prevent it, but would cost the rest of every damaged file of wget or Common Crawl. So is a POST's response that is the first record of a file whose rest is unreadable: skipping it would skip every response before the damage in a file without requests. Each has the bytes of a damaged file whose intact records `ingest` [promises to commit](../docs/input.md), so no reader keeps both promises. Killed crawlers and damaged files are ordinary, and the two wrong readings need a coincidence besides. So the records are committed, and the README lists the risk as `damaged-warc-commits-wrong-page`.
+In the last two neither file is valid, and the exit code is 1. The overwritten member is a detected fault: nothing wrong is committed, and the rejection names the remedy. The forgery is a trade-off. Resuming only at an offset that the user passes would prevent it, but would cost the rest of every damaged file of wget or Common Crawl. So is a POST's response that is the first record of a file whose rest is unreadable: skipping it would skip every response before the damage in a file without requests. Each has the bytes of a damaged file whose intact records `ingest` [promises to commit](../docs/reference/input.md), so no reader keeps both promises. Killed crawlers and damaged files are ordinary, and the two wrong readings need a coincidence besides. So the records are committed, and the README lists the risk as `damaged-warc-commits-wrong-page`.
 
 ## Cases that were decidable
 

@@ -6,7 +6,7 @@ Pairing had grown one special case for each bug: the order of the latest pair, g
 
 ## Design
 
-A window links records by ID, and does nothing else. Whatever leaves it unlinked goes to an index of sums and unions, which no order of arrival changes. An unlinked response is resolved once the index is complete: after a second pass over files, or at the end of a stream. The result is a set of request kinds, and the response is committed only if it is valid for each. [The manual](../docs/input.md#requests) has the rule.
+A window links records by ID, and does nothing else. Whatever leaves it unlinked goes to an index of sums and unions, which no order of arrival changes. An unlinked response is resolved once the index is complete: after a second pass over files, or at the end of a stream. The result is a set of request kinds, and the response is committed only if it is valid for each. [The manual](../docs/reference/input.md#requests) has the rule.
 
 | Option | Result |
 |---|---|

@@ -1,6 +1,6 @@
 // Package linkindex maintains the views of a crawl: inbound-link counts, reverse links,
 // reverse redirects, duplicate clusters and domain summaries. It is an application of the
-// public client and observer packages. docs/views.md defines the views.
+// public client and observer packages. docs/concepts/views.md defines the views.
 //
 // SubmitPages stores the winning version of each page. The observer then diffs
 // that source version against the indexed version and writes all its effects in
@@ -109,7 +109,7 @@ func (x *Index) Observer() observer.Observer { return schema.NewObserver(x.index
 
 // GetCreationTimestamp returns the client's GetHistoryStart or, if that is zero, when the
 // index was created. It identifies the index: while it is the same, no commit is lost,
-// within the limits of docs/guarantees.md.
+// within the limits of docs/concepts/guarantees.md.
 func (x *Index) GetCreationTimestamp() client.Timestamp { return x.metadata.GetCreationTimestamp() }
 
 // GetDomain returns the registrable domain of a normalized host.

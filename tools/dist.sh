@@ -7,7 +7,7 @@ go=${GO:-go}
 commit_time=$(git log -1 --format=%ct)
 export CGO_ENABLED=0 GOOS=linux
 # The manual and every file to which it links. test/install/run.sh checks the links.
-document_paths=(LICENSE README.md CHANGELOG.md CONTRIBUTING.md docs journal deploy examples python bench proto/cutwater
+document_paths=(LICENSE README.md CHANGELOG.md CONTRIBUTING.md docs images journal deploy examples python bench proto/cutwater
 	internal/gateway/openapi.yaml crawl/urlnorm/testdata/golden.txt test/format/testdata)
 
 rm -rf dist

@@ -9,7 +9,7 @@ import (
 
 // DiskStatus describes the disk space of one store.
 type DiskStatus struct {
-	// Level is ok, low or full. docs/storage.md has what each refuses.
+	// Level is ok, low or full. docs/internals/storage.md has what each refuses.
 	Level          string `json:"level"`
 	AvailableBytes int64  `json:"available_bytes"`
 	ReserveBytes   int64  `json:"reserve_bytes"`

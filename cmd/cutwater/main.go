@@ -1,5 +1,5 @@
 // Command cutwater runs the nodes of a Cutwater cluster and is its command-line
-// client. docs/commands.md is the reference.
+// client. docs/reference/commands.md is the reference.
 package main
 
 import (

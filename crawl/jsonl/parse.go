@@ -1,4 +1,4 @@
-// Package jsonl reads and writes page changes as JSON Lines. docs/input.md
+// Package jsonl reads and writes page changes as JSON Lines. docs/reference/input.md
 // describes the format.
 package jsonl
 

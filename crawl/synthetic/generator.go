@@ -4,7 +4,7 @@
 // state per page, and any number of goroutines or processes can each produce a
 // part of one stream. Every change alters its page. The stream of New is frozen:
 // a golden test pins it, so that measurements stay comparable across versions.
-// docs/benchmarking.md lists its properties.
+// docs/internals/benchmarking.md lists its properties.
 package synthetic
 
 import (

@@ -15,7 +15,7 @@ var (
 	seedFlag        = flag.Uint64("seed", 1, "seed of the crawl that TestCrawlProperties replays")
 )
 
-// TestCrawlProperties holds the default crawl to the table in docs/benchmarking.md.
+// TestCrawlProperties holds the default crawl to the table in docs/internals/benchmarking.md.
 func TestCrawlProperties(t *testing.T) {
 	t.Parallel()
 	generator := synthetic.New(*seedFlag)

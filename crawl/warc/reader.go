@@ -2,7 +2,7 @@
 //
 // A Reader frames the records of a decompressed stream, sequentially. A
 // Converter interprets them, concurrently. The Exchange of each result lets the caller skip
-// the responses to methods other than GET. docs/input.md states the rules.
+// the responses to methods other than GET. docs/reference/input.md states the rules.
 package warc
 
 import (

@@ -1,4 +1,4 @@
-# Scrapes the cluster that a plain "cutwater up" starts. docs/monitoring.md has the
+# Scrapes the cluster that a plain "cutwater up" starts. docs/operations/monitoring.md has the
 # settings for nodes with TLS.
 global:
   scrape_interval: 15s

@@ -1,5 +1,5 @@
 // Referringdomains adds a view to a running link index: for each domain, the other
-// domains that link to it. docs/tutorial.md explains it.
+// domains that link to it. docs/guides/adding-a-view.md explains it.
 package main
 
 import (

@@ -1,4 +1,4 @@
-"""Keep a tantivy index of anchor texts and link features current, and search it. See docs/search-engine.md."""
+"""Keep a tantivy index of anchor texts and link features current, and search it. See docs/guides/search-engine.md."""
 
 import argparse
 import json

@@ -1,4 +1,4 @@
-// Package backup writes and reads the directory of a backup, which docs/format.md
+// Package backup writes and reads the directory of a backup, which docs/internals/format.md
 // describes.
 package backup
 

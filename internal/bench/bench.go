@@ -1,6 +1,6 @@
 // Package bench measures a cluster from outside, through the gateway's HTTP API
 // and the transaction API.
-// docs/benchmarking.md defines the method and every figure.
+// docs/internals/benchmarking.md defines the method and every figure.
 //
 // A scenario is one file with a function that takes a session, and one entry in
 // the scenarios table.

@@ -39,7 +39,7 @@ D/gateway out. Both tokens are then valid. Once the clients have the new one, re
 the older file of that scope from the gateways' tokens directory and from D.
 
 To replace the authority, as after a leak of any key: run this command with a new D,
-and follow docs/security.md.`,
+and follow docs/operations/security.md.`,
 		Example: "  cutwater cert --output-dir tls --gateway-hosts cutwater.example.com,10.0.2.1",
 		Args:    requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -107,12 +107,12 @@ func TestEndpointComesFromFlagThenEnvironment(t *testing.T) {
 
 func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
 	t.Parallel()
-	reference, err := os.ReadFile("../../docs/commands.md")
+	reference, err := os.ReadFile("../../docs/reference/commands.md")
 	require.NoError(t, err)
 	for _, command := range newRootCommand().Commands() {
 		require.True(t, strings.Contains(string(reference), "`"+command.Name()), "command %s", command.Name())
 		if command.Name() == "bench" || command.Name() == "generate" {
-			continue // docs/benchmarking.md has their flags.
+			continue // docs/internals/benchmarking.md has their flags.
 		}
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
 			require.True(t, strings.Contains(string(reference), "`--"+flag.Name), "flag --%s of %s", flag.Name, command.Name())

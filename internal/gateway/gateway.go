@@ -1,5 +1,5 @@
 // Package gateway serves the link index over HTTP: ingest, queries, export,
-// verification and status. It keeps no durable state. docs/http-api.md is the
+// verification and status. It keeps no durable state. docs/reference/http-api.md is the
 // reference, and package api has the types and a client.
 package gateway
 

@@ -1705,7 +1705,7 @@ components:
 
     PageChange:
       type: object
-      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to`, `deleted` and `not_modified`. Unknown fields are ignored. This is the form that an export writes and that clients should send; ingest also accepts the forms that data tools write, such as Unix times, a string as `rel`, and an empty `links` beside `deleted` (docs/input.md).
+      description: One line of JSON Lines. It has exactly one of `links`, `html`, `redirect_to`, `deleted` and `not_modified`. Unknown fields are ignored. This is the form that an export writes and that clients should send; ingest also accepts the forms that data tools write, such as Unix times, a string as `rel`, and an empty `links` beside `deleted` (docs/reference/input.md).
       required: [url, fetched_at]
       properties:
         url: {type: string}
@@ -1779,7 +1779,7 @@ components:
       type: object
       required: [index_id, confirmed]
       properties:
-        index_id: {$ref: "#/components/schemas/Timestamp", description: "When the index was created, restored or recovered from a lost quorum. While it is the same, no commit is lost, within the limits of docs/guarantees.md."}
+        index_id: {$ref: "#/components/schemas/Timestamp", description: "When the index was created, restored or recovered from a lost quorum. While it is the same, no commit is lost, within the limits of docs/concepts/guarantees.md."}
         confirmed: {type: boolean, description: False if the coordinators did not answer. `index_id` may then be stale.}
 
     WaitResponse:

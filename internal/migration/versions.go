@@ -1,5 +1,5 @@
 // Package migration has the versions of the stored formats, and the rules that interpret the records
-// of earlier versions. It does no I/O. docs/format.md says how to change a format.
+// of earlier versions. It does no I/O. docs/internals/format.md says how to change a format.
 package migration
 
 // The versions of everything in a data directory that this release writes and reads. Each version

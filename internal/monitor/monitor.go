@@ -1,5 +1,5 @@
 // Package monitor is what a node tells its operator: metrics, readiness, and the
-// logs of its libraries. docs/monitoring.md lists every metric.
+// logs of its libraries. docs/operations/monitoring.md lists every metric.
 package monitor
 
 import (

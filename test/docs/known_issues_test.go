@@ -24,11 +24,8 @@ func listMatchedNames(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
-	readme, err := os.ReadFile(moduleRoot + "/README.md")
+	page, err := os.ReadFile(moduleRoot + "/docs/reference/known-issues.md")
 	require.NoError(t, err)
-	_, section, hasSection := strings.Cut(string(readme), "\n## Known issues\n")
-	require.True(t, hasSection)
-	section, _, _ = strings.Cut(section, "\n## ")
 
 	var sources strings.Builder
 	for _, source := range readFiles(t, os.DirFS(moduleRoot), "_test.go") {
@@ -41,10 +38,10 @@ func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
 			sources.WriteString(source)
 		}
 	}
-	listedNames := listMatchedNames(knownIssuePattern, section)
-	require.Subset(t, listedNames, listMatchedNames(knownBugMarkPattern, sources.String()), "README.md lacks a marked bug")
+	listedNames := listMatchedNames(knownIssuePattern, string(page))
+	require.Subset(t, listedNames, listMatchedNames(knownBugMarkPattern, sources.String()), "known-issues.md lacks a marked bug")
 	// A test may pass its name to a function that sets the mark.
 	for _, name := range listedNames {
-		require.True(t, strings.Contains(sources.String(), `"`+name+`"`), "README.md lists %s, which no test marks", name)
+		require.True(t, strings.Contains(sources.String(), `"`+name+`"`), "known-issues.md lists %s, which no test marks", name)
 	}
 }

@@ -1,5 +1,5 @@
 // Package feedcopy keeps a copy of an export up to date with the change feed, as
-// docs/change-feed.md describes, and checks each line against the copy.
+// docs/guides/change-feed.md describes, and checks each line against the copy.
 package feedcopy
 
 import (

@@ -1,4 +1,4 @@
 // Package simulation runs a whole cluster under load and seeded faults, in one process and
 // in virtual time, and checks its history and its progress. Most seeds replay exactly.
-// docs/simulation.md is the manual.
+// docs/internals/simulation.md is the manual.
 package simulation

@@ -11,7 +11,7 @@ import tempfile
 import time
 from pathlib import Path
 
-# The peer omits some rules of docs/input.md, such as the normalization of escapes.
+# The peer omits some rules of docs/reference/input.md, such as the normalization of escapes.
 MIN_SHARED_LINK_SHARE = 0.98
 
 

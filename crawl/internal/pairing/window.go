@@ -1,4 +1,4 @@
-// Package pairing finds the request of each WARC response. docs/input.md states the rule.
+// Package pairing finds the request of each WARC response. docs/reference/input.md states the rule.
 //
 // A Window links the records of one stream by ID, in memory. An Index of the whole input
 // resolves the responses that a Window leaves unlinked.

@@ -31,7 +31,7 @@ const (
 	FeedReferringDomains = "referring_domains"
 )
 
-// The types of the lines of a change feed. docs/change-feed.md has their fields.
+// The types of the lines of a change feed. docs/guides/change-feed.md has their fields.
 const (
 	EventBegin       = "begin"
 	EventCheckpoint  = "checkpoint"

@@ -1,5 +1,5 @@
 // Package api holds the JSON types of the gateway's HTTP API and a client for
-// it. docs/http-api.md is the reference.
+// it. docs/reference/http-api.md is the reference.
 package api
 
 import (
