@@ -11,7 +11,7 @@ import (
 )
 
 // Overrides accept WARC input that is ambiguous, and is otherwise skipped or rejected. They are off
-// by default, because each can commit a wrong page: see journal/warc-ambiguous-input.md.
+// by default, because each can commit a wrong page: see journal/decisions/warc-ambiguous-input.md.
 type Overrides struct {
 	// AssumesGET reads a response whose request is missing or ambiguous as a response to a GET.
 	// It is for a crawl that made no other request.

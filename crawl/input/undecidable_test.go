@@ -13,7 +13,7 @@ import (
 )
 
 // Each test in this file builds one input from two histories that require different results.
-// journal/warc-ambiguous-input.md has the arguments.
+// journal/decisions/warc-ambiguous-input.md has the arguments.
 
 // Without a digest or an HTTP Content-Length, these bytes are also a valid file of two records.
 func TestTooShortLengthThatEndsAtTerminatorInPayload(t *testing.T) {

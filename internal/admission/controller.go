@@ -20,7 +20,7 @@ const maxWriteBytes = 256 << 20
 
 // getWriteLimit reduces maxWriteBytes with the square of a smaller budget, down to 8 MiB. A write is in
 // memory about six times, from its request to its log record, and what has no share takes a
-// quarter of the least budget. journal/memory-budget.md has the profile.
+// quarter of the least budget. journal/decisions/memory-budget.md has the profile.
 func (c *Controller) getWriteLimit() int64 {
 	const minWriteBytes = 8 << 20
 	return max(c.MemoryBudget.Scale(c.MemoryBudget.Scale(maxWriteBytes)), minWriteBytes)

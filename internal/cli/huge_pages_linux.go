@@ -10,7 +10,7 @@ import (
 
 // requestHugePages has the kernel back the next byteCount of the heap with transparent huge pages, which
 // most distributions do only on request. The runtime maps an untouched allocation, and reuses its
-// addresses first. See journal/wake-ups.md.
+// addresses first. See journal/decisions/wake-ups.md.
 func requestHugePages(byteCount int) {
 	var region strings.Builder
 	region.Grow(byteCount)

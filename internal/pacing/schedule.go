@@ -13,7 +13,7 @@
 // log entry, one append and one fsync carry everyone's rows. Work that is late takes a
 // later tick, and does not wait for the next round.
 //
-// Clocks that differ affect only cost and latency. journal/aligned-rounds.md has the
+// Clocks that differ affect only cost and latency. journal/decisions/aligned-rounds.md has the
 // measurements.
 package pacing
 

@@ -1,7 +1,7 @@
 // Package singlecore sets GOMAXPROCS to 1 while a process needs only a part of one core.
 //
 // With more, each handoff between goroutines wakes a thread that finds no work, or moves the request
-// to a core with cold caches. That is over half of the cost of a query: see journal/single-core.md.
+// to a core with cold caches. That is over half of the cost of a query: see journal/decisions/single-core.md.
 package singlecore
 
 import (

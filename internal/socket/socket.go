@@ -3,7 +3,7 @@
 //
 // An ordinary system call might block, so the runtime wakes that thread, which then polls
 // every 20 µs until the process is idle again. A node is idle between most messages, and
-// would pay this for each (journal/wake-ups.md). Go's sockets never block, so the runtime
+// would pay this for each (journal/decisions/wake-ups.md). Go's sockets never block, so the runtime
 // need not know of their calls. Waits, deadlines and Close remain those of package net.
 package socket
 

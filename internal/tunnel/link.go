@@ -7,7 +7,7 @@
 //
 // A link that answers costs no message. One that has not answered a request is probed,
 // first on its current path and then through a few peers. If no path answers, the node
-// itself is down or paused, and its connections are left alone. journal/partial-partitions.md
+// itself is down or paused, and its connections are left alone. journal/decisions/partial-partitions.md
 // has the alternatives.
 package tunnel
 

@@ -7,8 +7,8 @@
 //
 // A caller learns of its new stores before their previous worker learns of the loss.
 // So a change leaves no store unserved, unless its worker could not commit. All
-// state is soft, and no safety property depends on it. journal/fan-out.md and
-// journal/worker-scaling.md have the alternatives.
+// state is soft, and no safety property depends on it. journal/decisions/fan-out.md and
+// journal/decisions/worker-scaling.md have the alternatives.
 package assignment
 
 import (

@@ -2,7 +2,7 @@ package table
 
 // A columnar block stores each entry as four strings: the group of its key, the tail, which is the
 // key between the group and the version, the version, and the value. It stores each distinct tail,
-// version and value once. journal/block-format.md has the measurements.
+// version and value once. journal/decisions/block-format.md has the measurements.
 //
 //	payload: control column | text column
 //	column:  stored length << 1 | 1 if compressed: uvarint | bytes, or a MinLZ block of them

@@ -13,7 +13,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// The policy of collections, as pure functions. journal/partitions.md and journal/engine-cpu.md have the measurements.
+// The policy of collections, as pure functions. journal/decisions/partitions.md and journal/decisions/engine-cpu.md have the measurements.
 
 const (
 	// maxGarbageShare is the share of a store's run files that may be garbage. The estimates lag, so

@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/compaction"
 )
 
-// The policy of garbage estimates. journal/background-work.md has the measurements.
+// The policy of garbage estimates. journal/decisions/background-work.md has the measurements.
 
 const (
 	// A store makes one seek in each staleSeekInterval for estimates that are stale but not due.

@@ -2,7 +2,7 @@ package storage
 
 // A larger memtable gives fewer runs, which compress better and are merged less often. Its upper
 // limit bounds the duration of a flush, and the log that a restart or a new leader has to apply.
-// journal/collection-policy.md has the measurements.
+// journal/decisions/collection-policy.md has the measurements.
 const (
 	minMemtableLimitBytes, maxMemtableLimitBytes = 64 << 20, 256 << 20
 	memtableLimitDivisor                         = 8

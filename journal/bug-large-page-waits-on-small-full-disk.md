@@ -1,13 +1,0 @@
-# The deletion of a very large page waits on a small full disk
-
-**Status:** open, as `large-page-waits-on-small-full-disk`. It is a cost of [the admission controller](admission.md).
-
-**How it shows:** with 64 MiB available, which is the headroom of a nearly empty store, the run that deletes a page with 14 MiB of link rows gets `ErrTooLargeForDisk`. The page stays blocked until there is space. With 128 MiB it is deleted. Nothing is lost.
-
-**Cause:** one transaction has all effects of a page, and reserves four times its size. Such runs were exempt before, and could take the space that the removal of garbage needs.
-
-**Weighed:** a headroom of 160 MiB from the start would cover every page, but each store of `demo`, `up` and the tests would preallocate it.
-
-**Test:** `TestLargePageIsDeletedWithinTheHeadroom`, marked as expected to fail.
-
-**Related:** `verify --repair` did not halve a batch that was too large for the disks, and now does: `TestRepairHalvesBatchThatIsTooLargeForTheDisk`. `WritePages` promises one transaction, so it returns the error to its caller.

@@ -1,0 +1,35 @@
+# A shard committed nothing while one follower was full and the other was down
+
+**Who found it:** the model that wrote the fix in [bug-disks-large-ingest-blocks-backup.md](bug-disks-large-ingest-blocks-backup.md), as a limit of that fix.
+
+**How it showed:** a leader admitted an entry, and another program then filled one follower's disk so that the entry did not fit even in half its ballast. The other follower was down. No later entry committed, not even the safe point that a backup needs. No commit was lost.
+
+**Cause:** entries were withdrawn by an election among the followers that refuse them, and one follower of two is no majority. The leader did not vote for it, since its own log was longer.
+
+**Fix:** the leader votes for that follower, if the replicas that answer have no quorum without the full ones. It compares the candidate's log with its commit index instead of its last entry.
+
+**Why that is safe:** this was first rejected, since the follower that is down may have the entries, which are then on a majority. But an entry is committed only when a leader counts it. Let a voter have led term T, have committed an entry of T, and have a log that ends in T. A commit whose quorum includes it is of term T, and so at most its commit index; or of an earlier term, and so before that entry. One of a later term would have put an entry of that term into its log. So a candidate whose log ends in T, at or above the commit index, has all of them. The commit index is read at the vote, so an entry that commits after the withdrawal is kept. A registration that is still under way either precedes the candidacy and refuses it, or is refused itself.
+
+| Rejected | Why |
+|---|---|
+| The leader truncates its log | The vote is enough, and changes nothing on disk. |
+| The follower acknowledges entries that it has not stored | A commit would be on one disk. |
+| A bound on each leader's uncommitted bytes | A follower has any number of leaders, and one entry can exceed the bound. |
+
+**What no fix can do:** an entry that is committed cannot be withdrawn. Nor can one that a leader found in its log at its election, as after a restart, since it may have been committed with the follower that is down. The shard then needs a majority that can store it. `TestGroupCommitsIfLagOfFullFollowerExceedsEmergencySpace` and `TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm` show these two cases, and are marked as expected to fail.
+
+**Further options, argued but neither built nor tested:**
+
+| Case | Option | Why not |
+|---|---|---|
+| An entry from before the election | Withdraw it, since the full follower lacks it | The leader cannot tell a follower that never had the entry from one that was silently rolled back after all voters had it. Such an entry commits without a registration, and the withdrawal would lose it. |
+| Five replicas | The healthy follower votes by the leader's final commit index | If the leader and the full follower, a minority, both resume from VM snapshots, they could discard a commit that all voters had. |
+| A follower that lags | More emergency space | It only moves the limit. |
+
+**Other triggers:** [a follower that lags](bug-disks4-lagging-full-follower-stops-reads.md), and [five replicas](bug-disks4-five-replicas-never-withdraw.md), which is open.
+
+**Tests:** `TestEntryIsWithdrawnIfOneFollowerIsFullAndTheOtherIsDown`, `TestLeaderVotesForFollowerThatLacksOnlyUncommittedEntries`, `TestLeaderKeepsEntriesWhileAnotherFollowerAnswers` and `TestLeaderRefusesVoteIfWithdrawnEntryCommitsAfterAll`.
+
+**Cost:** the shard stalls for 3 s and an election.
+
+**Closed later** by [the admission controller](../decisions/admission.md). Followers now append whatever fits in their headroom, and the withdrawal is gone. `TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm` and its neighbors pass.

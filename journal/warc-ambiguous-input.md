@@ -1,31 +1,0 @@
-# Input that has the bytes of another input
-
-A reader sees only bytes. If two histories write the same bytes and need different results, every reader is wrong about one. Each test below, in `crawl/input/undecidable_test.go`, builds both and requires them to be equal.
-
-| Fault | Input with the same bytes | Read as | Test |
-|---|---|---|---|
-| A wrong bit that no checksum or digest covers: in JSON Lines or a WARC header, plain or [in a zstd frame without a checksum](bug-zstd-frame-without-checksum.md) | The intact file with that text | That file | `TestFlippedBitInPlainInputHasBytesOfIntactFile`, `TestFlippedBitInLineOfZstdFrameWithoutChecksum` |
-| A wrong bit in an HTTP header that only the block digest covers | A record whose header a tool has serialized again | That record | `TestFlippedBitInHTTPHeaderHasBytesOfEditedRecord` |
-| Zeros have replaced the last records, or the file is cut before them | A shorter file, with or without padding | That file | `TestZeroedLastRecordHasBytesOfPaddedFile` |
-| [A too short length](bug-warc-length-ends-in-payload.md), without a digest, that ends at a terminator and a record in the payload | Two intact records | Two records | `TestTooShortLengthThatEndsAtTerminatorInPayload` |
-| The request of a POST is not in the input, and nothing shows that it is absent | A crawl of GETs without requests, or a plain pair | A GET | `TestInputWithoutPOSTRecordHasBytesOfCrawlOfGETs` |
-| A site has read the running crawl's file, serves records with its IDs, and the crawler is killed in that download | A killed crawler that appended records after a restart | One rejection, and the records | `TestForgeryWithCrawlersIDHasBytesOfRestartedCrawl` |
-| [An overwritten member](bug-warc-damage-rejects-rest.md), after which no record has a known ID | An overwritten download that ends after one of its own members | One rejection of the rest, with the offset from which to recover it | `TestOverwrittenMemberHasBytesOfCutDownload` |
-
-In all but the last two, a refusal would refuse intact files, so they are beyond the fault model.
-
-In the last two neither file is valid, and the exit code is 1. The overwritten member is a detected fault: nothing wrong is committed, and the rejection names the remedy. The forgery is a trade-off. Resuming only at an offset that the user passes would prevent it, but would cost the rest of every damaged file of wget or Common Crawl. So is a POST's response that is the first record of a file whose rest is unreadable: skipping it would skip every response before the damage in a file without requests. Each has the bytes of a damaged file whose intact records `ingest` [promises to commit](../docs/reference/input.md), so no reader keeps both promises. Killed crawlers and damaged files are ordinary, and the two wrong readings need a coincidence besides. So the records are committed, and the README lists the risk as `damaged-warc-commits-wrong-page`.
-
-## Cases that were decidable
-
-| Case | Now | Test |
-|---|---|---|
-| A wrong bit in a plain record with a block digest was committed. | The record is rejected unless its payload digest matches, and is no original of a revisit. | `TestBlockDigestDetectsFlippedBitInPlainInput`, `TestCorruptRecordIsNoOriginal` |
-| The search for the end of a record with a wrong payload digest stopped at 33 MiB or at its budget, and the forged records were read. | An incomplete search counts as damage. | `TestIncompleteLookaheadForgesNoPage` |
-| [Overlapping fetches without IDs](bug-overlap-without-ids-resembles-pairs.md) | `request_ambiguous` | `TestOverlapAfterRotationHasBytesOfPlainPairs` |
-
-A wrong payload digest alone [also rejects a plain record](bug-payload-digest-ignored-in-plain-warc.md), unless its body was compressed or truncated, since a writer may digest the downloaded bytes.
-
-## The overrides
-
-`--assume-get` can commit the response to a POST, and `--ignore-digests` a corrupt page or a record from a payload. Only the user knows how the file was made, so both are off, and each refusal names the one that applies.
