@@ -156,11 +156,13 @@ func (r *batchRunner) runTransaction(ctx context.Context, begin beginFunc, rows 
 }
 
 func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmission, begin beginFunc, rows []claimedRow) (_ []workerclient.RowResult, err error) {
-	defer func(startTime time.Time) {
+	times := runTimes{start: time.Now()}
+	defer func() {
 		if !errors.Is(err, errNoLargeRunSlot) {
-			r.metrics.recordRun(startTime, len(rows), err)
+			r.metrics.recordRun(times.start, len(rows), err)
+			r.logRun(ctx, rows, times, err)
 		}
-	}(time.Now())
+	}()
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	transaction, err := begin(ctx)
@@ -184,7 +186,7 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 	if len(changedRows) == 0 {
 		return results, nil
 	}
-	startTime := time.Now()
+	times.observeStart = time.Now()
 	switch err := r.callAdmitted(ctx, admission, transaction, slices.Clone(changedRows)); {
 	case r.observer.Weak && errors.Is(err, ErrIncomplete):
 		for index := range results {
@@ -198,15 +200,15 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 		}
 		return nil, err
 	}
-	observeTime := time.Since(startTime)
+	times.commitStart = time.Now()
 	if !r.observer.Weak {
 		ack := binary.BigEndian.AppendUint64(nil, uint64(transaction.StartTimestamp()))
 		for _, row := range changedRows {
 			transaction.Set(r.observer.getAckKey(row), ack)
 		}
 	}
-	_, err = transaction.CommitWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true, DrainedObservers: r.listDrainedObservers(rows), IsPaced: rows[0].claim.IsPaced})
-	sample := commitSample{fillRatio: float64(len(rows)) / float64(r.maxBatchRows), observeTime: observeTime, commitTime: time.Since(startTime) - observeTime}
+	times.commitTimestamp, err = transaction.CommitWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true, DrainedObservers: r.listDrainedObservers(rows), IsPaced: rows[0].claim.IsPaced})
+	sample := commitSample{fillRatio: float64(len(rows)) / float64(r.maxBatchRows), observeTime: times.commitStart.Sub(times.observeStart), commitTime: time.Since(times.commitStart)}
 	r.isObserverBound.Store(err == nil && sample.isObserverBound())
 	if err == nil {
 		r.slots.recordCommit(sample)

@@ -213,6 +213,7 @@ func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (
 	s.isPolling = true
 	g.pollCount++
 	g.tasks.Go(func() {
+		startTime := time.Now()
 		claim, err := claimRows()
 		if err != nil {
 			s.recordFailure()
@@ -226,6 +227,7 @@ func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (
 		delete(g.awaited, s)
 		if claim != nil {
 			s.recordClaim(claim, time.Now())
+			g.logClaim(ctx, s, startTime)
 			g.claims = append(g.claims, &storeClaim{claim, s})
 		}
 		queue.Signal(g.signal)

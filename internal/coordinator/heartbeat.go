@@ -32,6 +32,8 @@ func (s server) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.
 	if err := l.stores.RecordHeartbeat(request.Store.GetNodeId(), request); err != nil {
 		return nil, err
 	}
+	l.term.Logger.Debug("store reported its delays", "store", request.Store.GetName(), "store_id", request.Store.GetNodeId(), "peak_us", request.DelayUs,
+		"mean_sync_us", request.MeanSyncUs, "mean_loop_delay_us", request.MeanLoopDelayUs, "append_delays_us", request.AppendDelaysUs)
 	l.collector.RecordHeartbeat(request)
 	l.recorder.RecordHeartbeat(request)
 	if err := s.adoptClusterVersion(l, request); err != nil {

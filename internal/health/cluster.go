@@ -35,6 +35,8 @@ const (
 type StoreSample struct {
 	// Delay is the longest recent log write, disk read, stall, event loop delay or heartbeat call.
 	Delay time.Duration
+	// MeanSyncDuration and MeanLoopDelay are the means since the last heartbeat, or zero without a sample.
+	MeanSyncDuration, MeanLoopDelay time.Duration
 	// AppendDelaysMicroseconds has the mean delay of the appends to each peer, by node ID.
 	AppendDelaysMicroseconds map[uint64]int64
 	IsCatchingUp             bool

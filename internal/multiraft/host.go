@@ -129,6 +129,7 @@ type Host struct {
 	// are of type time.Duration.
 	writeStart    atomic.Pointer[time.Time]
 	longestDelay  atomic.Int64
+	meanDelays    meanDelays
 	longestStall  atomic.Int64
 	syncDurations prometheus.Histogram
 	// retentionBytes is Config.LogRetentionBytes, within the bound of Config.LogSpace.
@@ -202,7 +203,7 @@ func (h *Host) runEventLoop() {
 			return
 		case tickTime := <-ticker.C:
 			isTick = true
-			h.recordDelay(time.Since(tickTime))
+			h.recordLoopDelay(time.Since(tickTime))
 			h.truncateLogs()
 			h.updateStalls()
 			isRoundDue := h.prober.Tick()

@@ -98,6 +98,7 @@ func (h *Host) writeUpdates(updates []raftlog.Update, mustSync, mustMarkTail boo
 		h.syncDurations.Observe(duration.Seconds())
 		h.config.IOBudget.RecordLogSync(duration)
 		h.lastSyncDuration.Store(int64(duration))
+		h.meanDelays.sync.addSample(duration)
 	}
 	h.recordDelay(duration)
 	if duration >= slowWriteDuration {

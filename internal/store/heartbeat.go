@@ -124,6 +124,8 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		FormerSlowCause:  h.slow.getFormerCause(h.coordinatorTerm),
 		ClusterVersion:   h.node.GetClusterVersion(),
 	}
+	syncDuration, loopDelay := h.host.TakeMeanDelays()
+	request.MeanSyncUs, request.MeanLoopDelayUs = syncDuration.Microseconds(), loopDelay.Microseconds()
 	h.watermarks.AddToHeartbeat(request)
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()

@@ -1206,6 +1206,10 @@ type HeartbeatRequest struct {
 	Events map[string]uint64 `protobuf:"bytes,6,rep,name=events,proto3" json:"events,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The longest recent log write, wait for the event loop or heartbeat round trip.
 	DelayUs int64 `protobuf:"varint,7,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	// The means since the last heartbeat of the log's fsyncs, and of a tick's wait for the event loop.
+	// Each is zero without a sample.
+	MeanSyncUs      int64 `protobuf:"varint,610,opt,name=mean_sync_us,json=meanSyncUs,proto3" json:"mean_sync_us,omitempty"`
+	MeanLoopDelayUs int64 `protobuf:"varint,611,opt,name=mean_loop_delay_us,json=meanLoopDelayUs,proto3" json:"mean_loop_delay_us,omitempty"`
 	// By node ID, how long the store's recent appends were on their way, on average.
 	AppendDelaysUs map[uint64]int64 `protobuf:"bytes,70,rep,name=append_delays_us,json=appendDelaysUs,proto3" json:"append_delays_us,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The store has not caught up since it started.
@@ -1319,6 +1323,20 @@ func (x *HeartbeatRequest) GetEvents() map[string]uint64 {
 func (x *HeartbeatRequest) GetDelayUs() int64 {
 	if x != nil {
 		return x.DelayUs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetMeanSyncUs() int64 {
+	if x != nil {
+		return x.MeanSyncUs
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetMeanLoopDelayUs() int64 {
+	if x != nil {
+		return x.MeanLoopDelayUs
 	}
 	return 0
 }
@@ -4016,8 +4034,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xcf\n" +
-	"\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xa0\v\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4027,7 +4044,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\areports\x18\x04 \x03(\v2\x15.cutwater.ShardReportR\areports\x12'\n" +
 	"\x0fleaderless_rows\x18\x05 \x03(\fR\x0eleaderlessRows\x12>\n" +
 	"\x06events\x18\x06 \x03(\v2&.cutwater.HeartbeatRequest.EventsEntryR\x06events\x12\x19\n" +
-	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12X\n" +
+	"\bdelay_us\x18\a \x01(\x03R\adelayUs\x12!\n" +
+	"\fmean_sync_us\x18\xe2\x04 \x01(\x03R\n" +
+	"meanSyncUs\x12,\n" +
+	"\x12mean_loop_delay_us\x18\xe3\x04 \x01(\x03R\x0fmeanLoopDelayUs\x12X\n" +
 	"\x10append_delays_us\x18F \x03(\v2..cutwater.HeartbeatRequest.AppendDelaysUsEntryR\x0eappendDelaysUs\x12$\n" +
 	"\x0eis_catching_up\x18G \x01(\bR\fisCatchingUp\x12\x1b\n" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +

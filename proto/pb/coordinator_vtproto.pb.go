@@ -363,6 +363,8 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Store = m.Store.CloneVT()
 	r.DirectoryVersion = m.DirectoryVersion
 	r.DelayUs = m.DelayUs
+	r.MeanSyncUs = m.MeanSyncUs
+	r.MeanLoopDelayUs = m.MeanLoopDelayUs
 	r.IsCatchingUp = m.IsCatchingUp
 	r.UptimeMs = m.UptimeMs
 	r.Usage = m.Usage.CloneVT()
@@ -1922,6 +1924,12 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.FormerSlowCause != that.FormerSlowCause {
+		return false
+	}
+	if this.MeanSyncUs != that.MeanSyncUs {
+		return false
+	}
+	if this.MeanLoopDelayUs != that.MeanLoopDelayUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4350,6 +4358,20 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeanLoopDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanLoopDelayUs))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.MeanSyncUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanSyncUs))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.FormerSlowCause) > 0 {
 		i -= len(m.FormerSlowCause)
@@ -7517,6 +7539,12 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	l = len(m.FormerSlowCause)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MeanSyncUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeanSyncUs))
+	}
+	if m.MeanLoopDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeanLoopDelayUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11810,6 +11838,44 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FormerSlowCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanSyncUs", wireType)
+			}
+			m.MeanSyncUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanSyncUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 611:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanLoopDelayUs", wireType)
+			}
+			m.MeanLoopDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanLoopDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21337,6 +21403,44 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FormerSlowCause = stringValue
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanSyncUs", wireType)
+			}
+			m.MeanSyncUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanSyncUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 611:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanLoopDelayUs", wireType)
+			}
+			m.MeanLoopDelayUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanLoopDelayUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

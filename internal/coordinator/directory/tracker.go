@@ -47,13 +47,21 @@ func NewTracker(term *leadership.Term, deadStoreTimeout time.Duration) *Tracker 
 	return &Tracker{term: term, deadStoreTimeout: deadStoreTimeout, heartbeats: map[uint64]Heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
 }
 
+func newHealthSample(request *pb.HeartbeatRequest) health.StoreSample {
+	return health.StoreSample{
+		Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs,
+		MeanSyncDuration: time.Duration(request.MeanSyncUs) * time.Microsecond, MeanLoopDelay: time.Duration(request.MeanLoopDelayUs) * time.Microsecond,
+		IsCatchingUp: request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause,
+	}
+}
+
 // RecordHeartbeat also adds the new shards of request to the shard map.
 func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) error {
 	command := &pb.CoordinatorCommand{}
 	t.mutex.Lock()
 	t.heartbeats[nodeID] = Heartbeat{
 		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
-		Health: health.StoreSample{Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs, IsCatchingUp: request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause}, Disk: request.Disk,
+		Health: newHealthSample(request), Disk: request.Disk,
 		Generation: request.Generation, TimestampLimit: request.Barriers.GetTimestampLimit(),
 	}
 	t.lastStoreTimestamp = max(t.lastStoreTimestamp, request.LastTimestamp)
