@@ -124,13 +124,13 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		FormerSlowCause:  h.slow.getFormerCause(h.coordinatorTerm),
 		ClusterVersion:   h.node.GetClusterVersion(),
 	}
-	syncDuration, loopDelay := h.host.TakeMeanDelays()
-	request.MeanSyncUs, request.MeanLoopDelayUs = syncDuration.Microseconds(), loopDelay.Microseconds()
 	h.watermarks.AddToHeartbeat(request)
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()
 	if request.IsCatchingUp = h.node.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
+		syncDuration, loopDelay := h.host.TakeMeanDelays()
+		request.MeanSyncUs, request.MeanLoopDelayUs = syncDuration.Microseconds(), loopDelay.Microseconds()
 	}
 	reported := map[uint64]*pb.ShardReport{}
 	for _, l := range h.leaders.ListLeaders() {
