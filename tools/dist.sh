@@ -8,7 +8,7 @@ commit_time=$(git log -1 --format=%ct)
 export CGO_ENABLED=0 GOOS=linux
 # The manual and every file to which it links. test/install/run.sh checks the links.
 document_paths=(LICENSE README.md CHANGELOG.md CONTRIBUTING.md docs images journal deploy examples python bench proto/cutwater
-	internal/gateway/openapi.yaml crawl/urlnorm/testdata/golden.txt test/format/testdata)
+	internal/README.md internal/gateway/openapi.yaml crawl/urlnorm/testdata/golden.txt test/format/testdata)
 
 rm -rf dist
 for architecture in "$@"; do

@@ -9,14 +9,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Prometheus cannot scrape {{ $labels.instance }}."
-          runbook: docs/operations/runbook.md#cutwaternodedown
+          runbook: docs/operations/alerts.md#cutwaternodedown
 
       - alert: CutwaterNodeRestarting
         expr: changes(process_start_time_seconds{job=~"cutwater.*"}[15m]) >= 3
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has restarted {{ $value }} times in 15 minutes."
-          runbook: docs/operations/runbook.md#cutwaternoderestarting
+          runbook: docs/operations/alerts.md#cutwaternoderestarting
 
       - alert: CutwaterNoCoordinatorLeader
         expr: count by (job) (cutwater_node_info) unless on (job) cutwater_coordinator_is_leader == 1
@@ -24,7 +24,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No coordinator leads, so no transaction can start."
-          runbook: docs/operations/runbook.md#cutwaternocoordinatorleader
+          runbook: docs/operations/alerts.md#cutwaternocoordinatorleader
 
       - alert: CutwaterShardsLeaderless
         expr: |
@@ -34,7 +34,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "At least {{ $value }} shards have no leader, or a replica that does not hear from it."
-          runbook: docs/operations/runbook.md#cutwatershardsleaderless
+          runbook: docs/operations/alerts.md#cutwatershardsleaderless
 
       - alert: CutwaterRestartWaitsForNode
         expr: cutwater_recovery_waiting_replicas > 0
@@ -42,7 +42,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has restarted and waits for {{ $labels.missing_node }}. Start that node or, only if no data directory was restored from a copy, {{ $labels.remedy }}"
-          runbook: docs/operations/runbook.md#cutwaterrestartwaitsfornode
+          runbook: docs/operations/alerts.md#cutwaterrestartwaitsfornode
 
       - alert: CutwaterShardsUnderReplicated
         expr: max by (job) (cutwater_cluster_under_replicated_shards) > 0
@@ -50,7 +50,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} shards lack a replica."
-          runbook: docs/operations/runbook.md#cutwatershardsunderreplicated
+          runbook: docs/operations/alerts.md#cutwatershardsunderreplicated
 
       - alert: CutwaterNoWorker
         expr: |
@@ -61,7 +61,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} rows wait for observer {{ $labels.observer }}, which no worker runs."
-          runbook: docs/operations/runbook.md#cutwaternoworker
+          runbook: docs/operations/alerts.md#cutwaternoworker
 
       - alert: CutwaterViewsStale
         expr: |
@@ -71,7 +71,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The watermark of observer {{ $labels.observer }} is {{ $value | humanizeDuration }} old."
-          runbook: docs/operations/runbook.md#cutwaterviewsstale
+          runbook: docs/operations/alerts.md#cutwaterviewsstale
 
       - alert: CutwaterRowsQuarantined
         expr: sum by (job, observer) (cutwater_observer_quarantined_rows) > 0
@@ -79,7 +79,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Observer {{ $labels.observer }} keeps failing on {{ $value }} rows."
-          runbook: docs/operations/runbook.md#cutwaterrowsquarantined
+          runbook: docs/operations/alerts.md#cutwaterrowsquarantined
 
       - alert: CutwaterObserverFailing
         expr: |
@@ -89,7 +89,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the runs of observer {{ $labels.observer }} fail."
-          runbook: docs/operations/runbook.md#cutwaterobserverfailing
+          runbook: docs/operations/alerts.md#cutwaterobserverfailing
 
       - alert: CutwaterIngestThrottled
         expr: |
@@ -99,7 +99,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the ingest requests get status 429."
-          runbook: docs/operations/runbook.md#cutwateringestthrottled
+          runbook: docs/operations/alerts.md#cutwateringestthrottled
 
       - alert: CutwaterGatewayErrors
         expr: |
@@ -109,7 +109,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value | humanizePercentage }} of the requests to {{ $labels.instance }} get a 5xx status."
-          runbook: docs/operations/runbook.md#cutwatergatewayerrors
+          runbook: docs/operations/alerts.md#cutwatergatewayerrors
 
       - alert: CutwaterLinkCut
         expr: cutwater_link_fault{state="rerouted"} == 1
@@ -117,7 +117,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $labels.address }} only through a peer."
-          runbook: docs/operations/runbook.md#cutwaterlinkcut
+          runbook: docs/operations/alerts.md#cutwaterlinkcut
 
       - alert: CutwaterStoreSlow
         expr: cutwater_store_slow == 1
@@ -125,14 +125,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is much slower than the other stores."
-          runbook: docs/operations/runbook.md#cutwaterstoreslow
+          runbook: docs/operations/alerts.md#cutwaterstoreslow
 
       - alert: CutwaterFileRejected
         expr: cutwater_store_rejected_files_total > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has rejected a leader's file that differs from its own data."
-          runbook: docs/operations/runbook.md#cutwaterfilerejected
+          runbook: docs/operations/alerts.md#cutwaterfilerejected
 
       - alert: CutwaterSlowFsync
         expr: |
@@ -142,7 +142,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Log writes on {{ $labels.instance }} take {{ $value | humanizeDuration }}."
-          runbook: docs/operations/runbook.md#cutwaterslowfsync
+          runbook: docs/operations/alerts.md#cutwaterslowfsync
 
       - alert: CutwaterDiskAlmostFull
         expr: |
@@ -152,7 +152,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left."
-          runbook: docs/operations/runbook.md#cutwaterdiskalmostfull
+          runbook: docs/operations/alerts.md#cutwaterdiskalmostfull
 
       - alert: CutwaterDisksFull
         expr: max by (job) (cutwater_cluster_disks_full) > 0
@@ -160,7 +160,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: New writes are refused, because the stores' disks are full.
-          runbook: docs/operations/runbook.md#cutwaterdisksfull
+          runbook: docs/operations/alerts.md#cutwaterdisksfull
 
       - alert: CutwaterGarbageCollectionStalled
         expr: |
@@ -171,7 +171,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The safe point is {{ $value | humanizeDuration }} old, so old versions accumulate."
-          runbook: docs/operations/runbook.md#cutwatergarbagecollectionstalled
+          runbook: docs/operations/alerts.md#cutwatergarbagecollectionstalled
 
       # The second condition precedes an expiry for lack of disk space.
       - alert: CutwaterFeedLagging
@@ -183,14 +183,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Feed {{ $labels.feed }} lags by {{ $value | humanizeDuration }}, and may expire."
-          runbook: docs/operations/runbook.md#cutwaterfeedlagging
+          runbook: docs/operations/alerts.md#cutwaterfeedlagging
 
       - alert: CutwaterFeedExpired
         expr: max by (job, feed) (cutwater_feed_expired) > 0
         labels: {severity: critical}
         annotations:
           summary: "Feed {{ $labels.feed }} has expired."
-          runbook: docs/operations/runbook.md#cutwaterfeedexpired
+          runbook: docs/operations/alerts.md#cutwaterfeedexpired
 
       - alert: CutwaterMemoryOverBudget
         expr: process_resident_memory_bytes / cutwater_memory_budget_bytes > 1
@@ -198,11 +198,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its --memory."
-          runbook: docs/operations/runbook.md#cutwatermemoryoverbudget
+          runbook: docs/operations/alerts.md#cutwatermemoryoverbudget
 
       - alert: CutwaterCertificateExpiring
         expr: cutwater_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days."
-          runbook: docs/operations/runbook.md#cutwatercertificateexpiring
+          runbook: docs/operations/alerts.md#cutwatercertificateexpiring

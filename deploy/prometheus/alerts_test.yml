@@ -18,7 +18,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: a}
             exp_annotations:
               summary: Prometheus cannot scrape a.
-              runbook: docs/operations/runbook.md#cutwaternodedown
+              runbook: docs/operations/alerts.md#cutwaternodedown
 
   # A node that is down has alerts of its own.
   - interval: 1m
@@ -34,7 +34,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: a, address: "b:7404", state: rerouted}
             exp_annotations:
               summary: a reaches b:7404 only through a peer.
-              runbook: docs/operations/runbook.md#cutwaterlinkcut
+              runbook: docs/operations/alerts.md#cutwaterlinkcut
       - {eval_time: 4m, alertname: CutwaterStoreSlow}
       - eval_time: 5m
         alertname: CutwaterStoreSlow
@@ -42,7 +42,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: d}
             exp_annotations:
               summary: d is much slower than the other stores.
-              runbook: docs/operations/runbook.md#cutwaterstoreslow
+              runbook: docs/operations/alerts.md#cutwaterstoreslow
       - {eval_time: 4m, alertname: CutwaterFileRejected}
       - eval_time: 5m
         alertname: CutwaterFileRejected
@@ -50,7 +50,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater, instance: d}
             exp_annotations:
               summary: d has rejected a leader's file that differs from its own data.
-              runbook: docs/operations/runbook.md#cutwaterfilerejected
+              runbook: docs/operations/alerts.md#cutwaterfilerejected
 
   # One restart is an upgrade.
   - interval: 1m
@@ -65,7 +65,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: a}
             exp_annotations:
               summary: a has restarted 3 times in 15 minutes.
-              runbook: docs/operations/runbook.md#cutwaternoderestarting
+              runbook: docs/operations/alerts.md#cutwaternoderestarting
 
   - interval: 1m
     input_series:
@@ -78,7 +78,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater, instance: a, missing_node: store-3, remedy: "run: cutwater declare-lost store-3"}
             exp_annotations:
               summary: "a has restarted and waits for store-3. Start that node or, only if no data directory was restored from a copy, run: cutwater declare-lost store-3"
-              runbook: docs/operations/runbook.md#cutwaterrestartwaitsfornode
+              runbook: docs/operations/alerts.md#cutwaterrestartwaitsfornode
       - {eval_time: 3m, alertname: CutwaterRestartWaitsForNode}
 
   # The leader changes, then there is none, then no coordinator answers.
@@ -95,14 +95,14 @@ tests:
           - exp_labels: {severity: critical, job: cutwater}
             exp_annotations:
               summary: No coordinator leads, so no transaction can start.
-              runbook: docs/operations/runbook.md#cutwaternocoordinatorleader
+              runbook: docs/operations/alerts.md#cutwaternocoordinatorleader
       - eval_time: 5m
         alertname: CutwaterNoCoordinatorLeader
         exp_alerts:
           - exp_labels: {severity: critical, job: cutwater}
             exp_annotations:
               summary: No coordinator leads, so no transaction can start.
-              runbook: docs/operations/runbook.md#cutwaternocoordinatorleader
+              runbook: docs/operations/alerts.md#cutwaternocoordinatorleader
 
   # The coordinator and the stores each suffice; one election does not.
   - interval: 1m
@@ -117,7 +117,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater}
             exp_annotations:
               summary: At least 2 shards have no leader, or a replica that does not hear from it.
-              runbook: docs/operations/runbook.md#cutwatershardsleaderless
+              runbook: docs/operations/alerts.md#cutwatershardsleaderless
       - {eval_time: 4m, alertname: CutwaterShardsLeaderless}
       - eval_time: 6m
         alertname: CutwaterShardsLeaderless
@@ -125,7 +125,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater}
             exp_annotations:
               summary: At least 3 shards have no leader, or a replica that does not hear from it.
-              runbook: docs/operations/runbook.md#cutwatershardsleaderless
+              runbook: docs/operations/alerts.md#cutwatershardsleaderless
 
   # The alert outlasts a change of the coordinators' leader.
   - interval: 1m
@@ -140,7 +140,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater}
             exp_annotations:
               summary: 5 shards lack a replica.
-              runbook: docs/operations/runbook.md#cutwatershardsunderreplicated
+              runbook: docs/operations/alerts.md#cutwatershardsunderreplicated
 
   # Without a coordinator leader, the workers are unknown.
   - interval: 1m
@@ -156,7 +156,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater, observer: other}
             exp_annotations:
               summary: 9 rows wait for observer other, which no worker runs.
-              runbook: docs/operations/runbook.md#cutwaternoworker
+              runbook: docs/operations/alerts.md#cutwaternoworker
       - {eval_time: 5m, alertname: CutwaterNoWorker}
 
   # The oldest store decides, and a backfill is expected to take long.
@@ -174,7 +174,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater, observer: links}
             exp_annotations:
               summary: The watermark of observer links is 4m 0s old.
-              runbook: docs/operations/runbook.md#cutwaterviewsstale
+              runbook: docs/operations/alerts.md#cutwaterviewsstale
 
   # The stores' rows add up.
   - interval: 1m
@@ -190,7 +190,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, observer: links}
             exp_annotations:
               summary: Observer links keeps failing on 3 rows.
-              runbook: docs/operations/runbook.md#cutwaterrowsquarantined
+              runbook: docs/operations/alerts.md#cutwaterrowsquarantined
 
   # Conflicts are not failures.
   - interval: 1m
@@ -207,7 +207,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, observer: links}
             exp_annotations:
               summary: 25% of the runs of observer links fail.
-              runbook: docs/operations/runbook.md#cutwaterobserverfailing
+              runbook: docs/operations/alerts.md#cutwaterobserverfailing
 
   # Queries do not dilute the ratio.
   - interval: 1m
@@ -223,7 +223,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater}
             exp_annotations:
               summary: 20% of the ingest requests get status 429.
-              runbook: docs/operations/runbook.md#cutwateringestthrottled
+              runbook: docs/operations/alerts.md#cutwateringestthrottled
 
   # Bad requests, and waits that time out, are not the gateway's errors.
   - interval: 1m
@@ -241,7 +241,7 @@ tests:
           - exp_labels: {severity: critical, job: cutwater, instance: a}
             exp_annotations:
               summary: 10% of the requests to a get a 5xx status.
-              runbook: docs/operations/runbook.md#cutwatergatewayerrors
+              runbook: docs/operations/alerts.md#cutwatergatewayerrors
 
   # a is slow, b is fast, and c hangs.
   - interval: 1m
@@ -260,11 +260,11 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: a}
             exp_annotations:
               summary: Log writes on a take 497.5ms.
-              runbook: docs/operations/runbook.md#cutwaterslowfsync
+              runbook: docs/operations/alerts.md#cutwaterslowfsync
           - exp_labels: {severity: warning, job: cutwater, instance: c}
             exp_annotations:
               summary: Log writes on c take 10m 0s.
-              runbook: docs/operations/runbook.md#cutwaterslowfsync
+              runbook: docs/operations/alerts.md#cutwaterslowfsync
 
   # a has 10% left, b 20%, and c 40% with a reserve of 30%.
   - interval: 1m
@@ -284,18 +284,18 @@ tests:
           - exp_labels: {severity: critical, job: cutwater, instance: a}
             exp_annotations:
               summary: a has 10% of its disk left.
-              runbook: docs/operations/runbook.md#cutwaterdiskalmostfull
+              runbook: docs/operations/alerts.md#cutwaterdiskalmostfull
           - exp_labels: {severity: critical, job: cutwater, instance: c}
             exp_annotations:
               summary: c has 40% of its disk left.
-              runbook: docs/operations/runbook.md#cutwaterdiskalmostfull
+              runbook: docs/operations/alerts.md#cutwaterdiskalmostfull
       - eval_time: 5m
         alertname: CutwaterDisksFull
         exp_alerts:
           - exp_labels: {severity: critical, job: cutwater}
             exp_annotations:
               summary: New writes are refused, because the stores' disks are full.
-              runbook: docs/operations/runbook.md#cutwaterdisksfull
+              runbook: docs/operations/alerts.md#cutwaterdisksfull
 
   # With a retention of 10 minutes, the limit is 80 minutes.
   - interval: 1m
@@ -310,7 +310,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater}
             exp_annotations:
               summary: The safe point is 1h 40m 0s old, so old versions accumulate.
-              runbook: docs/operations/runbook.md#cutwatergarbagecollectionstalled
+              runbook: docs/operations/alerts.md#cutwatergarbagecollectionstalled
 
   # slow passes half its limit after an hour, and explains the age of the safe point. A disk is low from minute 100.
   - interval: 1m
@@ -335,25 +335,25 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, feed: slow}
             exp_annotations:
               summary: "Feed slow lags by 1h 10m 0s, and may expire."
-              runbook: docs/operations/runbook.md#cutwaterfeedlagging
+              runbook: docs/operations/alerts.md#cutwaterfeedlagging
       - eval_time: 105m
         alertname: CutwaterFeedLagging
         exp_alerts:
           - exp_labels: {severity: warning, job: cutwater, feed: slow}
             exp_annotations:
               summary: "Feed slow lags by 1h 45m 0s, and may expire."
-              runbook: docs/operations/runbook.md#cutwaterfeedlagging
+              runbook: docs/operations/alerts.md#cutwaterfeedlagging
           - exp_labels: {severity: warning, job: cutwater, feed: daily}
             exp_annotations:
               summary: "Feed daily lags by 1h 45m 0s, and may expire."
-              runbook: docs/operations/runbook.md#cutwaterfeedlagging
+              runbook: docs/operations/alerts.md#cutwaterfeedlagging
       - eval_time: 1m
         alertname: CutwaterFeedExpired
         exp_alerts:
           - exp_labels: {severity: critical, job: cutwater, feed: old}
             exp_annotations:
               summary: Feed old has expired.
-              runbook: docs/operations/runbook.md#cutwaterfeedexpired
+              runbook: docs/operations/alerts.md#cutwaterfeedexpired
 
   # a is above its budget, and b below.
   - interval: 1m
@@ -369,7 +369,7 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: a}
             exp_annotations:
               summary: a uses 120% of its --memory.
-              runbook: docs/operations/runbook.md#cutwatermemoryoverbudget
+              runbook: docs/operations/alerts.md#cutwatermemoryoverbudget
 
   # The node certificate expires after 30 days and 90 seconds, the other after a year.
   - interval: 1m
@@ -384,4 +384,4 @@ tests:
           - exp_labels: {severity: warning, job: cutwater, instance: a, certificate: node}
             exp_annotations:
               summary: The node certificate of a expires within 30 days.
-              runbook: docs/operations/runbook.md#cutwatercertificateexpiring
+              runbook: docs/operations/alerts.md#cutwatercertificateexpiring

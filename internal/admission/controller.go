@@ -1,8 +1,3 @@
-// Package admission decides whether a store has the memory and the disk space for a request.
-//
-// Every write enters through Controller.Admit, and leaves through Reservation.Release. The size of a
-// read is known only afterwards, so a StreamBudget admits its response instead. The package has no
-// I/O and no goroutine.
 package admission
 
 import (

@@ -1,5 +1,3 @@
-// Package backup writes and reads the directory of a backup, which docs/internals/format.md
-// describes.
 package backup
 
 import (

@@ -1,6 +1,7 @@
 // Package bench measures a cluster from outside, through the gateway's HTTP API
 // and the transaction API.
-// docs/internals/benchmarking.md defines the method and every figure.
+// docs/internals/benchmarking.md has the method, and bench/README.md
+// every figure.
 //
 // A scenario is one file with a function that takes a session, and one entry in
 // the scenarios table.

@@ -1,8 +1,3 @@
-// Package diskspace measures the disk space of a node, and keeps a part of it preallocated.
-//
-// The headroom is what a node needs to free space by itself: log entries for deletions, a flush,
-// and the rewrite of its largest file. It is preallocated, and a write takes from it only what the
-// file system lacks. The reserve, which includes the headroom, is the space that clients cannot fill.
 package diskspace
 
 import (

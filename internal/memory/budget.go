@@ -1,5 +1,3 @@
-// Package memory is the memory budget of a node, from which its caches, queues and
-// admission limits take their sizes. docs/operations/monitoring.md has the shares.
 package memory
 
 import (

@@ -1,5 +1,3 @@
-// Package node is what a store and a coordinator have in common: a data
-// directory with an identity, a gRPC server and a Raft host.
 package node
 
 import (

@@ -1,5 +1,3 @@
-// Package rowcodec has the encoding of rows that clients and stores share: the bounds of row keys,
-// batches of mutations, counters and the chunks of backups. It depends on no storage code.
 package rowcodec
 
 import (

@@ -2,7 +2,7 @@
 // of their replicas. The newest surviving copy of each range becomes a new shard with one
 // replica, which the coordinator then replicates. A range with no copy starts empty.
 //
-// It can lose commits, and leave transactions half applied. docs/operations/runbook.md has the procedure.
+// It can lose commits, and leave transactions half applied. docs/operations/recovery.md has the procedure.
 package salvage
 
 import (

@@ -1,5 +1,3 @@
-// Package security creates and loads the certificates and tokens of a cluster,
-// and decides which HTTP requests may proceed. docs/operations/security.md is the reference.
 package security
 
 import (

@@ -4,7 +4,7 @@
 
 **How it showed:** blocks, `expire`, restore, observer removal, repair, the schema upgrade, large transactions, a lost quorum and TLS had tests that force one fault at one step. None ran under random faults, and the fault harness restored its backup into a cluster without any.
 
-**Fix:** nine [scenarios](../../docs/internals/fault-testing.md#operations-under-faults) of the simulation. It already had the faults, virtual time and replay; the fault harness would have cost a minute of real time a seed. `cli.WithDialer` lets the real commands run on its network, so their retries are tested too.
+**Fix:** nine [scenarios](../../docs/internals/testing.md#simulation) of the simulation. It already had the faults, virtual time and replay; the fault harness would have cost a minute of real time a seed. `cli.WithDialer` lets the real commands run on its network, so their retries are tested too.
 
 They found [a removal that fails when it is repeated](bug-repeated-observer-removal-refused.md) and [a restore that exits during an election](bug-leaderless-lookup-ends-restore.md), and no loss or wrong answer. One repair also failed with `snapshot is too old` after an outage longer than the simulation's retention of 3 s. That is a documented limit, so the scenario repeats the command.
 

@@ -46,3 +46,7 @@ That is over 100 µs per shard and sample, more than I had guessed. The interval
 There is no framework and no chart library, since either would have to be vendored or built. Each page is a function from state to elements, and `updateChildren` merges them into the document, which keeps the focus and the selection through every sample. Controls are links, which gives keyboard use and shareable addresses with no further code.
 
 The first screenshots showed a 4,096-byte URL filling the screen, a raw gRPC error in the main alert, and a broken header at 390 pixels. A link from another site would have got 403, because the gateway refused every cross-site request; the static files are now exempt.
+
+## Figures of v0.1.0
+
+With 4,010 shards on three stores, an open console added 0.45 to 0.7 of a core over all nodes, for one viewer as for 50. With a coordinator that reports 400 stores and 20,000 shards, a sample took 0.3 s, an overview had 150 KB, and a page of shards took under 10 ms.

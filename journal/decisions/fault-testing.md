@@ -2,7 +2,7 @@
 
 ## The problem
 
-The deterministic tests force interleavings that someone thought of. The promises also have to hold for those that nobody did, on real processes and under load. The harness in `test/faults` was written from the promises and the doc comments, by an author other than that of the storage layers. [docs/internals/fault-testing.md](../../docs/internals/fault-testing.md) describes it.
+The deterministic tests force interleavings that someone thought of. The promises also have to hold for those that nobody did, on real processes and under load. The harness in `test/faults` was written from the promises and the doc comments, by an author other than that of the storage layers. [docs/internals/testing.md](../../docs/internals/testing.md#fault-tests) describes it.
 
 All runs below were on a 32-core VM that other work kept at a load average of 50 to 200, so they say nothing about speed.
 
@@ -112,7 +112,7 @@ The storage engine, Raft quiescence, timestamp relays, shared Raft entries and t
 
 **The campaign** (2f9ed4d) passed seeds 1001 to 1200 at the first attempt, with the same limits, in 16 minutes on one 32-core VM. The slowest seed took 90 s. It had 6,741 faults and 1,085,717 commits. Twenty other seeds had passed on 2-core VMs at b8b8065.
 
-**Separate machines** (5831321) passed at the first attempt. It precedes three changes that only the campaign covers: ec5e618, 2c05b78 and 9fde052. The earlier runs used `ingest`, whose retries hide what the gateway answered, so this one used an HTTP client that records each response. Its figures are in [docs/internals/fault-testing.md](../../docs/internals/fault-testing.md#separate-machines). After the last power loss alone the stores counted 99 collections, 21 splits, 22 moves and 28 snapshots. No ingest request failed: the gateways held each until its shards were back.
+**Separate machines** (5831321) passed at the first attempt. It precedes three changes that only the campaign covers: ec5e618, 2c05b78 and 9fde052. The earlier runs used `ingest`, whose retries hide what the gateway answered, so this one used an HTTP client that records each response. Its figures are in [docs/internals/testing.md](../measurements/fault-campaigns.md#separate-machines). After the last power loss alone the stores counted 99 collections, 21 splits, 22 moves and 28 snapshots. No ingest request failed: the gateways held each until its shards were back.
 
 **A million changes** (5831321). The first attempt ran both tests at once, and filled the 24 GB disk; the stores exited with "no space left on device". Each passed on a disk of its own.
 
@@ -168,4 +168,4 @@ The tombstone of 7 answers a pre-vote with the committed membership, but only a 
 
 ## With sustained faults
 
-On 962c488, seed 1185 made no progress during `slow_link`. [partial-partitions.md](partial-partitions.md#an-export-on-a-slow-link) has the likely cause. On b2b92e8 all 201 seeds passed; the totals are in [docs/internals/fault-testing.md](../../docs/internals/fault-testing.md#results).
+On 962c488, seed 1185 made no progress during `slow_link`. [partial-partitions.md](partial-partitions.md#an-export-on-a-slow-link) has the likely cause. On b2b92e8 all 201 seeds passed; the totals are in [docs/internals/testing.md](../measurements/fault-campaigns.md).

@@ -17,7 +17,7 @@ The checks also needed the coordinators (`lower-bound-needs-coordinators`), so e
 
 ## Design
 
-A token is a timestamp and a 128-bit timeline ID from `crypto/rand`. [The architecture](../../docs/internals/architecture.md#timelines) has the rules. Counter ranges, tags, computed checkpoints, the client's cache, the timestamp floor and the first timestamp's wait for a higher limit are deleted. The epochs of version 6 stay in the state, for `convert-checkpoint` alone.
+A token is a timestamp and a 128-bit timeline ID from `crypto/rand`. [The architecture](../../docs/internals/replication.md#timelines) has the rules. Counter ranges, tags, computed checkpoints, the client's cache, the timestamp floor and the first timestamp's wait for a higher limit are deleted. The epochs of version 6 stay in the state, for `convert-checkpoint` alone.
 
 ## Options
 

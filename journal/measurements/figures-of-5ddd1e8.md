@@ -184,7 +184,7 @@ The peak of 6 s in the first seconds is not a fault. It is the load returning af
 | SIGSTOP for 5 s; 29 of the 90 were active | 6 rollbacks and 104 roll-forwards, within 2.2 s. Freshness p99 peaked at 3.1 to 3.6 s. | The same |
 | 50 random workers killed every 10 s, for 50 s, with 48 splits | 0.68% of observer runs were redundant. 3 of the 250 were active. With the two faults above, which aim at active workers, it was 2.7%. | 2% |
 
-`bench kill-committing`, `pause-committing` and `churn` inject these faults [on one machine](../../docs/internals/benchmarking.md#through-the-pipeline).
+`bench kill-committing`, `pause-committing` and `churn` inject these faults [on one machine](../../bench/README.md#through-the-pipeline).
 
 #### The oracle's leader
 
@@ -235,7 +235,7 @@ On stores of four and six cores, one counter took 70,000 to 83,000 transactions 
 | Initial load without live traffic | 56,000 pages a second, from an empty cluster | The preload of 3 million pages on 32 stores |
 | `verify` | 0.9 million links a second on 32 stores; 0.5 million on 400 | 350 million links through one 8-core gateway, beside the page checksum |
 
-Synthetic text [compresses less](../../docs/internals/benchmarking.md#properties) than a real crawl, so real pages probably take less disk.
+Synthetic text [compresses less](../../docs/internals/benchmarking.md#the-synthetic-crawl) than a real crawl, so real pages probably take less disk.
 
 ### Initial load beside live traffic, measured
 

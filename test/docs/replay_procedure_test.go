@@ -10,7 +10,7 @@ import (
 
 // An ingest that precedes the unblock skips pages, and an expire that follows every ingest deletes too many.
 func TestReplayProcedureRepeatsBlocksBeforeIngest(t *testing.T) {
-	runbook, err := os.ReadFile(moduleRoot + "/docs/operations/runbook.md")
+	runbook, err := os.ReadFile(moduleRoot + "/docs/operations/recovery.md")
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(runbook), "\n## Replaying lost commits\n")
 	section, _, _ = strings.Cut(section, "\n## ")

@@ -69,14 +69,15 @@ func (p prometheusServer) waitForData(t *testing.T, query string) {
 }
 
 func TestEachAlertHasATestAndARunbookEntry(t *testing.T) {
-	runbook, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "operations", "runbook.md"))
+	runbook, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "operations", "alerts.md"))
 	require.NoError(t, err)
 	alertTests := readDeployFile(t, "prometheus/alerts_test.yml")
-	matches := regexp.MustCompile(`- alert: (\w+)`).FindAllStringSubmatch(readDeployFile(t, "prometheus/alerts.yml"), -1)
+	matches := regexp.MustCompile(`(?s)- alert: (\w+).*?runbook: (\S+)`).FindAllStringSubmatch(readDeployFile(t, "prometheus/alerts.yml"), -1)
 	require.NotEmpty(t, matches)
 	for _, match := range matches {
-		require.True(t, strings.Contains(string(runbook), "# "+match[1]+"\n"), "docs/operations/runbook.md has no heading %s", match[1])
-		require.True(t, strings.Contains(alertTests, "docs/operations/runbook.md#"+strings.ToLower(match[1])+"\n"), "no test expects %s", match[1])
+		require.True(t, strings.Contains(string(runbook), "# "+match[1]+"\n"), "docs/operations/alerts.md has no heading %s", match[1])
+		require.Equal(t, "docs/operations/alerts.md#"+strings.ToLower(match[1]), match[2])
+		require.True(t, strings.Contains(alertTests, "docs/operations/alerts.md#"+strings.ToLower(match[1])+"\n"), "no test expects %s", match[1])
 	}
 }
 

@@ -1,6 +1,3 @@
-// Command faults runs a cluster of real processes under load, injects the faults
-// that a seed selects, and checks what the clients sent and received against the
-// cluster's promises. It needs Linux. docs/internals/fault-testing.md is the reference.
 package main
 
 import (

@@ -1,5 +1,5 @@
 // Checklayers fails if a package imports one that is above it in the package table of
-// docs/internals/architecture.md. Run it from the module's root directory.
+// internal/README.md. Run it from the module's root directory.
 //
 // A package without a row belongs to the row of its nearest parent directory. The packages
 // of one row may import each other. Test code is exempt.
@@ -18,7 +18,7 @@ import (
 
 const (
 	modulePrefix = "github.com/cutwater/cutwater/"
-	tablePath    = "docs/internals/architecture.md"
+	tablePath    = "internal/README.md"
 )
 
 var (

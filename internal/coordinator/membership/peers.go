@@ -1,5 +1,3 @@
-// Package membership forms and maintains the coordinator group: which nodes answer at its addresses,
-// how a member bootstraps or recovers, and how members are added and removed.
 package membership
 
 import (

@@ -1,4 +1,3 @@
-// Package oracle allocates timestamps, starts timelines and chooses the relays of timestamp requests.
 package oracle
 
 import (

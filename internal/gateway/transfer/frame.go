@@ -1,7 +1,3 @@
-// Package transfer carries HTTP requests and responses intact through reverse proxies,
-// which may truncate a body without an error, drop trailers, close a silent connection
-// and refuse a large request. Transport is the client's side. ServeResponse and Uploads
-// are the server's.
 package transfer
 
 import (

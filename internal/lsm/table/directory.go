@@ -1,5 +1,3 @@
-// Package table is the format of run files, and the directory that holds them. No other package
-// knows their blocks, compression, indexes or Bloom filters.
 package table
 
 import (

@@ -1,14 +1,3 @@
-// Package raftlog stores the Raft logs of all groups of a node in one sequence
-// of segment files, so that one fsync serves them all.
-//
-// Each Write appends one checksummed record to the last segment. An index in
-// memory maps entries to file offsets, and Open rebuilds it from the segments' indexes
-// and by replaying the last few segments.
-// The oldest segment is recycled once no stored entry needs it; if a
-// few entries would keep it, they are copied to the last segment first.
-//
-// The package assumes that a crash leaves each 512-byte sector with either its
-// old or its new content. Sectors that were not synced may persist in any order.
 package raftlog
 
 import (

@@ -1,5 +1,3 @@
-// Package shipping moves run files between the replicas of a shard. The receiver requests each
-// file, from any replica that has it.
 package shipping
 
 import (

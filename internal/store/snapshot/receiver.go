@@ -1,4 +1,3 @@
-// Package snapshot copies a replica to another store, which fetches only the files that it lacks.
 package snapshot
 
 import (

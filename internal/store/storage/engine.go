@@ -1,5 +1,3 @@
-// Package storage keeps a store's replicas on disk: their trees, the catalog that names
-// their files, and the flushes and compactions that change both. It applies no log entry.
 package storage
 
 import (
