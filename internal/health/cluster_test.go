@@ -35,7 +35,7 @@ func TestStoreIsSlowOnlyWhileItAloneIsDelayed(t *testing.T) {
 	require.Empty(t, listSlowAfter(time.Minute, 200, 300, 900), "all stores are busy")
 	for range 3 {
 		require.Empty(t, listSlowAfter(slowDuration, 1, 1, 900), "one stall")
-		require.Empty(t, listSlowAfter(scoreDecayDivisor*slowDuration, 1, 1, 1))
+		require.Empty(t, listSlowAfter(9*time.Second, 1, 1, 1))
 	}
 	require.Equal(t, []uint64{3}, listSlowAfter(slowDuration+time.Second, 1, 1, 900))
 	require.Equal(t, []uint64{3}, listSlowAfter(minSlowBackoff-time.Second, 1, 1, 1))

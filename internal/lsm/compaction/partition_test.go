@@ -68,7 +68,7 @@ func TestEstimateFollowsRealGarbage(t *testing.T) {
 	t.Parallel()
 	f := lsmtest.OpenFixture(t, vfs.NewMem())
 	// With the fixture's sizes, much of a file would be indexes and the headers of blocks.
-	f.Directory.Options.BlockBytes, f.Directory.Options.SectionBytes, f.Directory.Options.PartitionBytes = 1<<10, 4<<10, 20_000
+	f.Directory.Options.BlockBytes, f.Directory.Options.SectionBytes, f.Directory.Options.PartitionBytes = 2<<10, 8<<10, 20_000
 	tree := f.Directory.NewTree(nil)
 	lsmtest.AddKeys(tree, lsmtest.ListNumberedKeys(4000, 1)...)
 	f.FlushTree(tree)
@@ -94,8 +94,7 @@ func TestEstimateFollowsRealGarbage(t *testing.T) {
 	require.InEpsilon(t, 2000, garbageKeyCount, 0.2)
 	diskBytes := tree.GetStatus().DiskBytes
 	f.RunCompaction(compaction.PlanCollection(tree, collector, dueKeys...))
-	// An estimate measures only data blocks, and understates the gain in these small ones by a fifth.
-	require.InEpsilon(t, diskBytes-tree.GetStatus().DiskBytes, garbageBytes, 0.25)
+	require.InEpsilon(t, diskBytes-tree.GetStatus().DiskBytes, garbageBytes, 0.2)
 }
 
 func TestLowDiskSamplesAgainAndFindsSparseGarbage(t *testing.T) {
