@@ -85,16 +85,7 @@ func (s *system) requireContent() {
 	s.runCommand("", "verify", "--replicas")
 
 	s.startNode("worker")
-	s.runCommand("", "wait")
-	var index reference.Index
-	for crawlIndex := range crawlCount {
-		require.NoError(t, index.AddChanges(strings.NewReader(formatCrawl(crawlIndex))))
-	}
-	exportDirectory := t.TempDir()
-	s.runCommand("", "export", "--output-dir", exportDirectory)
-	comparison, err := index.CompareSettledExport(exportDirectory)
-	require.NoError(t, err)
-	require.Empty(t, comparison.FormatDifferences())
+	s.requireViews(0, 1, 2, 3)
 
 	// The gateway's upgrade adds the redirect view to an index of schema version 1.
 	s.runCommand("", "redirects", "https://www.site0.com/0")
@@ -113,6 +104,20 @@ func (s *system) requireContent() {
 	for index, expected := range []string{"binary", "locked", ""} {
 		require.Equal(t, expected, string(cells[index].Value), cells[index].Key)
 	}
+}
+
+// requireViews compares the settled views with those of a reference index of the crawls.
+func (s *system) requireViews(crawlIndexes ...int) {
+	s.runCommand("", "wait")
+	var index reference.Index
+	for _, crawlIndex := range crawlIndexes {
+		require.NoError(s.t, index.AddChanges(strings.NewReader(formatCrawl(crawlIndex))))
+	}
+	exportDirectory := s.t.TempDir()
+	s.runCommand("", "export", "--output-dir", exportDirectory)
+	comparison, err := index.CompareSettledExport(exportDirectory)
+	require.NoError(s.t, err)
+	require.Empty(s.t, comparison.FormatDifferences())
 }
 
 // system is a cluster with a client, on which commands run in this process.

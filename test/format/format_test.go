@@ -41,10 +41,7 @@ func forEachFixture(t *testing.T, pattern string, requiredPaths []string, test f
 	require.NoError(t, err)
 	require.Subset(t, paths, requiredPaths, `run "make format-fixtures"`)
 	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			t.Parallel()
-			test(t, path)
-		})
+		t.Run(filepath.Base(path), func(t *testing.T) { test(t, path) })
 	}
 }
 
@@ -57,16 +54,22 @@ func extractArchive(t *testing.T, path string) (directory string) {
 	return directory
 }
 
+func loadDisk(t *testing.T, directory, nodeName string) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	isCloned, err := vfs.Clone(vfs.Default, disk, filepath.Join(directory, nodeName), dataDirectory)
+	require.NoError(t, err)
+	require.True(t, isCloned, "the archive has no node %s", nodeName)
+	return disk
+}
+
 // The nodes start on nearly full disks, and the archives have no preallocated headroom.
 func TestEveryStoredClusterOpens(t *testing.T) {
 	t.Parallel()
 	forEachFixture(t, "testdata/cluster-*.zip", []string{releasedClusterPath, "testdata/cluster-4.zip", currentClusterPath}, func(t *testing.T, path string) {
+		t.Parallel()
 		directory := extractArchive(t, path)
 		s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount, GetDisk: func(nodeName string) *vfs.MemFS {
-			disk := vfs.NewCrashableMem()
-			isCloned, err := vfs.Clone(vfs.Default, disk, filepath.Join(directory, nodeName), dataDirectory)
-			require.NoError(t, err)
-			require.True(t, isCloned, "the archive has no node %s", nodeName)
+			disk := loadDisk(t, directory, nodeName)
 			disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 10 << 20, TotalBytes: 1 << 40})
 			return disk
 		}})
@@ -102,6 +105,7 @@ func (s *system) requireCheckpointConversion(isExpected bool) {
 func TestEveryStoredBackupRestores(t *testing.T) {
 	t.Parallel()
 	forEachFixture(t, "testdata/backup-*", []string{"testdata/backup-1", "testdata/backup-2", currentBackupPath}, func(t *testing.T, path string) {
+		t.Parallel()
 		manifestPaths, err := filepath.Glob(filepath.Join(path, "manifest.json"))
 		require.NoError(t, err)
 		partitionPaths, err := filepath.Glob(filepath.Join(path, "partition-*", "manifest.json"))

@@ -36,7 +36,20 @@ func TestWriteFixtures(t *testing.T) {
 	if !*writesFixtures {
 		t.Skip(`"make format-fixtures" runs it`)
 	}
-	require.True(t, isMissing(currentClusterPath) || isMissing(currentBackupPath), "%s and %s exist; delete one only if its format is not released", currentClusterPath, currentBackupPath)
+	paths := []string{currentClusterPath, currentBackupPath, currentImportPath, currentChainPath}
+	require.True(t, slices.ContainsFunc(paths, isMissing), "%v exist; delete one only if its format is not released", paths)
+	if isMissing(currentClusterPath) || isMissing(currentBackupPath) {
+		t.Run("cluster", writeClusterAndBackup)
+	}
+	if isMissing(currentImportPath) {
+		t.Run("import", func(t *testing.T) { clustertest.RunInVirtualTime(t, writeImport) })
+	}
+	if isMissing(currentChainPath) {
+		t.Run("chain", writeChain)
+	}
+}
+
+func writeClusterAndBackup(t *testing.T) {
 	s := startSystem(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: storeCount, Retention: 2 * time.Second})
 	s.createIndex()
 	s.startGateway()
@@ -89,7 +102,7 @@ func TestWriteFixtures(t *testing.T) {
 	// With the stores down, the coordinators register no commit that the stores' copies lack.
 	s.clearStoreAddresses(router)
 	if isMissing(currentClusterPath) {
-		writeArchive(t, slices.Concat(s.cluster.CoordinatorNodes, s.cluster.StoreNodes))
+		writeArchive(t, currentClusterPath, slices.Concat(s.cluster.CoordinatorNodes, s.cluster.StoreNodes))
 	}
 	if isMissing(currentBackupPath) {
 		for _, store := range s.cluster.StoreNodes {
@@ -183,8 +196,8 @@ func (s *system) clearStoreAddresses(router *routing.Router) {
 }
 
 // writeArchive stores the synced part of each node's data directory under its name.
-func writeArchive(t *testing.T, nodes []*clustertest.Node) {
-	output, err := os.Create(currentClusterPath)
+func writeArchive(t *testing.T, outputPath string, nodes []*clustertest.Node) {
+	output, err := os.Create(outputPath)
 	require.NoError(t, err)
 	archive := zip.NewWriter(output)
 	var addFiles func(disk *vfs.MemFS, diskPath, archivePath string)
