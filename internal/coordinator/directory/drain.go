@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/cutwater/cutwater/internal/coordinator/metadata"
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -29,22 +29,50 @@ func (m *Manager) RunDrainChecks() {
 	rpc.Repeat(m.term.Context, drainCheckInterval, m.confirmFinishedDrains)
 }
 
-// AdmitMove fails if the target of a move may take no replica.
+// AdmitMove fails if the target of a move may take no replica. A drain that begins after the
+// check waits for the move, so calls need not exclude each other.
 func (m *Manager) AdmitMove(request *pb.AdmitMoveRequest) error {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	switch store := metadata.FindStore(m.term.State.GetDirectory().GetStores(), request.ToNodeId).CloneVT(); {
+	store := m.findStore(request.ToNodeId)
+	if isAwaitingFirstMove(store) {
+		m.firstMoveTargets.Store(store.NodeId, true)
+		if err := m.recordFirstMoves(); err != nil {
+			return err
+		}
+		store = m.findStore(request.ToNodeId)
+	}
+	switch {
 	case store == nil:
 		return status.Errorf(codes.FailedPrecondition, "store %016x is not registered", request.ToNodeId)
 	case store.IsDraining:
 		return status.Errorf(codes.FailedPrecondition, "store %q is draining, and takes no replica", store.Name)
 	case store.HasNoPendingMove:
-		store.HasNoPendingMove = false
-		return m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}})
+		// The proposal of another call included this store, and failed.
+		return leadership.ErrNotLeader
 	default:
 		// A later leader may have begun a drain.
 		return m.term.ConfirmLeadership()
 	}
+}
+
+func isAwaitingFirstMove(store *pb.StoreRecord) bool {
+	return store.GetHasNoPendingMove() && !store.IsDraining
+}
+
+// recordFirstMoves clears HasNoPendingMove of all firstMoveTargets in one command.
+func (m *Manager) recordFirstMoves() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	command := &pb.CoordinatorCommand{}
+	for _, store := range m.term.State.GetDirectory().GetStores() {
+		if _, isTarget := m.firstMoveTargets.LoadAndDelete(store.NodeId); isTarget && isAwaitingFirstMove(store) {
+			target := store.CloneVT()
+			target.HasNoPendingMove, command.Stores = false, append(command.Stores, target)
+		}
+	}
+	if len(command.Stores) == 0 {
+		return nil
+	}
+	return m.term.Propose(command)
 }
 
 // confirmFinishedDrains sets HasNoPendingMove on the draining stores that no shard's leader has as a member.
@@ -73,7 +101,7 @@ func (m *Manager) confirmFinishedDrains() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, store := range stores {
-		drained := metadata.FindStore(m.term.State.GetDirectory().GetStores(), store.NodeId).CloneVT()
+		drained := m.findStore(store.NodeId).CloneVT()
 		drained.HasNoPendingMove = true
 		if m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{drained}}) != nil {
 			return

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -15,8 +16,11 @@ type Manager struct {
 	term         *leadership.Term
 	stores       *Tracker
 	replicaCount int
-	// mutex is held from reading the directory until its change is applied.
+	// mutex is held from reading the directory until its change is applied. Calls that change
+	// nothing do not take it: they would queue behind quorum rounds, and stores would seem down.
 	mutex queue.LongMutex
+	// firstMoveTargets has, as keys, the node IDs of the stores whose first move waits for mutex.
+	firstMoveTargets sync.Map
 	// rejectedFencedStores has, as keys, the node IDs of the fenced stores that have reported with their data.
 	rejectedFencedStores sync.Map
 }
@@ -24,6 +28,11 @@ type Manager struct {
 // NewManager returns the manager of a cluster whose shards have replicaCount replicas.
 func NewManager(term *leadership.Term, stores *Tracker, replicaCount int) *Manager {
 	return &Manager{term: term, stores: stores, replicaCount: replicaCount}
+}
+
+// findStore returns the current record of a store, or nil.
+func (m *Manager) findStore(nodeID uint64) *pb.StoreRecord {
+	return metadata.FindStore(m.term.State.GetDirectory().GetStores(), nodeID)
 }
 
 // HasRejectedFencedStore reports whether a fenced store has reported with its data in this term.

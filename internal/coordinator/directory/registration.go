@@ -18,9 +18,21 @@ var ErrHeartbeatPrecedesLoss = errors.New("the heartbeat may be older than the l
 
 // RegisterStore records a new or changed store.
 func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
-	store, isEmpty := request.Store, request.ClusterId == 0
+	if changes, refusal := m.planRegistration(request); len(changes) == 0 {
+		return refusal
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	changes, refusal := m.planRegistration(request)
+	if len(changes) == 0 {
+		return refusal
+	}
+	return cmp.Or(m.term.Propose(&pb.CoordinatorCommand{Stores: changes}), refusal)
+}
+
+// planRegistration returns the records that request changes, and the error with which it is refused.
+func (m *Manager) planRegistration(request *pb.HeartbeatRequest) (changes []*pb.StoreRecord, refusal error) {
+	store, isEmpty := request.Store.CloneVT(), request.ClusterId == 0
 	stores := m.term.State.GetDirectory().GetStores()
 	known := metadata.FindStore(stores, store.NodeId)
 	store.HasNoPendingMove, store.NameVersion = isEmpty, known.GetNameVersion()
@@ -31,28 +43,28 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 		// The next heartbeat is that of a lost store, as it would be without the rebuild.
 		lost := cmp.Or(known, store).CloneVT()
 		lost.IsLost = true
-		return cmp.Or(m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{lost}}), ErrHeartbeatPrecedesLoss)
+		return []*pb.StoreRecord{lost}, ErrHeartbeatPrecedesLoss
 	}
 	if known != nil {
 		if known.IsFenced {
 			m.rejectedFencedStores.Store(store.NodeId, true)
-			return status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
+			return nil, status.Errorf(codes.FailedPrecondition, "shards were recovered without store %q, so its data is stale; start it with an empty data directory", store.Name)
 		}
 		if known.IsLost && request.DirectoryVersion != 0 && m.term.State.GetNewerDirectory(request.DirectoryVersion) != nil {
-			return ErrHeartbeatPrecedesLoss
+			return nil, ErrHeartbeatPrecedesLoss
 		}
 		store.IsDraining, store.HasNoPendingMove = known.IsDraining, known.HasNoPendingMove
 		if known.EqualVT(store) {
-			return nil
+			return nil, nil
 		}
 	}
 	if known == nil && isEmpty && m.term.State.IsRebuilding() {
 		// The directory may still lack a running store with this name.
 		if err := m.checkHeartbeatsReceived(); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	command := &pb.CoordinatorCommand{Stores: []*pb.StoreRecord{store}}
+	changes = []*pb.StoreRecord{store}
 	// A store that is neither empty nor known reports to a rebuilt group, and displaces none.
 	if known.GetIsLost() || (known == nil && isEmpty) {
 		for _, other := range stores {
@@ -63,17 +75,17 @@ func (m *Manager) RegisterStore(request *pb.HeartbeatRequest) error {
 				continue
 			}
 			if err := m.checkDisplacement(store, other, known != nil); err != nil {
-				return err
+				return nil, err
 			}
 			// An equal address proves nothing: the other store may return at a new one.
 			if hasDuplicateName(store, other) {
 				lost := other.CloneVT()
 				lost.IsLost = true
-				command.Stores = append(command.Stores, lost)
+				changes = append(changes, lost)
 			}
 		}
 	}
-	return m.term.Propose(command)
+	return changes, nil
 }
 
 // computeVersionAfterRename returns the NameVersion with which store replaces the lost stores that

@@ -55,7 +55,7 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 // since a rebuild. Rebuilt coordinators know such a store only by the ID in its shards.
 func (m *Manager) describeUnknownStore(name string) *pb.StoreRecord {
 	nodeID, err := strconv.ParseUint(name, 16, 64)
-	if err != nil || m.term.State.GetRebuild() == nil || metadata.FindStore(m.term.State.GetDirectory().GetStores(), nodeID) != nil {
+	if err != nil || m.term.State.GetRebuild() == nil || m.findStore(nodeID) != nil {
 		return nil
 	}
 	return &pb.StoreRecord{NodeId: nodeID, Name: name}
@@ -67,7 +67,7 @@ func (m *Manager) FenceStores(nodeIDs []uint64) error {
 	defer m.mutex.Unlock()
 	command := &pb.CoordinatorCommand{}
 	for _, nodeID := range nodeIDs {
-		store := metadata.FindStore(m.term.State.GetDirectory().GetStores(), nodeID).CloneVT()
+		store := m.findStore(nodeID).CloneVT()
 		if !store.GetIsLost() {
 			return status.Errorf(codes.FailedPrecondition, "store %016x is not lost; it may have returned", nodeID)
 		}
