@@ -49,7 +49,7 @@ TIMED_PACKAGE_PATTERN := /(test/faults|internal/bench)$$
 
 export CGO_ENABLED := 0
 
-.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-python check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate check-generated tools python-environments clean help
+.PHONY: build dist profile check-deploy check-proxies check-upgrade check-s3 check-kafka check-install check-peers test test-quick test-race check-race check-invariants lint-scripts check-types fuzz check-links check-parquet check-python check-crawlers check-console check-model check-simulation format-fixtures lint format check-format vet generate generate-reference check-generated tools python-environments clean help
 
 build: ## Build bin/cutwater.
 	$(GO) build -o bin/cutwater ./cmd/cutwater
@@ -175,13 +175,17 @@ format: $(LINTER) ## Format the Go code and its imports.
 check-format: ## Fail if gofmt would change a file.
 	@files=$$(gofmt -l .) && test -z "$$files" || { echo "not formatted: $$files" >&2; exit 1; }
 
-generate: $(GENERATORS) ## Regenerate the Go code of proto/.
+generate: $(GENERATORS) ## Regenerate the Go code of proto/, and the command and metric references.
 	cd proto && PATH="$(PLUGIN_PATH):$$PATH" "$(CURDIR)/$(call get_tool_binary,$(BUF))" generate
+	$(MAKE) --no-print-directory generate-reference
+
+generate-reference: ## Regenerate only the command and metric references.
+	$(GO) run ./tools/genreference
 
 check-generated: ## Fail if "make generate" changes a file.
-	@before=$$(mktemp -d) && trap 'rm -rf "$$before"' EXIT && cp -R proto "$$before" && \
+	@before=$$(mktemp -d) && trap 'rm -rf "$$before"' EXIT && cp -R proto docs/reference "$$before" && \
 		$(MAKE) --no-print-directory generate && \
-		{ diff -r "$$before/proto" proto || { echo "the generated code was stale: commit it" >&2; exit 1; }; }
+		{ diff -r "$$before/proto" proto && diff -r "$$before/reference" docs/reference || { echo "the generated files were stale: commit them" >&2; exit 1; }; }
 
 tools: $(GENERATORS) $(LINTER) ## Install the pinned tools under bin/tools.
 

@@ -28,20 +28,23 @@ const (
 
 func newRunMetrics(observerName string) *runMetrics {
 	labels := prometheus.Labels{"observer": monitor.FormatLabelValue(observerName)}
-	newCounter := func(name, help string) *prometheus.CounterVec {
-		counter := prometheus.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: labels}, []string{"outcome"})
-		for _, outcome := range []string{outcomeSuccess, outcomeConflict, outcomeUnavailable, outcomeFailure} {
-			counter.WithLabelValues(outcome)
-		}
-		return counter
-	}
 	durationOptions := monitor.NewLatencyOptions("observer_run_duration_seconds", "Duration of a run, from its start timestamp to its commit or error.")
 	durationOptions.ConstLabels = labels
 	return &runMetrics{
-		runs:      newCounter("cutwater_observer_runs_total", "Transactions on a batch of rows, by outcome."),
-		rows:      newCounter("cutwater_observer_rows_total", "Rows in those transactions, by outcome."),
+		runs:      newOutcomeCounter(monitor.NewCounterOptions("observer_runs_total", "Transactions on a batch of rows, by outcome."), labels),
+		rows:      newOutcomeCounter(monitor.NewCounterOptions("observer_rows_total", "Rows of the transactions, by outcome."), labels),
 		durations: prometheus.NewHistogram(durationOptions),
 	}
+}
+
+// newOutcomeCounter returns a counter that has a series for each outcome from the start.
+func newOutcomeCounter(options prometheus.CounterOpts, labels prometheus.Labels) *prometheus.CounterVec {
+	options.ConstLabels = labels
+	counter := prometheus.NewCounterVec(options, []string{"outcome"})
+	for _, outcome := range []string{outcomeSuccess, outcomeConflict, outcomeUnavailable, outcomeFailure} {
+		counter.WithLabelValues(outcome)
+	}
+	return counter
 }
 
 func (m *runMetrics) Describe(descriptions chan<- *prometheus.Desc) {

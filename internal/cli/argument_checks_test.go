@@ -10,7 +10,7 @@ import (
 
 // parseCommandLine applies the checks of Run, and runs no command.
 func parseCommandLine(t *testing.T, commandLine string) error {
-	root := newRootCommand()
+	root := NewRootCommand()
 	command, arguments, err := root.Find(strings.Fields(commandLine))
 	require.NoError(t, err)
 	if err := command.ParseFlags(arguments); err != nil {

@@ -107,7 +107,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	addLocationFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
 	addNonEmptyFlag(command, &run.baseLocation, "base", locationValueName, "write only the changes since this backup")
 	addDurationFlag(command, &run.retention, "retain-changes", "keep the changes for the next --base this long (default: as the base did)")
-	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read at once")
+	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read concurrently")
 	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")
 	addTokenFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
 	command.Flags().BoolVar(&run.resumes, "resume", false, "continue the interrupted backup in D, at its snapshot, if there is one")

@@ -39,7 +39,7 @@ The next increment can take FULL as its --base, and needs none of the earlier ba
 	addLocationFlag(command, &source.location, "input-dir", "the last backup of the chain")
 	addLocationFlag(command, &outputLocation, "output-dir", "where to write the full backup; created if missing")
 	source.addBaseFlag(command)
-	addIntegerFlag(command, &parallelism, 1, "parallelism", "files to write at once")
+	addIntegerFlag(command, &parallelism, 1, "parallelism", "files to write concurrently")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command
 }

@@ -16,7 +16,10 @@ func newBlockCommand() *cobra.Command {
 		Short: "Remove a URL, a URL prefix or a domain, and keep it out",
 		Long: `Delete the pages that PATTERN matches, refuse their new versions, and hide the
 links to them. PATTERN is one URL unless a flag says otherwise. The command returns
-once that is complete. If it is interrupted, the gateways complete it.`,
+once that is complete. If it is interrupted, the gateways complete it.
+
+A prefix is normalized like a URL, but a final "." or ".." stays, and a fragment is
+rejected. A domain must be registrable: www.example.com is rejected.`,
 		Example: "  cutwater block https://example.com/private\n  cutwater block --domain spam.example",
 	}, "blocked", (*api.Client).AddBlock)
 }

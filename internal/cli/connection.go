@@ -83,7 +83,7 @@ func newClientCommand(command *cobra.Command, action clientAction) (*cobra.Comma
 	credentials.addFlags(command)
 	command.Flags().BoolVar(&options.isJSON, "json", false, "print the result as JSON")
 	addDurationFlag(command, &options.connectTimeout, "connect-timeout", "how long to try for a first response from the gateway")
-	addDurationFlag(command, &options.retryTimeout, "retry-timeout", "how long to retry a failing request after that")
+	addDurationFlag(command, &options.retryTimeout, "retry-timeout", "how long to retry a request that fails later")
 	if command.ValidArgsFunction == nil {
 		command.ValidArgsFunction = cobra.NoFileCompletions
 	}

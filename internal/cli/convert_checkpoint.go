@@ -15,7 +15,11 @@ func newConvertCheckpointCommand() *cobra.Command {
 		Use:   "convert-checkpoint NUMBER --index-id ID",
 		Short: "Print the token of a checkpoint from an earlier release",
 		Long: `Print the token for the checkpoint of a feed or an ingest, or the snapshot of an
-export, that a release without tokens returned. ID is the index_id that came with it.`,
+export, that a release without tokens returned. ID is the index_id that came with it.
+
+The command fails in another index, and for a checkpoint that a rollback has lost. It
+cannot always detect that for a number that you computed, or that is older than the
+last release without tokens.`,
 		Args: requireOneArgument("NUMBER"),
 	}, func(ctx context.Context, connection *connection, arguments []string) error {
 		checkpoint, err := client.ParseTimestamp(arguments[0])

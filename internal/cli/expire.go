@@ -35,7 +35,14 @@ func newExpireCommand() *cobra.Command {
 		Short: "Delete the pages that the crawler has not seen since a time",
 		Long: `Delete each live page and redirect whose last fetch, 304 and revisit are all before
 --not-seen-since, and print its URL. The command works under load, and is safe to
-interrupt and repeat.`,
+interrupt and repeat. It returns once the views reflect the deletions.
+
+A later fetch revives a page, but a not-modified record does not: ingest every crawl
+first.
+
+A failed or interrupted run names the --after and --run-id with which to resume. For
+7 days, the resumed run also lists the pages of a step whose response was lost. To be
+able to resume after SIGKILL, pass your own --run-id from the start.`,
 		Example: "  cutwater expire --not-seen-since 2026-01-01 --dry-run",
 		Args:    requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {

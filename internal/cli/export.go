@@ -41,7 +41,12 @@ complete, and replace all files of an earlier export in that format. D is a dire
 or s3://BUCKET/PREFIX.
 
 To use N machines, run one command on each, with its own D and gateway, the same
---snapshot, and --partition 1/N, 2/N and so on.`,
+--snapshot, and --partition 1/N, 2/N and so on. The first one stores the boundaries in
+the cluster. That is retried while the disks are full, or if 256 partitioned exports
+have begun since the oldest readable snapshot.
+
+--resume works within --gc-retention of the start, or for as long after the last
+request as the snapshot was old then, and at least a minute.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		if !exportOptions.Partition.IsWhole() && exportOptions.Exact.IsZero() {

@@ -47,8 +47,12 @@ func newIngestCommand() *cobra.Command {
 		Use:   "ingest FILE...",
 		Short: "Submit page changes from JSON Lines, WARC or WAT files",
 		Long: `Submit the page changes in each FILE: JSON Lines, WARC or WAT, plain or compressed
-with gzip or zstd, or WACZ. "-" is stdin. A directory stands for its crawl files.
-s3://BUCKET/KEY is an object, or a prefix that is read like a directory.
+with gzip or zstd, or WACZ. "-" is stdin. s3://BUCKET/KEY is an object, or a prefix
+that is read like a directory.
+
+A directory stands for the files under it that end in .jsonl, .jsonlines, .jl,
+.ndjson, .warc, .wat or .wacz, or are named like part-0*.json or data_0.json, with or
+without .gz or .zst. Other files are ignored and, unless hidden, named on stderr.
 
 Exit code 0 means that every valid record is committed and none was rejected. An
 invalid record is reported with its file, position and cause, the others are
@@ -57,7 +61,17 @@ ingest is always safe to repeat.
 
 --initial-load fills an empty cluster without transactions. The cluster answers no
 query and accepts no write until that is complete. If the command is interrupted,
-run it again. With --partition, all N commands must run at the same time.`,
+run it again. With --partition, all N commands must run at the same time.
+--concurrency then defaults to 256.
+
+--json prints the counts of POST /v1/ingest, and:
+  complete                          every valid record of every input is committed
+  unreadable_files, ignored_files   files that were not read
+  resumed_records, rejected_earlier records of earlier runs with this --checkpoint
+
+Memory does not grow with the input: the soft limit is 512 MiB, or GOMEMLIMIT. A pipe's
+large compressed members, ZIP files, and WARC records that wait for a request or an
+original go to TMPDIR.`,
 		Example: "  cutwater ingest crawl.warc.gz\n  cutwater generate --seed 1 --changes 10000 | cutwater ingest -\n" +
 			"  cutwater ingest crawls/ --partition 3/16 --checkpoint load.checkpoint --priority bulk",
 		Args: func(_ *cobra.Command, arguments []string) error {
@@ -81,7 +95,7 @@ run it again. With --partition, all N commands must run at the same time.`,
 		return ingestFiles(ctx, connection, arguments, command.InOrStdin(), options)
 	})
 	addIntegerFlag(command, &options.concurrency, 1, "concurrency", "requests in flight, each of about 1 MiB")
-	addChoiceFlag(command, &options.priority, "priority", "bulk sends only as fast as pages are indexed, so that live ones stay fresh", api.PriorityLive, api.PriorityBulk)
+	addChoiceFlag(command, &options.priority, "priority", "priority of the pages, of which bulk uses only spare indexing capacity", api.PriorityLive, api.PriorityBulk)
 	// The cluster stores no plan for these partitions, so client.MaxPartitionCount does not apply.
 	addPartitionFlag(command, &options.partition, math.MaxInt, "ingest only share I, from 1, of N, chosen by a hash of each file's base name")
 	command.Flags().StringVar(&options.checkpointPath, "checkpoint", "", "record progress in `FILE`, and resume from it")

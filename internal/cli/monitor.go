@@ -87,11 +87,11 @@ func newNodeMonitor(ctx context.Context, role string, options nodeOptions) *moni
 	m, version := monitor.New(ctx), readBuildInfo().Version
 	m.AddSource(func(scrape monitor.Scrape) {
 		usage := rpc.ReadUsage()
-		scrape.AddGauge("node_info", "Always 1. The labels describe the node.", 1, "role", role, "name", options.name, "version", version)
+		scrape.AddGauge("node_info", "Always 1.", 1, "role", role, "name", options.name, "version", version)
 		scrape.AddGauge("memory_budget_bytes", "The value of --memory.", float64(options.budget))
-		scrape.AddCounter("sent_messages_total", "gRPC messages sent to other nodes.", float64(usage.SentMessageCount))
-		scrape.AddCounter("sent_bytes_total", "Payload of those messages.", float64(usage.SentBytes))
-		scrape.AddCounter("disk_written_bytes_total", "Bytes that the process has written to disk.", float64(usage.DiskBytesWritten))
+		scrape.AddCounter("sent_messages_total", "Messages sent to other nodes.", float64(usage.SentMessageCount))
+		scrape.AddCounter("sent_bytes_total", "Payload sent to other nodes.", float64(usage.SentBytes))
+		scrape.AddCounter("disk_written_bytes_total", "Bytes written to disk.", float64(usage.DiskBytesWritten))
 	})
 	return m
 }

@@ -79,7 +79,9 @@ func newRemoveObserverCommand() *cobra.Command {
 		Short: "Unregister an observer that a program has added",
 		Long: `Unregister the observer NAME and drop its pending notifications. What it has
 written stays, and is no longer updated. Stop its workers first. An observer without
-a worker keeps a record on disk for each changed row.`,
+a worker keeps a record on disk for each changed row.
+
+After a failure, repeat the command. The link index's own observer cannot be removed.`,
 		Example: "  cutwater remove-observer rd_pages",
 		Args:    requireOneArgument("NAME"),
 	}, func(ctx context.Context, connection *connection, arguments []string) error {

@@ -24,7 +24,7 @@ func addSnapshotFlags(command *cobra.Command, options *api.ReadOptions) {
 }
 
 func addIndexIDFlag(command *cobra.Command, indexID *client.Timestamp) {
-	addTimestampFlag(command, indexID, "index-id", "fail unless the gateway serves this index, which an earlier answer named")
+	addTimestampFlag(command, indexID, "index-id", "fail unless the gateway serves this index, the index_id of an earlier response")
 }
 
 // newQueryCommand completes command, whose Use is a name and one argument.

@@ -41,8 +41,13 @@ func addRankingRow(rows table, index *api.IndexStatus) {
 func newFeaturesCommand() *cobra.Command {
 	var consolidates bool
 	command := newQueryCommand(&cobra.Command{
-		Use:     "features URL",
-		Short:   "Print the external links, referring domains and top anchors of a URL",
+		Use:   "features URL",
+		Short: "Print the external links, referring domains and top anchors of a URL",
+		Long: `Print the external links, referring domains and top anchors of a URL.
+
+With --consolidate, each number is a sum over the URL, the URLs that redirect to it and
+the other members of its cluster. A domain then counts once for each of those URLs to
+which it links, and an anchor only where it is among the first 32.`,
 		Example: "  cutwater features https://example.com/ --consolidate",
 	}, func(ctx context.Context, connection *connection, target string, options api.ReadOptions) error {
 		response, err := callGateway(ctx, connection, func(ctx context.Context) (*api.FeaturesResponse, error) {

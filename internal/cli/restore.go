@@ -55,7 +55,7 @@ partitioned backup, or with a whole backup and --partition 1/N, 2/N and so on.`,
 	})
 	addLocationFlag(command, &source.location, "input-dir", "the directory of the backup")
 	source.addBaseFlag(command)
-	addIntegerFlag(command, &parallelism, 1, "parallelism", "chunks to load at once")
+	addIntegerFlag(command, &parallelism, 1, "parallelism", "chunks to load concurrently")
 	addPartitionFlag(command, &partition, client.MaxPartitionCount, "load only share I, from 1, of N of a whole backup")
 	command.Flags().BoolVar(&acceptsInconsistency, "accept-inconsistent", false, "restore a backup whose views and pages disagree")
 	return command

@@ -52,7 +52,11 @@ pages that did not exist then. The replaced versions are revoked: ingesting them
 has no effect. A page that is crawled after the revert began keeps that version.
 
 The command works under load. Run again with the same flags, it continues where it
-stopped, and does nothing once it is complete.`,
+stopped, and does nothing once it is complete. The named feed cutwater-revert.* retains
+the snapshots of an unfinished run for a day; delete that feed to abandon the run.
+
+One command handles one shard at a time. On a large index, run up to 32 with
+--partition. With a partitioned backup, run one for each of its directories.`,
 		Example: "  cutwater revert --from-backup backups/monday --domain example.com --dry-run",
 		Args: func(command *cobra.Command, arguments []string) error {
 			if run.options.To.IsZero() == (run.source.location == "") {

@@ -37,7 +37,7 @@ const (
 	defaultShutdownDelay = 8 * time.Second
 )
 
-const workerConcurrencyUsage = "batches that a worker processes at once (default: follows the load, within its memory)"
+const workerConcurrencyUsage = "concurrent batches of a worker (default: follows the load, within its memory)"
 
 const storeMemoryUsage = "bound on the memory of each store (default 4GiB; together at most half of the machine or cgroup)"
 
@@ -86,7 +86,7 @@ it is the only coordinator.`,
 		return coordinator.Run(ctx, config)
 	})
 	command.Flags().StringSliceVar(&config.LostPeers, "declare-lost", nil, "`addresses` of coordinators that are down, and that this restart need not wait for")
-	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; found a group that takes over their stores")
+	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; bootstrap a group that takes over their stores")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "allow --rebuild-from and --declare-lost, which can drop commits, and start a new timeline")
 	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
 	addStatefulNodeFlags(command, &config.Node)
@@ -163,8 +163,8 @@ func newGatewayCommand() *cobra.Command {
 	})
 	addAddressFlag(command, &config.ListenAddress, "listen", "address of the HTTP API")
 	addRankingViewsFlag(command, &config.OmitsRankingViews)
-	addDurationFlag(command, &config.ShutdownDelay, "shutdown-delay", "how long to go on serving, as not ready, after SIGTERM")
-	addDurationFlag(command, &config.ShutdownTimeout, "shutdown-timeout", "how long the requests in flight may take after that (default 30s)")
+	addDurationFlag(command, &config.ShutdownDelay, "shutdown-delay", "how long to continue serving, as not ready, after SIGTERM")
+	addDurationFlag(command, &config.ShutdownTimeout, "shutdown-timeout", "how long the requests in flight may take after --shutdown-delay (default 30s)")
 	return command
 }
 
@@ -181,12 +181,12 @@ func addStatefulNodeFlags(command *cobra.Command, config *node.Config) {
 
 func addCoordinatorTuningFlags(command *cobra.Command, retention, deadStoreTimeout *time.Duration) {
 	addDurationFlag(command, retention, "gc-retention", "how long old snapshots stay readable (default 10m)")
-	addDurationFlag(command, deadStoreTimeout, "dead-store-timeout", "how long a store may be silent before its replicas are replaced (default 5m)")
+	addDurationFlag(command, deadStoreTimeout, "dead-store-timeout", "how long a store may miss heartbeats before its replicas are replaced (default 5m)")
 }
 
 func addStoreTuningFlags(command *cobra.Command, splitBytes, logRetentionBytes *int64, maxBacklog *int) {
 	command.Flags().Var(parsedValue[int64]{splitBytes, "size", parseSplitBytes}, "split-bytes",
-		"uncompressed size of a partition of a shard, within a factor of two; at least 1MiB (default 2GiB, less on a small disk)")
+		"uncompressed size of a subrange of a shard, within a factor of two; at least 1MiB (default 2GiB, less on a small disk)")
 	addSizeFlag(command, logRetentionBytes, "log-retention-bytes", "Raft log that a store keeps for lagging replicas (default a quarter of --memory, less on a small disk)")
 	addIntegerFlag(command, maxBacklog, 1, "max-backlog", "unindexed pages in a shard at which ingest is slowed (default 20000)")
 }

@@ -72,7 +72,7 @@ func ignoreBrokenPipes() (restore func()) {
 // Run runs the command that arguments select until it finishes or ctx ends. It
 // returns the exit code: 0 for success, 1 for a failure, 2 for a usage error.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRootCommand()
+	root := NewRootCommand()
 	root.SetArgs(append([]string{}, arguments...)) // nil would select os.Args.
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -134,7 +134,8 @@ func init() {
 	cobra.EnableCommandSorting = false
 }
 
-func newRootCommand() *cobra.Command {
+// NewRootCommand returns the tree of all commands.
+func NewRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "cutwater",
 		Short: "An incremental link indexer",

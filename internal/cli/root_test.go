@@ -109,13 +109,10 @@ func TestReferenceNamesEveryCommandAndFlag(t *testing.T) {
 	t.Parallel()
 	reference, err := os.ReadFile("../../docs/reference/commands.md")
 	require.NoError(t, err)
-	for _, command := range newRootCommand().Commands() {
-		require.True(t, strings.Contains(string(reference), "`"+command.Name()), "command %s", command.Name())
-		if command.Name() == "bench" || command.Name() == "generate" {
-			continue // docs/internals/benchmarking.md has their flags.
-		}
+	for _, command := range NewRootCommand().Commands() {
+		require.True(t, strings.Contains(string(reference), "\n## "+command.Name()+"\n"), "command %s", command.Name())
 		command.Flags().VisitAll(func(flag *pflag.Flag) {
-			require.True(t, strings.Contains(string(reference), "`--"+flag.Name), "flag --%s of %s", flag.Name, command.Name())
+			require.True(t, flag.Hidden || strings.Contains(string(reference), "`--"+flag.Name), "flag --%s of %s", flag.Name, command.Name())
 		})
 	}
 }

@@ -26,7 +26,19 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show nodes, shards, lag, backlog, locks and quarantined pages",
 		Long: `Show the index and other observers, the coordinators, the stores and the shards that
 are unavailable. Workers are counted, and gateways are not listed. The exit code is 0
-whenever the status could be read, healthy or not.`,
+whenever the status could be read, healthy or not.
+
+States of a store:
+  live       it sends heartbeats
+  suspect    no heartbeat for 2 s
+  dead       no heartbeat for --dead-store-timeout, or another store has its address
+  draining   'cutwater drain' is moving its replicas
+  drained    it has no replica, and may be stopped
+  lost       its disk is gone, and its replicas are not rebuilt yet
+  unknown    the coordinators' leader is new, and has no heartbeat from it yet
+
+A backlog omits quarantined rows, and notifications that an observer keeps on disk.
+"pinned" names what keeps a snapshot past --gc-retention.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		status, err := callGateway(ctx, connection, connection.gateway.GetStatus)

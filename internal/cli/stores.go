@@ -12,7 +12,7 @@ func newDrainCommand() *cobra.Command {
 		Use:   "drain STORE",
 		Short: "Move every replica off a store",
 		Long: `Move every replica off the store named STORE, and return once it holds none. The
-store can then be stopped for good. The other stores must be able to hold all
+store can then be stopped permanently. The other stores must be able to hold all
 replicas.`,
 		Example: "  cutwater drain store-4",
 	}, "drained", drainStore)
@@ -35,7 +35,7 @@ func newDeclareLostCommand() *cobra.Command {
 		Use:   "declare-lost STORE",
 		Short: "Declare that the disk of a store is permanently lost",
 		Long: `Declare that the disk of the store named STORE, which is down, will not come back.
-Its replicas are rebuilt at once, and restarted replicas stop waiting to hear from
+Its replicas are rebuilt immediately, and restarted replicas stop waiting for
 it before they vote. Data is safe as long as no other disk has been rolled back.`,
 		Example: "  cutwater declare-lost store-2",
 	}, "declared lost", func(ctx context.Context, connection *connection, storeName string) error {

@@ -28,8 +28,22 @@ stops all of them.
 
 Run again, the command reopens D. --stores, --replicas and --base-port then default
 to their values in the last run, and --tls stays on for as long as D/tls exists.
-While the cluster serves, D/cluster.json lists its endpoint and processes. The logs
-are in D/logs.`,
+To add stores, raise --stores. Before lowering it, drain the last ones.
+
+The gateway listens on --base-port P, the coordinators on P+1 to P+3, and the stores
+from P+4 up. One monitoring port for each node follows: 16 ports by default.
+
+  D/cluster.json         the endpoint, the coordinators, and each process with its name,
+                         role, pid, running, restarts, data_dir, address,
+                         monitor_address and log_file. It exists only while the
+                         cluster serves, and is replaced atomically.
+  D/logs/NAME.log        the output of one node, over all runs
+  D/former-coordinators  left by --accept-data-loss; may be deleted
+
+The command exits with 1 if a port is busy, another 'up' runs in D, the cluster does
+not serve within 2 minutes, or D was rolled back to an old copy. In the last case,
+--accept-data-loss serves the old state under a new index_id. No node outlives the
+command, even after SIGKILL.`,
 		Example: "  cutwater up --data-dir data\n  cutwater up --data-dir data --stores 5 --base-port 9000 --memory 1GiB",
 		Args:    requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) error {

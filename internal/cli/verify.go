@@ -24,13 +24,20 @@ func newVerifyCommand() *cobra.Command {
 	command, options := newClientCommand(&cobra.Command{
 		Use:   "verify",
 		Short: "Recompute the views from the pages and compare",
-		Long: `Recompute all four views from the pages at one snapshot, and name the rows that
+		Long: `Recompute all views from the pages at one snapshot, and name the rows that
 differ. Also check that every version at or below the watermark is indexed. The
 exit code is 1 if anything differs. The stores do the work in parallel, also under
 load. With --checkpoint, an interrupted command resumes when it is run again.
 
 With --repair, correct every row that differs and then verify. That also works
-under load, and is safe to interrupt or to run twice at once.`,
+under load, and is safe to interrupt or to run twice concurrently.
+
+Up to 100 differences are named. A difference goes unnoticed with a probability of
+about 2^-64. A change that never reached its page's row cannot be detected.
+--replicas retries while a store that has a replica is down.
+
+A checkpoint is usable within --gc-retention of the start. After the last request it
+also stays usable for as long as its snapshot is old, from 1 to 15 minutes.`,
 		Args: requireNoArguments,
 	}, func(ctx context.Context, connection *connection, _ []string) error {
 		response, err := verifyViews(ctx, connection, verifyOptions, checkpointPath)

@@ -22,7 +22,16 @@ func newWatchCommand() *cobra.Command {
 		Short: "Stream the committed changes to the views",
 		Long: `Print the changes to the views in batches, each of which ends with a checkpoint.
 An export, plus the batches since its snapshot, equals the views at the last
-checkpoint. A lost connection is resumed without losing or repeating a line.`,
+checkpoint. A lost connection is resumed without losing or repeating a line.
+
+The text form has one event per line, and omits empty batches and some fields;
+programs should use --json. On failure, the last checkpoint is named on stderr. The
+events after it are an incomplete batch, which the next run covers again.
+
+--domain and --url-prefix select by the target of a link, and read only the shards of
+that range. The view clusters takes no filter, and the views of domains only --domain.
+--partition divides by a hash, so each share makes the stores read all changes. A
+target's features can be in another share than its links.`,
 		Example: `  cutwater watch --domain example.org
   cutwater watch --json --since "$(cutwater export --output-dir views --json | jq -r .snapshot)"`,
 		Args: requireNoArguments,

@@ -28,12 +28,12 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	readNodeMetrics(scrape, cluster)
 	readFeedMetrics(scrape, cluster.Feeds)
 	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
-	scrape.AddFlag("cluster_disks_full", "Whether new writes are refused for lack of disk space.", l.balancer.GetDiskQuota().GetLimitingDisk() != nil)
+	scrape.AddFlag("cluster_disks_full", "Whether new writes are rejected for lack of disk space.", l.balancer.GetDiskQuota().GetLimitingDisk() != nil)
 	scrape.AddGauge("cluster_version", "The finalized cluster version.", float64(cluster.History.ClusterVersion))
 	scrape.AddGauge("cluster_maintenance_windows", "Failure domains in a maintenance window.", float64(len(cluster.MaintenanceWindows)))
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
-	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas voters on stores that send heartbeats.", float64(underReplicatedCount))
-	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a quorum on such stores.", float64(leaderlessCount))
+	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas live voters.", float64(underReplicatedCount))
+	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a live quorum.", float64(leaderlessCount))
 }
 
 func readFeedMetrics(scrape monitor.Scrape, feeds []*pb.FeedStatus) {
@@ -44,10 +44,10 @@ func readFeedMetrics(scrape monitor.Scrape, feeds []*pb.FeedStatus) {
 			maxLag = max(maxLag, time.Duration(feed.LagNs))
 			scrape.AddGauge("feed_lag_seconds", "Age of the named feed's checkpoint.", time.Duration(feed.LagNs).Seconds(), "feed", feed.Name)
 			scrape.AddGauge("feed_max_lag_seconds", "Lag at which the named feed expires.", time.Duration(feed.MaxLagNs).Seconds(), "feed", feed.Name)
-			scrape.AddGauge("feed_retained_bytes", "What all stores have flushed since the named feed's checkpoint.", float64(feed.RetainedBytes), "feed", feed.Name)
+			scrape.AddGauge("feed_retained_bytes", "Bytes flushed since the named feed's checkpoint.", float64(feed.RetainedBytes), "feed", feed.Name)
 		}
 	}
-	scrape.AddGauge("cluster_feed_lag_seconds", "Greatest lag of a named feed that has not expired, or zero.", maxLag.Seconds())
+	scrape.AddGauge("cluster_feed_lag_seconds", "Greatest lag of a named feed that has not expired.", maxLag.Seconds())
 }
 
 func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
@@ -76,8 +76,8 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 		loads[worker.Observer] += worker.Load
 	}
 	for observer, count := range workerCounts {
-		scrape.AddGauge("cluster_workers", "Workers that run the observer, those that stand by included.", float64(count), "observer", observer)
-		scrape.AddGauge("cluster_worker_load", "Workers that the observer's present load would keep busy.", loads[observer], "observer", observer)
+		scrape.AddGauge("cluster_workers", "Workers that run the observer, including standbys.", float64(count), "observer", observer)
+		scrape.AddGauge("cluster_worker_load", "Workers that the current load keeps busy.", loads[observer], "observer", observer)
 	}
 }
 

@@ -20,9 +20,7 @@ type requestMetrics struct {
 func newRequestMetrics(m *monitor.Monitor) requestMetrics {
 	metrics := requestMetrics{
 		durations: prometheus.NewHistogramVec(monitor.NewLatencyOptions("gateway_request_duration_seconds", "Duration of requests, failed ones included."), []string{"route"}),
-		errors: prometheus.NewCounterVec(prometheus.CounterOpts{
-			Name: "cutwater_gateway_request_errors_total", Help: "Error responses by their code.",
-		}, []string{"route", "code"}),
+		errors:    prometheus.NewCounterVec(monitor.NewCounterOptions("gateway_request_errors_total", "Error responses, excluding streams that fail after their status line."), []string{"route", "code"}),
 	}
 	m.Register(metrics.durations, metrics.errors)
 	return metrics
@@ -45,9 +43,9 @@ func (s *service) readIngestMetrics(scrape monitor.Scrape) {
 	for outcome, count := range map[string]int64{
 		"written": status.Committed - status.Unchanged, "unchanged": status.Unchanged, "skipped": status.Skipped, "rejected": status.Rejected,
 	} {
-		scrape.AddCounter("gateway_ingested_records_total", "Ingested records by outcome.", float64(count), "outcome", outcome)
+		scrape.AddCounter("gateway_ingested_records_total", "Records that were written, unchanged, skipped or rejected.", float64(count), "outcome", outcome)
 	}
 	scrape.AddCounter("gateway_dropped_links_total", "Links dropped from ingested pages.", float64(status.DroppedLinks))
-	scrape.AddCounter("gateway_ingest_transactions_total", "Batches of pages that were committed.", float64(status.Transactions))
-	scrape.AddGauge("gateway_ingest_queue_bytes", "Size of the changes that are accepted and not committed.", float64(status.QueuedBytes))
+	scrape.AddCounter("gateway_ingest_transactions_total", "Committed batches of pages.", float64(status.Transactions))
+	scrape.AddGauge("gateway_ingest_queue_bytes", "Accepted changes that are not committed.", float64(status.QueuedBytes))
 }

@@ -1,5 +1,5 @@
 // Package monitor is what a node tells its operator: metrics, readiness, and the
-// logs of its libraries. docs/operations/monitoring.md lists every metric.
+// logs of its libraries. docs/reference/metrics.md lists every metric.
 package monitor
 
 import (
@@ -43,7 +43,7 @@ func New(ctx context.Context) *Monitor {
 	m := &Monitor{Registry: prometheus.NewRegistry(), ctx: ctx}
 	m.Register(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	m.AddSource(func(scrape Scrape) {
-		scrape.AddFlag("ready", "Whether /readyz answers 200.", m.checkReadiness() == nil)
+		scrape.AddFlag("ready", "Whether /readyz returns 200.", m.checkReadiness() == nil)
 	})
 	return m
 }

@@ -16,12 +16,17 @@ func NewLatencyOptions(name, help string) prometheus.HistogramOpts {
 	return prometheus.HistogramOpts{Name: namePrefix + name, Help: help, Buckets: latencyBuckets}
 }
 
+// NewCounterOptions describes a counter that is updated as events occur.
+func NewCounterOptions(name, help string) prometheus.CounterOpts {
+	return prometheus.CounterOpts{Name: namePrefix + name, Help: help}
+}
+
 // FormatLabelValue makes any string a valid value of a label.
 func FormatLabelValue(text string) string { return strings.ToValidUTF8(text, "\uFFFD") }
 
 // Scrape receives the values that a source reads from the state that its node keeps
 // anyway. Its methods prefix name with "cutwater_", and take labels as alternating
-// names and values.
+// names and values. tools/genreference needs literals for the name, the help and the label names.
 type Scrape struct{ metrics chan<- prometheus.Metric }
 
 // AddGauge reports a current value.

@@ -100,7 +100,7 @@ func (n *Node) ListRecoveryWaits() []*pb.RecoveryWait {
 func (n *Node) ReportRecoveryWaits(ctx context.Context, host *multiraft.Host, describeNode func(nodeID uint64) (missingNode, remedy string)) {
 	n.Monitor.AddSource(func(scrape monitor.Scrape) {
 		for _, wait := range n.ListRecoveryWaits() {
-			scrape.AddGauge("recovery_waiting_replicas", "Restarted replicas that take no part in their group until missing_node answers, or remedy is applied.",
+			scrape.AddGauge("recovery_waiting_replicas", "Restarted replicas that wait until missing_node responds or remedy is applied.",
 				float64(wait.ReplicaCount), "missing_node", wait.MissingNode, "remedy", wait.Remedy)
 		}
 	})

@@ -35,10 +35,10 @@ func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Ti
 	}
 	scrape.AddGauge("store_replicas", "Replicas on the store.", float64(len(replicas)))
 	scrape.AddGauge("store_leaders", "Shards that the store leads.", float64(len(s.leaders.ListLeaders())))
-	scrape.AddGauge("store_leaderless_replicas", "Replicas that have not heard from a leader lately.", float64(countLeaderless(replicas)))
+	scrape.AddGauge("store_leaderless_replicas", "Replicas without a recent message from a leader.", float64(countLeaderless(replicas)))
 	scrape.AddGauge("store_data_bytes", "Size of all replicas before compression.", float64(byteCount))
-	scrape.AddGauge("store_max_sorted_runs", "Sorted runs of the partition that has the most.", float64(maxRunCount))
+	scrape.AddGauge("store_max_sorted_runs", "Sorted runs of the subrange that has the most.", float64(maxRunCount))
 	s.engine.ReadMetrics(scrape, unflushedBytes)
 	scrape.AddGauge("store_prewrite_bytes", "Size of the prewrites being served.", float64(s.admission.GetWriteBytes()))
-	scrape.AddGauge("store_safe_point_age_seconds", "Age of the oldest garbage collection safe point of a replica; before the first, the store's uptime.", safePointAge.Seconds())
+	scrape.AddGauge("store_safe_point_age_seconds", "Age of the oldest safe point of a replica, or else the uptime.", safePointAge.Seconds())
 }

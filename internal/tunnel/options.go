@@ -42,7 +42,7 @@ func (t *Table) readMetrics(scrape monitor.Scrape) {
 	faults := t.ListFaults()
 	scrape.AddGauge("link_faults", "Nodes that this process reaches only through a peer, late, or not at all.", float64(len(faults)))
 	for _, fault := range faults {
-		scrape.AddGauge("link_fault", "1 for each of those nodes.", 1, "address", fault.Address, "state", fault.GetState())
+		scrape.AddGauge("link_fault", "1 for each rerouted, delayed or unreachable node.", 1, "address", fault.Address, "state", fault.GetState())
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -179,17 +180,17 @@ func TestStoresReportQuarantinedRowsOfAnyObserver(t *testing.T) {
 }
 
 // requireDocumentedMetrics fails for a metric that breaks Prometheus's conventions, or
-// that docs/operations/monitoring.md does not list.
+// that docs/reference/metrics.md does not list.
 func requireDocumentedMetrics(t *testing.T, families []*dto.MetricFamily) {
 	t.Helper()
 	families = slices.DeleteFunc(slices.Clone(families), func(family *dto.MetricFamily) bool { return !strings.HasPrefix(family.GetName(), "cutwater_") })
 	problems, err := promlint.NewWithMetricFamilies(families).Lint()
 	require.NoError(t, err)
 	require.Empty(t, problems)
-	manual, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "operations", "monitoring.md"))
+	manual, err := os.ReadFile(filepath.Join(moduleRoot, "docs", "reference", "metrics.md"))
 	require.NoError(t, err)
 	for _, family := range families {
 		name := strings.TrimPrefix(family.GetName(), "cutwater_")
-		require.True(t, strings.Contains(string(manual), "`"+name+"`"), "docs/operations/monitoring.md does not list %s", name)
+		require.True(t, regexp.MustCompile("`"+name+"[`{]").Match(manual), "docs/reference/metrics.md does not list %s", name)
 	}
 }

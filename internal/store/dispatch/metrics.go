@@ -66,11 +66,11 @@ func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, leaderles
 	}
 	scrape.AddGauge("store_locked_rows", "Locked rows in the shards that the store leads.", float64(lockedRowCount))
 	for observer, total := range totals {
-		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of the store's shards.", total.watermarkAge.Seconds(), "observer", observer)
-		scrape.AddGauge("observer_backlog_rows", "Notified rows that are not processed yet, apart from quarantined ones.", float64(total.backlog), "observer", observer)
-		scrape.AddGauge("observer_blocked_rows", "Notified rows whose last run failed, quarantined ones included.", float64(total.blockedCount), "observer", observer)
-		scrape.AddGauge("observer_quarantined_rows", "Notified rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
-		scrape.AddGauge("observer_spilled_shards", "Shards that keep notifications of the observer on disk, because its backlog passed the limit.", float64(total.spilledShardCount), "observer", observer)
-		scrape.AddGauge("observer_backfilling_shards", "Shards in which the observer has not processed all rows that predate it.", float64(total.backfillingShardCount), "observer", observer)
+		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of the store's shards. Freshness is its maximum over all stores.", total.watermarkAge.Seconds(), "observer", observer)
+		scrape.AddGauge("observer_backlog_rows", "Unprocessed rows, excluding quarantined and spilled ones.", float64(total.backlog), "observer", observer)
+		scrape.AddGauge("observer_blocked_rows", "Rows whose last run failed, including quarantined ones.", float64(total.blockedCount), "observer", observer)
+		scrape.AddGauge("observer_quarantined_rows", "Rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
+		scrape.AddGauge("observer_spilled_shards", "Shards that keep notifications on disk.", float64(total.spilledShardCount), "observer", observer)
+		scrape.AddGauge("observer_backfilling_shards", "Shards with an unfinished backfill.", float64(total.backfillingShardCount), "observer", observer)
 	}
 }

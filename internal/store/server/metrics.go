@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -24,8 +23,7 @@ type requestDurations struct {
 }
 
 func newRequestDurations() requestDurations {
-	help := fmt.Sprintf("Time from the arrival of a request to its response, for a random 1 in %d.", latencySampleInterval)
-	all := prometheus.NewHistogramVec(monitor.NewLatencyOptions("store_sampled_request_duration_seconds", help), []string{"type"})
+	all := prometheus.NewHistogramVec(monitor.NewLatencyOptions("store_sampled_request_duration_seconds", "Duration of a random sample of the requests."), []string{"type"})
 	return requestDurations{all, all.WithLabelValues("read"), all.WithLabelValues("prewrite"), all.WithLabelValues("decide"), all.WithLabelValues("resolve"), all.WithLabelValues("conditional_write")}
 }
 

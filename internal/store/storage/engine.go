@@ -168,11 +168,11 @@ func (e *Engine) IsCompactionLagging() bool { return e.isCompactionLagging.Load(
 // ReadMetrics adds the engine's gauges to scrape. unflushedBytes is the sum over all trees.
 func (e *Engine) ReadMetrics(scrape monitor.Scrape, unflushedBytes int64) {
 	totals := cmp.Or(e.totals.Load(), &compactionTotals{})
-	scrape.AddGauge("store_partitions", "Partitions of all replicas.", float64(totals.partitionCount))
+	scrape.AddGauge("store_partitions", "Subranges of all replicas.", float64(totals.partitionCount))
 	scrape.AddGauge("store_run_file_bytes", "Size of the run files of all replicas.", float64(totals.diskBytes))
-	scrape.AddGauge("store_garbage_bytes", "Estimated part of the run files that collections would free.", float64(totals.garbageBytes))
+	scrape.AddGauge("store_garbage_bytes", "Estimated garbage in the run files.", float64(totals.garbageBytes))
 	scrape.AddGauge("store_unexamined_bytes", "Writes that a stored safe point has yet to pass, before compression.", float64(totals.unexaminedBytes+unflushedBytes))
-	scrape.AddGauge("store_pending_compaction_bytes", "Size before compression of the partitions whose estimate, merge or collection is due or running.", float64(totals.pendingBytes+e.adoptingBytes.Load()))
+	scrape.AddGauge("store_pending_compaction_bytes", "Uncompressed size of the subranges with compaction work due or running.", float64(totals.pendingBytes+e.adoptingBytes.Load()))
 	scrape.AddGauge("store_memtable_bytes", "Memory of all memtables.", float64(e.GetMemtableBytes()))
 }
 
