@@ -5,6 +5,7 @@ set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
 go=${GO:-go}
 commit_time=$(git log -1 --format=%ct)
+version=$(sed -n 's/^const Release = "\(.*\)"$/\1/p' internal/rpc/build.go)
 export CGO_ENABLED=0 GOOS=linux
 # The manual and every file to which it links. test/install/run.sh checks the links.
 document_paths=(LICENSE README.md CHANGELOG.md CONTRIBUTING.md docs images journal deploy examples python bench proto/cutwater
@@ -16,12 +17,6 @@ for architecture in "$@"; do
 	staging_directory=dist/staging
 	mkdir -p "$staging_directory"
 	"$go" build -trimpath -buildvcs=true -ldflags=-w -o "$staging_directory/cutwater" ./cmd/cutwater
-	# Go derives the version from the Git tag or commit, as it does for "go install".
-	version=$("$go" version -m "$staging_directory/cutwater" | awk '$1 == "mod" {print $3}')
-	if [[ $version != v* ]]; then
-		echo "go build recorded the version $version: run this in a clone, not in a linked worktree" >&2
-		exit 1
-	fi
 
 	git ls-files -z "${document_paths[@]}" | xargs -0 cp --parents -t "$staging_directory"
 	install -D -m 644 "$("$go" env GOROOT)/LICENSE" "$staging_directory/licenses/go/LICENSE"

@@ -17,7 +17,6 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/internal/memory"
-	"github.com/cutwater/cutwater/internal/rpc"
 )
 
 const (
@@ -98,7 +97,7 @@ func (d *demo) run(ctx context.Context) error {
 		return err
 	}
 	installStep := ""
-	if readBuildInfo().Version == rpc.DevelopmentRelease {
+	if !readBuildInfo().hasModuleVersion {
 		installStep = "  go install ./cmd/cutwater\n"
 	}
 	d.stderr.printLine("\nStopped the cluster and removed its data. To index a crawl of your own:\n\n%s%s", installStep,

@@ -43,7 +43,7 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	requireIgnored()
 	fields["Version"] = json.RawMessage("1")
 	requireIgnored()
-	// Release e3957db stored the snapshot as a bare timestamp.
+	// Release v0.3.0 stored the snapshot as a bare timestamp.
 	token := run.checkpoint.Plan.Token
 	fields["Version"], fields["Plan"] = json.RawMessage("2"), bytes.ReplaceAll(fields["Plan"], []byte(token.String()), []byte(token.Timestamp().String()))
 	requireIgnored()

@@ -17,12 +17,15 @@ type buildInfo struct {
 	MaxClusterVersion uint32 `json:"max_cluster_version"`
 	GoVersion         string `json:"go_version"`
 	Platform          string `json:"platform"`
+	// hasModuleVersion is false under "go run", and for a build outside a Git repository.
+	hasModuleVersion bool
 }
 
 func readBuildInfo() buildInfo {
 	build := rpc.GetBuild()
 	result := buildInfo{Version: build.Release, MaxClusterVersion: build.MaxClusterVersion, GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
 	if info, ok := debug.ReadBuildInfo(); ok {
+		result.hasModuleVersion = info.Main.Version != "(devel)"
 		for _, setting := range info.Settings {
 			if setting.Key == "vcs.revision" {
 				result.Commit = setting.Value

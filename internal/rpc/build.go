@@ -1,29 +1,15 @@
 package rpc
 
 import (
-	"cmp"
-	"runtime/debug"
-	"sync"
-
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-const modulePath = "github.com/cutwater/cutwater"
+// Release is the version of this source tree. It is a constant, so that every way of building gives
+// the same one, with or without a Git tag. tools/dist.sh reads this line.
+const Release = "v0.4.0"
 
-// DevelopmentRelease is what Go records under "go run", or without a Git repository.
-const DevelopmentRelease = "(devel)"
-
-// GetBuild describes the Cutwater module in this binary, which may be a user's program. The result
-// must not be modified.
-var GetBuild = sync.OnceValue(func() *pb.Build {
-	build := &pb.Build{Release: DevelopmentRelease, MaxClusterVersion: migration.MaxClusterVersion}
-	if info, hasInfo := debug.ReadBuildInfo(); hasInfo {
-		for _, module := range append(info.Deps, &info.Main) {
-			if module.Path == modulePath {
-				build.Release = cmp.Or(module.Version, build.Release)
-			}
-		}
-	}
-	return build
-})
+// GetBuild describes the Cutwater module in this binary, which may be a user's program.
+func GetBuild() *pb.Build {
+	return &pb.Build{Release: Release, MaxClusterVersion: migration.MaxClusterVersion}
+}

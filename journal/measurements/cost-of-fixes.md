@@ -31,3 +31,34 @@ Medians and ranges of three runs of 2d28b14 that alternated with three of 997f42
 | Transactions per second | 30,358 (25,996 to 33,030) | 26,466 (25,605 to 37,394) |
 | Transactions per CPU-second of the cluster | 6,594 (5,284 to 7,198) | 5,723 (5,005 to 6,966) |
 | Latency p99 | 67 ms (59 to 76) | 88 ms (53 to 93) |
+
+## The costs that v0.3.0 listed
+
+These were not measured apart. Later designs have replaced several.
+
+| Where | Cost |
+|---|---|
+| Each ingest batch and `SetIfNewer` | A timestamp before the first request |
+| Each commit with three or more replicas | Up to 25 ms for the slowest. While one is down or slow, a write by the coordinators instead, so nothing commits while they have no leader. |
+| Each commit with one or two replicas | That write, and a second fsync. With one store and only 500 changes a second, [changes per CPU-second fell by 28 to 39%](../decisions/commit-registry.md) in three short runs on a busy machine. |
+| A read above the stable timestamp | An answer of every replica. While one is down or slow, or with one or two replicas, a call to the coordinators. |
+| A read of 256 KiB or more | One more round trip. A `BatchGet` reads values of 1 MiB or more two at a time. |
+| Each log entry | A checksum of 10 bytes |
+| A `min_snapshot`, `indexed_through` or `through` from before the coordinators' last election | A call to them at its first use, and for a checkpoint at every use |
+| A worker with less than 1,280 MiB | It collects garbage more often. |
+| A transfer | SHA-256 at both ends, and three more fsyncs for each file. If its source is gone, the next starts 2 s to 2 minutes later. |
+| Each transaction of the link observer | One more read and one more lock, in the shard of the block list. |
+| An election | One more fsync, and for a shard one more write of the coordinators. A new coordinator leader allocates no timestamp until one store has answered. While the coordinators' commits take seconds, a shard's election can take a minute. |
+| A change of a shard's members | Its writes wait for one write of the coordinators. |
+| A split or merge | A write of the coordinators, and for a split two more log entries. Until the right shard has a leader, the left one removes no member. |
+| Each store | A small file, `BARRIERS`, is rewritten every 5 s. A slowly written shard is flushed once in each retention period. One that leads a shard calls the coordinators every 1.8 s. |
+| A reboot of all coordinators that takes over about 8 s | The first timestamp waits until a majority of some shard runs. |
+| A rebuild of the coordinators | If a store stops before it ends, that store's shards may wait for it. |
+| A client whose last timestamp took over 0.5 s | It leaves a paused leader after 1.5 s. |
+| A failing backfill with `ThrottlesWrites` | Its rows take memory beyond their queue's share, at most as much again. |
+| The coordinators | About 15 bytes for each of their terms, one log entry at least every 5 s, and a quorum round trip for each pin and renewal. Timestamps lag the clock while their commits are slow. |
+| Each client | One more connection to a store, for renewals. While a shard is slow, a large commit can wait up to 4 s for its own unlocking. |
+| Each feed batch, export, backup pass and request of `ingest --checkpoint` | A commit of the coordinators, and up to five calls to them. An export file or backup chunk takes two calls, so its end waits while they have no leader. |
+| `restore --partition 1/N` | It decodes the whole backup. |
+| WARC files without request records | They are decompressed twice. |
+| Each query with `snapshot`, a cursor or `fresh` | A timestamp after its reads, which reveals a rollback. It waits while the coordinators have no leader. |

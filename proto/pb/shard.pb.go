@@ -2801,7 +2801,7 @@ type RestoreState struct {
 	Phase    RestoreState_Phase     `protobuf:"varint,1,opt,name=phase,proto3,enum=cutwater.RestoreState_Phase" json:"phase,omitempty"`
 	BackupId string                 `protobuf:"bytes,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// From IMPORTING on, the commit timestamp of all that is imported. With CLOSED and
-	// ABORTED it orders the steps, which may arrive late; 997f42e sent zero.
+	// ABORTED it orders the steps, which may arrive late; v0.2.0 sent zero.
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// The common prefix of the row keys that nodes read in order to start. They stay
 	// readable, and do not make a shard non-empty.

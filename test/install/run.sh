@@ -4,7 +4,7 @@
 set -euo pipefail
 repository=$(cd "$(dirname "${BASH_SOURCE[0]}")/../.." && pwd)
 module_path=github.com/cutwater/cutwater
-release_tag=v0.99.0
+release=$(awk '/^## v/ {print $2; exit}' "$repository/CHANGELOG.md")
 architecture=$(go env GOARCH)
 temporary_directory=$(mktemp -d)
 trap 'rm -rf "$temporary_directory"' EXIT
@@ -14,7 +14,7 @@ require_match() {
 	[[ $1 =~ $2 ]] || { echo "expected a match of '$2', got '$1'" >&2 && exit 1; }
 }
 
-# A new history makes the versions independent of the repository's tags and depth.
+# The new history has no tag, on which the version must not depend.
 git init --quiet clone
 git -C "$repository" archive HEAD | tar -x -C clone
 git -C clone add --all
@@ -23,21 +23,18 @@ commit=$(git -C clone rev-parse HEAD)
 (cd clone && go mod download)
 module_proxy=file://$(go env GOMODCACHE)/cache/download
 
-# The module cache is a new one, so that the invented tag does not stay in the user's.
+# The module cache is a new one, so that the temporary commit does not stay in the user's.
 install_from_git() {
 	GOBIN=$PWD/installed GOMODCACHE=$PWD/modules GOPROXY=$module_proxy GONOPROXY=$module_path GOSUMDB=off CGO_ENABLED=0 \
 		GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0="url.file://$PWD/clone.insteadOf" GIT_CONFIG_VALUE_0=https://$module_path \
 		go install -modcacherw -trimpath "$module_path/cmd/cutwater@$1"
 }
 install_from_git "$commit"
-require_match "$(installed/cutwater version)" "^cutwater v0\.0\.0-[0-9]{14}-${commit:0:12} go"
-git -C clone tag "$release_tag"
-install_from_git "$release_tag"
 
 make -C clone --no-print-directory dist DIST_ARCHITECTURES="$architecture"
 (cd clone/dist && sha256sum --check SHA256SUMS)
 mkdir extracted
-tar -xzf "clone/dist/cutwater-$release_tag-linux-$architecture.tar.gz" -C extracted --strip-components=1
+tar -xzf "clone/dist/cutwater-$release-linux-$architecture.tar.gz" -C extracted --strip-components=1
 go test -C clone -count=1 ./test/docs -run TestRelativeLinksResolve -root "$PWD/extracted"
 rm -rf clone modules
 require_match "$(LC_ALL=C ldd extracted/cutwater 2>&1 || true)" "not a dynamic executable"
@@ -45,7 +42,7 @@ require_match "$(extracted/cutwater version --json)" "\"commit\":\"$commit\""
 ls extracted/{LICENSE,CHANGELOG.md,deploy/systemd/cutwater-store.service,licenses/google.golang.org/grpc/LICENSE} >/dev/null
 
 for binary in installed/cutwater extracted/cutwater; do
-	require_match "$($binary version)" "^cutwater $release_tag go"
+	require_match "$($binary version)" "^cutwater $release go"
 	require_match "$($binary demo --duration 6s --json)" '"verified":true'
 done
 

@@ -124,7 +124,7 @@ func (w *Window[Item]) linkEntry(current *entry[Item]) {
 
 var microsecondDatePattern = regexp.MustCompile(`\.\d{6}Z\z`)
 
-// isTimestampedPair recognizes the output of the Scrapy pipeline of release e3957db, which names no
+// isTimestampedPair recognizes the output of the Scrapy pipeline of release v0.3.0, which names no
 // ID, and gives both records one date in microseconds. request may be nil.
 func isTimestampedPair(request, response *warc.Exchange) bool {
 	return request != nil && request.Role == warc.RoleRequest && len(request.ConcurrentIDs)+len(response.ConcurrentIDs) == 0 &&

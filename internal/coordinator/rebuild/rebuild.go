@@ -26,7 +26,7 @@ import (
 const generationMargin = 1 << 20
 
 // rebuildMargin is added to the greatest timestamp that the stores have seen. It covers
-// the later ones of a former group of release 997f42e, which had no timestamp limit.
+// the later ones of a former group of release v0.2.0, which had no timestamp limit.
 const rebuildMargin = uint64(10*time.Second/time.Millisecond) << pb.TimestampCounterBits
 
 var (
