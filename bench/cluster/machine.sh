@@ -14,8 +14,11 @@ Usage:
       an output directory of "cutwater cert"; without it the nodes get --insecure.
   machine.sh signal DIRECTORY SIGNAL ROLE [COUNT]
       Signals up to COUNT nodes of ROLE, active workers first, and prints their names.
+  machine.sh evict DIRECTORY [SECONDS]
+      Starts a process that drops the stores' run files from the page cache every
+      SECONDS (default 0.1). "signal DIRECTORY STOP evictor" pauses it.
   machine.sh stop DIRECTORY
-      Kills the nodes. Their data and logs stay in DIRECTORY.
+      Kills the nodes and that process. Their data and logs stay in DIRECTORY.
 TEXT
 }
 
@@ -93,6 +96,8 @@ if [[ ${1:-} == start && $# -ge 6 ]]; then
   start_nodes "${@:3}"
 elif [[ ${1:-} == signal && $# -ge 4 ]]; then
   signal_nodes "${@:3}"
+elif [[ ${1:-} == evict && $# -ge 2 ]]; then
+  supervise_node "$directory/evictor-0" python3 "$(dirname "$0")/evict.py" "$directory" "${3:-0.1}" </dev/null &>/dev/null &
 elif [[ ${1:-} == stop && $# -eq 2 ]]; then
   stop_nodes
 else

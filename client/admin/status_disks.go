@@ -17,6 +17,10 @@ type DiskStatus struct {
 	DataBytes    int64 `json:"data_bytes"`
 	LogBytes     int64 `json:"log_bytes"`
 	RunFileCount int64 `json:"run_files"`
+	// GarbageBytes estimates the part of DataBytes that collections would free.
+	GarbageBytes int64 `json:"garbage_bytes"`
+	// MaxRunCount is the most sorted runs that a read may have to search.
+	MaxRunCount int64 `json:"max_runs"`
 }
 
 // PinStatus describes a pinned snapshot that is past the retention period.
@@ -30,7 +34,7 @@ func convertDisk(disk *pb.DiskStatus) *DiskStatus {
 	if disk == nil {
 		return nil
 	}
-	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes, disk.DataBytes, disk.LogBytes, disk.RunFileCount}
+	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes, disk.DataBytes, disk.LogBytes, disk.RunFileCount, disk.GarbageBytes, disk.MaxRunCount}
 }
 
 func convertPins(pins []*pb.PinRequest) (converted []PinStatus) {

@@ -20,6 +20,8 @@ type ProcessUsage struct {
 	SentMessageCount  int64 `json:"sent_messages"`
 	SentBytes         int64 `json:"sent_bytes"`
 	PeakResidentBytes int64 `json:"peak_resident_bytes"`
+	// MemoryBytes is what the Go runtime holds at present.
+	MemoryBytes int64 `json:"memory_bytes"`
 }
 
 // ReadProcessUsage returns the usage of the calling process.
@@ -29,7 +31,7 @@ func newProcessUsage(usage *pb.ProcessUsage) ProcessUsage {
 	return ProcessUsage{
 		ProcessID: formatNodeID(usage.GetProcessId()), CPUMicroseconds: usage.GetCpuMicroseconds(), DiskBytesWritten: usage.GetDiskBytesWritten(),
 		FileReadCount: usage.GetFileReadCount(), DiskBytesRead: usage.GetDiskBytesRead(),
-		SentMessageCount: usage.GetSentMessageCount(), SentBytes: usage.GetSentBytes(), PeakResidentBytes: usage.GetPeakResidentBytes(),
+		SentMessageCount: usage.GetSentMessageCount(), SentBytes: usage.GetSentBytes(), PeakResidentBytes: usage.GetPeakResidentBytes(), MemoryBytes: usage.GetMemoryBytes(),
 	}
 }
 

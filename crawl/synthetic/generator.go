@@ -97,7 +97,8 @@ func (g *Generator) GetLivePageDelta(index int64) int {
 }
 
 // GetPreloadLength returns the length of a prefix that leaves livePageCount live
-// pages, or up to 600 more. For a workload with a base it returns the base.
+// pages, or up to 600 more. For a workload with a base it returns the base, which
+// recrawl rounds up to a multiple of 40.
 func (g *Generator) GetPreloadLength(livePageCount int64) int64 {
 	return g.stream.getSchedule().getPreloadLength(livePageCount)
 }

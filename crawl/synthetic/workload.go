@@ -36,6 +36,9 @@ var workloads = []Workload{
 	{"first-crawl", "new pages only", false, func(seed uint64, _ int64) stream {
 		return newModel(seed, newRoundSchedule([]pageClass{{rates: []int64{1}}}))
 	}},
+	{"recrawl", "a constant number of live pages: 60% re-crawls, 20% deletions, 20% additions", true, func(seed uint64, baseCount int64) stream {
+		return newModel(seed, newRecrawlSchedule(baseCount))
+	}},
 	{"large-pages", "the crawl with 2,000 more links on every page", false, func(seed uint64, _ int64) stream {
 		result := newModel(seed, getCrawlSchedule())
 		result.extraBodySize = largePageLinkCount

@@ -20,6 +20,10 @@ func TestWorkloads(t *testing.T) {
 		"first-crawl": func(t *testing.T, r *replay, _ summary) {
 			require.Equal(t, changeCount, r.newCount)
 		},
+		"recrawl": func(t *testing.T, r *replay, s summary) {
+			const shareCount = (changeCount - baseCount) / 5
+			require.Equal(t, []int{baseCount, baseCount + shareCount, shareCount, 3 * shareCount}, []int{s.livePageCount, r.newCount, r.deletionCount, r.recrawlCount})
+		},
 		"large-pages": func(t *testing.T, _ *replay, s summary) {
 			require.Greater(t, slices.Min(s.outlinkCounts), 2000)
 		},
@@ -121,4 +125,19 @@ func TestNewWorkloadRejectsInvalidArguments(t *testing.T) {
 	require.ErrorContains(t, err, `unknown workload "missing"`)
 	_, err = synthetic.NewWorkload("mass-deletion", 1, 0)
 	require.ErrorContains(t, err, "base pages, got 0")
+}
+
+func TestRecrawlChangesAsManyLinksAsTheCrawl(t *testing.T) {
+	t.Parallel()
+	const baseCount, sampleCount = 20_000_000, 5000
+	recrawl, err := synthetic.NewWorkload("recrawl", 7, baseCount)
+	require.NoError(t, err)
+	countLinkChanges := func(generator *synthetic.Generator, start int64) (total int) {
+		for index := range int64(sampleCount) {
+			total += generator.CountLinkChanges(start + index)
+		}
+		return total
+	}
+	expected := countLinkChanges(synthetic.New(7), 10*baseCount)
+	require.InEpsilon(t, expected, countLinkChanges(recrawl, 10*baseCount), 0.15)
 }

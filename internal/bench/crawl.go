@@ -271,6 +271,7 @@ func (r *crawlRun) addLoadMetrics(ctx context.Context) error {
 	r.ranking.addMetrics(report)
 	r.addFaultMetrics()
 	r.addTimelineMetrics()
+	r.report.addTrends()
 	return r.addLivePageCounts(ctx)
 }
 

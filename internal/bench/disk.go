@@ -13,6 +13,10 @@ type DiskSample struct {
 	DataBytes    int64 `json:"data_bytes"`
 	LogBytes     int64 `json:"log_bytes"`
 	RunFileCount int64 `json:"run_files"`
+	GarbageBytes int64 `json:"garbage_bytes"`
+	// MaxRunCount is that of the store with the most.
+	MaxRunCount int64 `json:"max_runs"`
+	StoreCount  int64 `json:"stores"`
 	// FlushedBytes is what flushes have added to DataBytes since the start of the load.
 	FlushedBytes int64 `json:"flushed_bytes"`
 	// ReplicasPerShard is the mean.
@@ -26,6 +30,9 @@ func summarizeDisks(status *admin.Status, flushedBytes int64) DiskSample {
 			sample.DataBytes += store.Disk.DataBytes
 			sample.LogBytes += store.Disk.LogBytes
 			sample.RunFileCount += store.Disk.RunFileCount
+			sample.GarbageBytes += store.Disk.GarbageBytes
+			sample.MaxRunCount = max(sample.MaxRunCount, store.Disk.MaxRunCount)
+			sample.StoreCount++
 		}
 	}
 	for _, shard := range status.Shards {

@@ -2,8 +2,7 @@ package bench
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"math"
 
 	"github.com/zeebo/xxh3"
 
@@ -34,16 +33,6 @@ type answerTally struct {
 	IsSourceValid []bool
 }
 
-// targetLinks holds the page versions that link to one target during the load.
-type targetLinks struct {
-	mutex sync.Mutex
-	// constantCount counts the versions that outlast the load, and changing has the others.
-	constantCount int64
-	changing      []pageVersion
-	// bySource has both kinds, for the sources that an answer lists.
-	bySource map[uint64][]pageVersion
-}
-
 // checkQueryAnswers compares the recorded answers with the generator. It sends no query.
 // Each partition tallies its share of the stream for the answers of all.
 func (r *crawlRun) checkQueryAnswers(ctx context.Context) error {
@@ -54,7 +43,7 @@ func (r *crawlRun) checkQueryAnswers(ctx context.Context) error {
 	if err != nil || len(answers) == 0 {
 		return err
 	}
-	own, err := r.tallyAnswers(ctx, answers, prefixBounds{r.load.firstIndex, r.endIndex})
+	own, err := r.tallyAnswers(ctx, answers)
 	if err != nil {
 		return err
 	}
@@ -87,65 +76,38 @@ func (r *crawlRun) shareAnswers(ctx context.Context) ([]queryAnswer, error) {
 	return all.Answers, nil
 }
 
-// tallyAnswers needs the bounds of every answer to lie within loadBounds.
-func (s *session) tallyAnswers(ctx context.Context, answers []queryAnswer, loadBounds prefixBounds) ([]answerTally, error) {
-	linksByTarget := map[string]*targetLinks{}
-	for _, answer := range answers {
-		if linksByTarget[answer.Target] == nil {
-			linksByTarget[answer.Target] = &targetLinks{bySource: map[uint64][]pageVersion{}}
+// tallyAnswers generates this partition's share of the stream once, in memory that
+// depends only on the answers.
+func (s *session) tallyAnswers(ctx context.Context, answers []queryAnswer) ([]answerTally, error) {
+	tallies, targets := make([]answerTally, len(answers)), map[string]*targetTally{}
+	widest := prefixBounds{Indexed: math.MaxInt64}
+	for index, answer := range answers {
+		if targets[answer.Target] == nil {
+			targets[answer.Target] = &targetTally{listings: map[uint64][]listing{}}
 		}
-		for _, sourceHash := range answer.SourceHashes {
-			linksByTarget[answer.Target].bySource[sourceHash] = nil
-		}
+		targets[answer.Target].addAnswer(answer, &tallies[index])
+		widest = prefixBounds{min(widest.Indexed, answer.Bounds.Indexed), max(widest.Sent, answer.Bounds.Sent)}
 	}
-	err := s.Partition.forEachOwnIndex(ctx, loadBounds.Sent, func(index int64) {
+	for _, target := range targets {
+		target.sortAnswers()
+	}
+	err := s.Partition.forEachOwnIndex(ctx, widest.Sent, func(index int64) {
 		version := pageVersion{index, s.generator.GetNextIndex(index)}
-		if !loadBounds.mayShow(version) {
+		if !widest.mayShow(version) {
 			return
 		}
 		change := s.generator.GetChange(index)
+		sourceHash := xxh3.HashString(change.URL)
 		for _, link := range change.Links {
-			if links := linksByTarget[link.URL]; links != nil {
-				links.addVersion(xxh3.HashString(change.URL), version, loadBounds.mustShow(version))
+			if target := targets[link.URL]; target != nil {
+				target.addVersion(sourceHash, version)
 			}
 		}
 	})
-	if err != nil {
-		return nil, err
+	for _, target := range targets {
+		target.sumCounts()
 	}
-	tallies := make([]answerTally, len(answers))
-	return tallies, forEachIndex(ctx, 0, int64(len(answers)), func(index int64) {
-		tallies[index] = linksByTarget[answers[index].Target].tallyAnswer(answers[index])
-	})
-}
-
-func (l *targetLinks) addVersion(sourceHash uint64, version pageVersion, isConstant bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if isConstant {
-		l.constantCount++
-	} else {
-		l.changing = append(l.changing, version)
-	}
-	if versions, isListed := l.bySource[sourceHash]; isListed {
-		l.bySource[sourceHash] = append(versions, version)
-	}
-}
-
-func (l *targetLinks) tallyAnswer(answer queryAnswer) answerTally {
-	tally := answerTally{MinCount: l.constantCount, MaxCount: l.constantCount}
-	for _, version := range l.changing {
-		if answer.Bounds.mustShow(version) {
-			tally.MinCount++
-		}
-		if answer.Bounds.mayShow(version) {
-			tally.MaxCount++
-		}
-	}
-	for _, sourceHash := range answer.SourceHashes {
-		tally.IsSourceValid = append(tally.IsSourceValid, slices.ContainsFunc(l.bySource[sourceHash], answer.Bounds.mayShow))
-	}
-	return tally
+	return tallies, err
 }
 
 // compareAnswers takes the tallies of answers from each partition.

@@ -2,7 +2,9 @@ package bench
 
 import (
 	"encoding/json"
+	"math/rand/v2"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,11 +52,42 @@ func TestBackgroundAnswersAreComparedWithinTheirBounds(t *testing.T) {
 		parts := make([][]answerTally, testPartitionCount)
 		for index := range parts {
 			s := &session{generator: generator, Options: Options{Partition: Partition{Index: index, Count: len(parts)}}}
-			parts[index], err = s.tallyAnswers(t.Context(), answers, prefixBounds{10, 19})
+			parts[index], err = s.tallyAnswers(t.Context(), answers)
 			require.NoError(t, err)
 		}
 		require.Equal(t, current.isCorrect, compareAnswers(answers, parts).wrongCount.Load() == 0, name)
 	}
+}
+
+func TestTalliesEqualCountsOverAllVersions(t *testing.T) {
+	t.Parallel()
+	const changeCount = 600
+	generator, err := synthetic.NewWorkload("viral-toggle", 1, 37)
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(1, 2))
+	var answers []queryAnswer
+	for bounds := (prefixBounds{40, 40}); bounds.Sent < changeCount-40; {
+		bounds.Indexed += random.Int64N(20)
+		bounds.Sent = max(bounds.Sent, bounds.Indexed+random.Int64N(20))
+		answers = slices.Insert(answers, random.IntN(len(answers)+1), queryAnswer{Target: synthetic.ViralURL, Bounds: bounds})
+	}
+	tallies, err := (&session{generator: generator}).tallyAnswers(t.Context(), answers)
+	require.NoError(t, err)
+	expected := make([]answerTally, len(answers))
+	for index := range int64(changeCount) {
+		if index/37%2 == 1 {
+			continue
+		}
+		for answerIndex, answer := range answers {
+			if answer.Bounds.mustShow(pageVersion{index, index + 37}) {
+				expected[answerIndex].MinCount++
+			}
+			if answer.Bounds.mayShow(pageVersion{index, index + 37}) {
+				expected[answerIndex].MaxCount++
+			}
+		}
+	}
+	require.Equal(t, expected, tallies)
 }
 
 func TestWrongBackgroundAnswerFailsRun(t *testing.T) {

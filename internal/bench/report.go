@@ -31,6 +31,8 @@ type Report struct {
 	Phases        []Phase     `json:"phases,omitempty"`
 	// Timeline has one entry per second of the measurement.
 	Timeline []TimelineEntry `json:"timeline"`
+	// Trends is set for a long run, and shows whether its use of resources grows.
+	Trends []Trend `json:"trends,omitempty"`
 	// Summary has the timeline in a few lines of text.
 	Summary []string `json:"summary,omitempty"`
 	// Headline states the main figure in one line.
@@ -123,6 +125,9 @@ func (r *Report) WriteTable(output io.Writer) error {
 	var text strings.Builder
 	columns := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(columns, "%s\n\n", strings.Join(r.rows, "\n"))
+	for _, trend := range r.Trends {
+		fmt.Fprintln(columns, trend)
+	}
 	for _, span := range r.StaleSpans {
 		fmt.Fprintln(columns, span)
 	}

@@ -41,6 +41,7 @@ type ClusterSample struct {
 	StoreSentBytes int64 `json:"store_sent_bytes"`
 	DiskTraffic
 	DiskSample
+	MemorySample
 }
 
 // recordTimeline adds an entry each second until stop is closed. One status at a time
@@ -66,6 +67,9 @@ func (r *crawlRun) recordTimeline(ctx context.Context, stop <-chan struct{}) {
 				backlog, formatNumber(convertToMilliseconds(r.prober.freshness.getQuantile(1, probedCount))))
 			probedCount = r.prober.freshness.countSamples()
 		}
+		if entryCount := int(trendLogInterval / time.Second); elapsed%trendLogInterval == 0 && r.Partition.isFirst() {
+			r.Logf("  %3.0f s  %s", elapsed.Seconds(), formatTrendLine(r.report.Timeline[index+1-entryCount:]))
+		}
 		mutex.Unlock()
 		if !r.Partition.isFirst() || !statusMutex.TryLock() {
 			continue
@@ -90,6 +94,7 @@ func (r *crawlRun) summarizeStatus(status *api.StatusResponse) *ClusterSample {
 		ShardCount: len(status.Cluster.Shards), ActiveWorkerCount: len(listActiveWorkers(status.Cluster)),
 		RollbackCount: counts[eventRollbacks], RollForwardCount: counts[eventRollForwards],
 		CPUSeconds: usage.sumCPUTime().Seconds(), DiskTraffic: usage.sumDiskTraffic(), DiskSample: summarizeDisks(status.Cluster, counts[eventFlushedBytes]),
+		MemorySample: summarizeMemory(status),
 	}
 	for _, process := range usage.processes {
 		if process.role == launcher.RoleStore {

@@ -2382,7 +2382,7 @@ components:
         disk:
           type: object
           description: Absent until the coordinators' leader has heard from the store.
-          required: [level, available_bytes, reserve_bytes, data_bytes, log_bytes, run_files]
+          required: [level, available_bytes, reserve_bytes, data_bytes, log_bytes, run_files, garbage_bytes, max_runs]
           properties:
             level: {type: string, enum: [ok, low, full]}
             available_bytes: {$ref: "#/components/schemas/Count"}
@@ -2390,6 +2390,8 @@ components:
             data_bytes: {$ref: "#/components/schemas/Count", description: The size of the run files and their catalog.}
             log_bytes: {$ref: "#/components/schemas/Count", description: The size of the Raft log.}
             run_files: {$ref: "#/components/schemas/Count"}
+            garbage_bytes: {$ref: "#/components/schemas/Count", description: The estimated part of the data that garbage collection would free.}
+            max_runs: {$ref: "#/components/schemas/Count", description: The most sorted runs that a read may have to search.}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
         uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
@@ -2416,7 +2418,7 @@ components:
     ProcessUsage:
       type: object
       description: The totals of a process since it started, as it last reported them.
-      required: [process_id, cpu_us, disk_bytes_written, file_reads, disk_bytes_read, sent_messages, sent_bytes, peak_resident_bytes]
+      required: [process_id, cpu_us, disk_bytes_written, file_reads, disk_bytes_read, sent_messages, sent_bytes, peak_resident_bytes, memory_bytes]
       properties:
         process_id: {type: string, description: "Random, and different after each restart. All zeros until the process has reported."}
         cpu_us: {$ref: "#/components/schemas/Count"}
@@ -2426,6 +2428,7 @@ components:
         sent_messages: {$ref: "#/components/schemas/Count", description: gRPC messages to other nodes.}
         sent_bytes: {$ref: "#/components/schemas/Count"}
         peak_resident_bytes: {$ref: "#/components/schemas/Count"}
+        memory_bytes: {$ref: "#/components/schemas/Count", description: What the Go runtime holds at present.}
     ShardStatus:
       type: object
       required: [id, start, end, leader, replicas, size_bytes, rows_per_second, available, lock_count, stable_timestamp]

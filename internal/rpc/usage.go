@@ -3,6 +3,7 @@ package rpc
 import (
 	"math/rand/v2"
 	"runtime"
+	"runtime/metrics"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -38,6 +39,8 @@ func ReadUsage() *pb.ProcessUsage {
 	if runtime.GOOS != "darwin" {
 		usage.Maxrss <<= 10
 	}
+	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	metrics.Read(memory)
 	return &pb.ProcessUsage{
 		ProcessId:         processID,
 		CpuMicroseconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds(),
@@ -47,6 +50,7 @@ func ReadUsage() *pb.ProcessUsage {
 		SentMessageCount:  sentMessageCount.Load(),
 		SentBytes:         sentByteCount.Load(),
 		PeakResidentBytes: usage.Maxrss,
+		MemoryBytes:       int64(memory[0].Value.Uint64() - memory[1].Value.Uint64()),
 		Build:             GetBuild(),
 	}
 }

@@ -127,6 +127,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	h.watermarks.AddToHeartbeat(request)
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()
+	request.Disk.GarbageBytes, request.Disk.MaxRunCount = h.engine.GetCompactionDebt()
 	if request.IsCatchingUp = h.node.CheckReadiness() != nil; !request.IsCatchingUp {
 		request.AppendDelaysUs = h.host.TakeAppendDelays()
 		syncDuration, loopDelay := h.host.TakeMeanDelays()

@@ -296,8 +296,10 @@ type ProcessUsage struct {
 	SentBytes         int64 `protobuf:"varint,5,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
 	PeakResidentBytes int64 `protobuf:"varint,6,opt,name=peak_resident_bytes,json=peakResidentBytes,proto3" json:"peak_resident_bytes,omitempty"`
 	// Positioned reads, and what the kernel has read from storage for the process.
-	FileReadCount int64  `protobuf:"varint,7,opt,name=file_read_count,json=fileReadCount,proto3" json:"file_read_count,omitempty"`
-	DiskBytesRead int64  `protobuf:"varint,8,opt,name=disk_bytes_read,json=diskBytesRead,proto3" json:"disk_bytes_read,omitempty"`
+	FileReadCount int64 `protobuf:"varint,7,opt,name=file_read_count,json=fileReadCount,proto3" json:"file_read_count,omitempty"`
+	DiskBytesRead int64 `protobuf:"varint,8,opt,name=disk_bytes_read,json=diskBytesRead,proto3" json:"disk_bytes_read,omitempty"`
+	// What the Go runtime holds at present.
+	MemoryBytes   int64  `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	Build         *Build `protobuf:"bytes,400,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -385,6 +387,13 @@ func (x *ProcessUsage) GetFileReadCount() int64 {
 func (x *ProcessUsage) GetDiskBytesRead() int64 {
 	if x != nil {
 		return x.DiskBytesRead
+	}
+	return 0
+}
+
+func (x *ProcessUsage) GetMemoryBytes() int64 {
+	if x != nil {
+		return x.MemoryBytes
 	}
 	return 0
 }
@@ -992,6 +1001,10 @@ type DiskStatus struct {
 	DataBytes    int64 `protobuf:"varint,6,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
 	LogBytes     int64 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	RunFileCount int64 `protobuf:"varint,8,opt,name=run_file_count,json=runFileCount,proto3" json:"run_file_count,omitempty"`
+	// The estimated part of data_bytes that collections would free.
+	GarbageBytes int64 `protobuf:"varint,500,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	// The most sorted runs that a partition has.
+	MaxRunCount int64 `protobuf:"varint,501,opt,name=max_run_count,json=maxRunCount,proto3" json:"max_run_count,omitempty"`
 	// The space of run files that no replica uses, such as the output of a running compaction.
 	OverheadBytes int64 `protobuf:"varint,160,opt,name=overhead_bytes,json=overheadBytes,proto3" json:"overhead_bytes,omitempty"`
 	// Set until the store has opened its engine, and deleted the files that a crash left.
@@ -1085,6 +1098,20 @@ func (x *DiskStatus) GetLogBytes() int64 {
 func (x *DiskStatus) GetRunFileCount() int64 {
 	if x != nil {
 		return x.RunFileCount
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetGarbageBytes() int64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *DiskStatus) GetMaxRunCount() int64 {
+	if x != nil {
+		return x.MaxRunCount
 	}
 	return 0
 }
@@ -3950,7 +3977,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12$\n" +
 	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
-	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\xfb\x02\n" +
+	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\x9e\x03\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -3961,7 +3988,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
 	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\x12&\n" +
 	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
-	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\x12&\n" +
+	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\x12!\n" +
+	"\fmemory_bytes\x18\t \x01(\x03R\vmemoryBytes\x12&\n" +
 	"\x05build\x18\x90\x03 \x01(\v2\x0f.cutwater.BuildR\x05build\"\xa5\x02\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
@@ -4007,7 +4035,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\x12(\n" +
-	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\"\x9d\x04\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\"\xe8\x04\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -4020,7 +4048,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x06 \x01(\x03R\tdataBytes\x12\x1b\n" +
 	"\tlog_bytes\x18\a \x01(\x03R\blogBytes\x12$\n" +
-	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\x12&\n" +
+	"\x0erun_file_count\x18\b \x01(\x03R\frunFileCount\x12$\n" +
+	"\rgarbage_bytes\x18\xf4\x03 \x01(\x03R\fgarbageBytes\x12#\n" +
+	"\rmax_run_count\x18\xf5\x03 \x01(\x03R\vmaxRunCount\x12&\n" +
 	"\x0eoverhead_bytes\x18\xa0\x01 \x01(\x03R\roverheadBytes\x12/\n" +
 	"\x13is_overhead_unknown\x18\xa1\x01 \x01(\bR\x11isOverheadUnknown\x120\n" +
 	"\x14indexing_spare_bytes\x18\t \x01(\x03R\x12indexingSpareBytes\x120\n" +

@@ -97,6 +97,7 @@ func (m *ProcessUsage) CloneVT() *ProcessUsage {
 	r.PeakResidentBytes = m.PeakResidentBytes
 	r.FileReadCount = m.FileReadCount
 	r.DiskBytesRead = m.DiskBytesRead
+	r.MemoryBytes = m.MemoryBytes
 	r.Build = m.Build.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -318,6 +319,8 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.DataBytes = m.DataBytes
 	r.LogBytes = m.LogBytes
 	r.RunFileCount = m.RunFileCount
+	r.GarbageBytes = m.GarbageBytes
+	r.MaxRunCount = m.MaxRunCount
 	r.OverheadBytes = m.OverheadBytes
 	r.IsOverheadUnknown = m.IsOverheadUnknown
 	r.IndexingSpareBytes = m.IndexingSpareBytes
@@ -1407,6 +1410,9 @@ func (this *ProcessUsage) EqualVT(that *ProcessUsage) bool {
 	if this.DiskBytesRead != that.DiskBytesRead {
 		return false
 	}
+	if this.MemoryBytes != that.MemoryBytes {
+		return false
+	}
 	if !this.Build.EqualVT(that.Build) {
 		return false
 	}
@@ -1750,6 +1756,12 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 		return false
 	}
 	if this.IsOverheadUnknown != that.IsOverheadUnknown {
+		return false
+	}
+	if this.GarbageBytes != that.GarbageBytes {
+		return false
+	}
+	if this.MaxRunCount != that.MaxRunCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3570,6 +3582,11 @@ func (m *ProcessUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.MemoryBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryBytes))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DiskBytesRead != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytesRead))
 		i--
@@ -4196,6 +4213,20 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRunCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRunCount))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.GarbageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsOverheadUnknown {
 		i--
@@ -7155,6 +7186,9 @@ func (m *ProcessUsage) SizeVT() (n int) {
 	if m.DiskBytesRead != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytesRead))
 	}
+	if m.MemoryBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
+	}
 	if m.Build != nil {
 		l = m.Build.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7406,6 +7440,12 @@ func (m *DiskStatus) SizeVT() (n int) {
 	}
 	if m.IsOverheadUnknown {
 		n += 3
+	}
+	if m.GarbageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	}
+	if m.MaxRunCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRunCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9148,6 +9188,25 @@ func (m *ProcessUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
+			}
+			m.MemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
@@ -10820,6 +10879,44 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverheadUnknown = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRunCount", wireType)
+			}
+			m.MaxRunCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRunCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18693,6 +18790,25 @@ func (m *ProcessUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
+			}
+			m.MemoryBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MemoryBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 400:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
@@ -20378,6 +20494,44 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverheadUnknown = bool(v != 0)
+		case 500:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 501:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRunCount", wireType)
+			}
+			m.MaxRunCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRunCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -162,6 +162,12 @@ func (e *Engine) GetFileUsage() (dataBytes, runFileCount int64) {
 	return e.Disk.GetFileTotals(engineDirectoryName).ByteCount, e.Disk.GetFileTotals(engineDirectoryName, runDirectoryName).FileCount
 }
 
+// GetCompactionDebt returns the estimated garbage of all replicas, and the most runs that a partition has.
+func (e *Engine) GetCompactionDebt() (garbageBytes, maxRunCount int64) {
+	totals := cmp.Or(e.totals.Load(), &compactionTotals{})
+	return totals.garbageBytes, totals.maxRunCount
+}
+
 // IsCompactionLagging reports whether a partition has OverloadRunCount runs that wait for a merge.
 func (e *Engine) IsCompactionLagging() bool { return e.isCompactionLagging.Load() }
 

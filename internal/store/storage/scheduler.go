@@ -227,7 +227,7 @@ func (s *Scheduler) updateStats(shards []shardStatus) {
 		collector := newCollector(shard.storedState.Load())
 		shard.stats, shard.wasBuilder = newShardStats(collector.Timestamp, shard.describePartitions(collector)), shard.isBuilder
 		shard.stats.isFollower = !shard.isBuilder
-		stats[index] = shard.stats
+		stats[index], totals.maxRunCount = shard.stats, max(totals.maxRunCount, int64(shard.RunCount))
 		for _, p := range shard.stats.partitions {
 			totals.addPartition(p)
 		}
@@ -262,7 +262,7 @@ func (s shardStatus) describePartitions(collector compaction.Collector) []compac
 }
 
 // compactionTotals sums the statistics of all shards, for the metrics.
-type compactionTotals struct{ partitionCount, diskBytes, garbageBytes, unexaminedBytes, pendingBytes int64 }
+type compactionTotals struct{ partitionCount, diskBytes, garbageBytes, unexaminedBytes, pendingBytes, maxRunCount int64 }
 
 func (t *compactionTotals) addPartition(p compaction.PartitionStatus) {
 	t.partitionCount++
