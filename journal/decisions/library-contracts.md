@@ -79,7 +79,7 @@ Of Pebble the binary links `vfs` and two internal packages, 17 kB of symbols. Th
 
 ## The unexplained events
 
-**The timeout of `TestMergeSurvivesLeaderChangeAtEachStep`.** The test can isolate a leader moments after the split. On two cores the third store's new replica had acknowledged nothing just before the merge in 4 of 720 runs. It cannot recover without that leader, which is the [documented limit](../../docs/concepts/guarantees.md#limits). The test now lets each replica lead first. The timeout itself was not reproduced.
+**The timeout of `TestMergeSurvivesLeaderChangeAtEachStep`.** The test can isolate a leader moments after the split. On two cores the third store's new replica had acknowledged nothing just before the merge in 4 of 720 runs. It cannot recover without that leader, which is the [documented limit](../../docs/concepts/guarantees.md#availability). The test now lets each replica lead first. The timeout itself was not reproduced.
 
 **One timeout of `TestRecoveringReplicaLearnsThatSilentPeerWasRemoved`,** waiting for two recovery replies at a load average of 100. About 3,400 runs, 16 at a time on one core, did not repeat it, and reading found no history for it.
 
