@@ -25,6 +25,8 @@ type coordinators struct {
 	// listHash identifies the set of addresses.
 	listHash    uint64
 	leaderIndex atomic.Int64
+	// answeringLeader is the connection at leaderIndex, once that has given a final answer.
+	answeringLeader atomic.Pointer[grpc.ClientConn]
 	// lastRefusal is the latest ErrIncompatibleCluster.
 	lastRefusal atomic.Pointer[error]
 }
@@ -61,11 +63,15 @@ func (c *coordinators) tryEach(attempt func(*grpc.ClientConn) error) (isFinal bo
 		index := c.leaderIndex.Load()
 		err = attempt(c.connections[index])
 		if code := status.Code(err); err == nil || code == codes.FailedPrecondition || code == codes.NotFound {
+			if c.leaderIndex.Load() == index {
+				c.answeringLeader.Store(c.connections[index])
+			}
 			return true, err
 		}
 		if reason, isRefusal := rpc.GetRefusal(err); isRefusal && !slices.Contains(refusedIndexes, index) {
 			refusedIndexes, lastReason = append(refusedIndexes, index), reason
 		}
+		c.answeringLeader.CompareAndSwap(c.connections[index], nil)
 		c.leaderIndex.CompareAndSwap(index, (index+1)%int64(len(c.connections)))
 	}
 	if len(refusedIndexes) < len(c.connections) {
@@ -102,9 +108,8 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 		return response, true, context.Cause(r.ctx)
 	}
 	isFinal, err = r.coordinators.tryEach(func(connection *grpc.ClientConn) (err error) {
-		client := pb.NewCoordinatorClient(connection)
-		err = attemptWhileLive(ctx, client, r.getTimeoutExtension(connection), func(ctx context.Context) (err error) {
-			response, err = method(client, rpc.WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
+		err = r.attemptWhileLive(ctx, connection, func(ctx context.Context) (err error) {
+			response, err = method(pb.NewCoordinatorClient(connection), rpc.WithHeaderID(ctx, ClusterHeader, r.history.clusterID.Load()), request)
 			return err
 		})
 		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -18,28 +19,56 @@ const (
 	livenessTimeout = 500 * time.Millisecond
 	// maxAttemptDuration bounds an attempt at a coordinator that does.
 	maxAttemptDuration = 10 * timing.CoordinatorCallTimeout
+	// leaderCheckInterval separates the checks whether another call has found a new leader.
+	leaderCheckInterval = timing.RaftTick
 )
+
+var errLeaderChanged = status.Error(codes.Unavailable, "another coordinator has answered as the leader")
 
 // attemptWhileLive runs call for timing.CoordinatorCallTimeout, and longer for as long as the coordinator
 // shows that it runs. With slow disks a commit outlasts that timeout, and so would each retry.
-// A leader that cannot commit loses its term, which fails the call. extension is that of
-// the link.
-func attemptWhileLive(ctx context.Context, client pb.CoordinatorClient, extension time.Duration, call func(context.Context) error) error {
+// A leader that cannot commit loses its term, which fails the call.
+//
+// The attempt also ends once another coordinator answers as the leader. Requests for timestamps have a
+// shorter timeout, so they find the successor of a silent leader first.
+func (r *Router) attemptWhileLive(ctx context.Context, connection *grpc.ClientConn, call func(context.Context) error) error {
 	attemptContext, cancel := context.WithTimeout(ctx, maxAttemptDuration)
 	defer cancel()
-	defer time.AfterFunc(timing.CoordinatorCallTimeout-livenessTimeout, func() {
+	extension := r.getTimeoutExtension(connection)
+	defer time.AfterFunc(leaderCheckInterval, func() {
 		defer cancel()
-		for isCoordinatorLive(attemptContext, client, livenessTimeout+extension) {
-			if rpc.Sleep(attemptContext, timing.CoordinatorCallTimeout-livenessTimeout) != nil {
+		defer time.AfterFunc(timing.CoordinatorCallTimeout-livenessTimeout-leaderCheckInterval, func() {
+			defer cancel()
+			waitWhileLive(attemptContext, pb.NewCoordinatorClient(connection), extension)
+		}).Stop()
+		for !r.coordinators.hasOtherLeader(connection) {
+			if rpc.Sleep(attemptContext, leaderCheckInterval) != nil {
 				return
 			}
 		}
 	}).Stop()
-	err := call(attemptContext)
-	if status.Code(err) == codes.Canceled && ctx.Err() == nil && attemptContext.Err() != nil {
+	switch err := call(attemptContext); {
+	case status.Code(err) != codes.Canceled || ctx.Err() != nil || attemptContext.Err() == nil:
+		return err
+	case r.coordinators.hasOtherLeader(connection):
+		return errLeaderChanged
+	default:
 		return status.FromContextError(context.DeadlineExceeded).Err()
 	}
-	return err
+}
+
+func (c *coordinators) hasOtherLeader(connection *grpc.ClientConn) bool {
+	leader := c.answeringLeader.Load()
+	return leader != connection && leader == c.connections[c.leaderIndex.Load()]
+}
+
+// waitWhileLive returns once the coordinator has failed to answer, or ctx has ended. extension is that of the link.
+func waitWhileLive(ctx context.Context, client pb.CoordinatorClient, extension time.Duration) {
+	for isCoordinatorLive(ctx, client, livenessTimeout+extension) {
+		if rpc.Sleep(ctx, timing.CoordinatorCallTimeout-livenessTimeout) != nil {
+			return
+		}
+	}
 }
 
 // isCoordinatorLive returns false only after timeout, or once ctx has ended.

@@ -188,7 +188,7 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 
 // exchangeWhileLive waits for as long as the coordinator runs, which covers a delay between it and its quorum.
 func (r *Router) exchangeWhileLive(connection *grpc.ClientConn, request *pb.TimestampRequest) (response *pb.TimestampResponse, err error) {
-	err = attemptWhileLive(r.ctx, pb.NewCoordinatorClient(connection), r.getTimeoutExtension(connection), func(ctx context.Context) (err error) {
+	err = r.attemptWhileLive(r.ctx, connection, func(ctx context.Context) (err error) {
 		var stream timestampStream
 		defer stream.close()
 		response, err = stream.exchange(ctx, connection, request, maxAttemptDuration)
