@@ -16,6 +16,11 @@ const (
 	failureMemory = 3 * time.Second
 	// drainTime is the time within which waiting rows are to be processed.
 	drainTime = time.Second
+	// Waiting rows are a surge if the worker would need over surgeDrainTime for them at its present rate. That
+	// rate then says little about the demand, so they count as the arrivals of one round.
+	surgeDrainTime = 500 * time.Millisecond
+	// minReportInterval bounds how soon a surge is reported after the previous report.
+	minReportInterval = 50 * time.Millisecond
 	// maxOccupancyLoad is the load of a worker whose slots all hold full batches. It prevents a
 	// merge, but activates another worker only if rows wait too.
 	maxOccupancyLoad = 0.9
@@ -43,6 +48,12 @@ func (g *gatherer) recordBatch(startTime time.Time) {
 	g.batchDuration = (3*cmp.Or(g.batchDuration, duration) + duration) / 4
 }
 
+// hasSurge requires the mutex.
+func (g *gatherer) hasSurge(now time.Time) bool {
+	rowsPerSecond, remainingCount := g.sumSources(now)
+	return g.observer.GetRoundInterval == nil && remainingCount >= g.getTargetBatchRows() && float64(remainingCount) > rowsPerSecond*surgeDrainTime.Seconds()
+}
+
 // measureDemand returns the fields of the same names of workerclient.WorkerReport. One worker's share
 // is batchesPerWorker batches of the target size in each round, or what its slots complete if that is less.
 func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad, throughput float64, isBacklogged bool) {
@@ -58,6 +69,10 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 	isOnSchedule := g.observer.GetRoundInterval != nil && (slotWait == 0 || g.observer.GetRoundInterval() > 0)
 	isSaturated := g.waitingRunCount.Load() > maxWaitingRunCount || isStalled || !isOnSchedule && slotWait > 0 && remainingCount > 0 && g.isObserverBound.Load()
 	var totalWaitingCount float64
+	drainSeconds := drainTime.Seconds()
+	if g.hasSurge(now) {
+		drainSeconds = periodSeconds
+	}
 	for _, s := range g.sources {
 		rate := s.getRate(now)
 		load := max(rate/fullRate, rate/max(maxRate, totalRate/maxOccupancyLoad))
@@ -74,7 +89,7 @@ func (g *gatherer) measureDemand(now time.Time) (stores []workerclient.StoreLoad
 		}
 		totalWaitingCount += waitingCount
 		stores = append(stores, workerclient.StoreLoad{
-			StoreID: s.storeID, Load: load, Backlog: waitingCount / drainTime.Seconds() / maxRate,
+			StoreID: s.storeID, Load: load, Backlog: waitingCount / drainSeconds / maxRate,
 			IsFailing: now.Sub(time.Unix(0, s.failureTime.Load())) < failureMemory,
 		})
 	}

@@ -29,6 +29,8 @@ type gatherer struct {
 	tasks sync.WaitGroup
 	// signal wakes gatherBatches after an answer or a change of the assignment.
 	signal chan struct{}
+	// surgeSignal wakes followAssignment.
+	surgeSignal chan struct{}
 
 	mutex   sync.Mutex
 	sources map[workerclient.StoreID]*source
@@ -57,6 +59,7 @@ func newGatherer(w *worker, observer Observer) *gatherer {
 	return &gatherer{
 		batchRunner: batchRunner{worker: w, observer: observer, maxBatchRows: cmp.Or(observer.MaxBatchRows, defaultMaxBatchRows), metrics: newRunMetrics(observer.Name)},
 		signal:      make(chan struct{}, 1),
+		surgeSignal: make(chan struct{}, 1),
 		awaited:     map[*source]struct{}{},
 	}
 }
@@ -180,6 +183,9 @@ func (g *gatherer) gatherClaims(ctx, workContext context.Context, round *workerc
 			rowCount += len(claim.Rows)
 		}
 		g.unclaimedShare = float64(remainingCount) / float64(rowCount)
+		if g.hasSurge(g.lastRoundTime) {
+			queue.Signal(g.surgeSignal)
+		}
 	}
 	return claims
 }

@@ -146,8 +146,20 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 			activated = nil
 		}
 		// The jitter spreads out the calls of workers that started together.
-		if err := rpc.Sleep(ctx, delay-rand.N(delay/2+1)); err != nil {
+		if err := g.waitForNextReport(ctx, delay-rand.N(delay/2+1)); err != nil {
 			return err
 		}
 	}
+}
+
+// waitForNextReport returns after delay, or sooner for a surge.
+func (g *gatherer) waitForNextReport(ctx context.Context, delay time.Duration) error {
+	due := time.After(delay)
+	_ = rpc.Sleep(ctx, minReportInterval)
+	select {
+	case <-due:
+	case <-g.surgeSignal:
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
 }

@@ -67,10 +67,10 @@ func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 	if !isStandby || len(p.active) < maxFailingWorkers {
 		p.takeUnservedStores(caller, stores)
 	}
-	if isStandby = len(caller.loads) == 0; isStandby && p.warm[caller.id] == nil && len(p.warm) > 0 {
+	availableCount := p.countAvailableForBacklog(len(stores.Directory.GetStores()))
+	if isStandby = len(caller.loads) == 0; isStandby && p.warm[caller.id] == nil && len(p.warm) >= max(min(p.countMissingWorkers(), availableCount), 1) {
 		return
 	}
-	availableCount := p.countAvailableForBacklog(len(stores.Directory.GetStores()))
 	switch {
 	// Stores would move back and forth between workers that both have a backlog.
 	case !caller.isBacklogged && p.relieveHeaviest(caller, load.getTotal, availableCount),
@@ -81,6 +81,16 @@ func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 	case !isStandby && p.backoff.allowsMerge(now) && p.mergeLightest(caller, stores):
 		p.backoff.mergeTime = now
 	}
+}
+
+// countMissingWorkers returns how many more workers the overloaded ones need.
+func (p *pool) countMissingWorkers() (workerCount int) {
+	for _, w := range p.active {
+		if total := w.sumLoads().getTotal(); total > 1 {
+			workerCount += int(math.Ceil(total/targetLoad)) - 1
+		}
+	}
+	return workerCount
 }
 
 // relieveHeaviest reports whether caller is to relieve the worker with the highest load by measure, and

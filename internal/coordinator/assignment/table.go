@@ -84,7 +84,7 @@ type worker struct {
 func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Time) (nodeIDs []uint64, delay time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	p := t.getPool(request.Observer)
+	p := t.getPool(request.Observer, now)
 	p.removeExpired(p.active, now)
 	p.removeExpired(p.warm, now)
 	caller := p.recordReport(request, now)
@@ -139,12 +139,16 @@ func (t *Table) ListWorkers(now time.Time) (statuses []*pb.WorkerStatus) {
 	return statuses
 }
 
-func (t *Table) getPool(observer string) *pool {
+func (t *Table) getPool(observer string, now time.Time) *pool {
 	if t.pools == nil {
 		t.pools = map[string]*pool{}
 	}
 	if t.pools[observer] == nil {
-		t.pools[strings.Clone(observer)] = &pool{workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]load{}, expiredCutOff: map[uint64]*worker{}}
+		t.pools[strings.Clone(observer)] = &pool{
+			workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]load{}, expiredCutOff: map[uint64]*worker{},
+			// No worker could claim rows during the election, so the first reports show too little load.
+			backoff: mergeBackoff{backlogTime: now},
+		}
 	}
 	return t.pools[observer]
 }
