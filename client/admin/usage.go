@@ -20,8 +20,8 @@ type ProcessUsage struct {
 	SentMessageCount  int64 `json:"sent_messages"`
 	SentBytes         int64 `json:"sent_bytes"`
 	PeakResidentBytes int64 `json:"peak_resident_bytes"`
-	// MemoryBytes is what the Go runtime holds at present.
-	MemoryBytes int64 `json:"memory_bytes"`
+	// ResidentBytes is the present value, and is known only on Linux.
+	ResidentBytes int64 `json:"resident_bytes"`
 }
 
 // ReadProcessUsage returns the usage of the calling process.
@@ -31,7 +31,7 @@ func newProcessUsage(usage *pb.ProcessUsage) ProcessUsage {
 	return ProcessUsage{
 		ProcessID: formatNodeID(usage.GetProcessId()), CPUMicroseconds: usage.GetCpuMicroseconds(), DiskBytesWritten: usage.GetDiskBytesWritten(),
 		FileReadCount: usage.GetFileReadCount(), DiskBytesRead: usage.GetDiskBytesRead(),
-		SentMessageCount: usage.GetSentMessageCount(), SentBytes: usage.GetSentBytes(), PeakResidentBytes: usage.GetPeakResidentBytes(), MemoryBytes: usage.GetMemoryBytes(),
+		SentMessageCount: usage.GetSentMessageCount(), SentBytes: usage.GetSentBytes(), PeakResidentBytes: usage.GetPeakResidentBytes(), ResidentBytes: usage.GetResidentBytes(),
 	}
 }
 

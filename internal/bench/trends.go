@@ -16,7 +16,7 @@ const (
 	mebibyte           = 1 << 20
 )
 
-// MemorySample has the memory of the largest running process of each role. The gateway is the first partition's.
+// MemorySample has the resident memory of the largest running process of each role. The gateway is the first partition's.
 type MemorySample struct {
 	StoreBytes       int64 `json:"store_memory_bytes"`
 	WorkerBytes      int64 `json:"worker_memory_bytes"`
@@ -25,17 +25,17 @@ type MemorySample struct {
 }
 
 func summarizeMemory(status *api.StatusResponse) MemorySample {
-	sample := MemorySample{GatewayBytes: status.Usage.MemoryBytes}
+	sample := MemorySample{GatewayBytes: status.Usage.ResidentBytes}
 	for _, store := range status.Cluster.Stores {
 		if isStoreRunning(store) {
-			sample.StoreBytes = max(sample.StoreBytes, store.Usage.MemoryBytes)
+			sample.StoreBytes = max(sample.StoreBytes, store.Usage.ResidentBytes)
 		}
 	}
 	for _, worker := range status.Cluster.Workers {
-		sample.WorkerBytes = max(sample.WorkerBytes, worker.Usage.MemoryBytes)
+		sample.WorkerBytes = max(sample.WorkerBytes, worker.Usage.ResidentBytes)
 	}
 	for _, coordinator := range status.Cluster.Coordinators {
-		sample.CoordinatorBytes = max(sample.CoordinatorBytes, coordinator.Usage.MemoryBytes)
+		sample.CoordinatorBytes = max(sample.CoordinatorBytes, coordinator.Usage.ResidentBytes)
 	}
 	return sample
 }

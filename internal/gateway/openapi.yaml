@@ -2418,7 +2418,7 @@ components:
     ProcessUsage:
       type: object
       description: The totals of a process since it started, as it last reported them.
-      required: [process_id, cpu_us, disk_bytes_written, file_reads, disk_bytes_read, sent_messages, sent_bytes, peak_resident_bytes, memory_bytes]
+      required: [process_id, cpu_us, disk_bytes_written, file_reads, disk_bytes_read, sent_messages, sent_bytes, peak_resident_bytes, resident_bytes]
       properties:
         process_id: {type: string, description: "Random, and different after each restart. All zeros until the process has reported."}
         cpu_us: {$ref: "#/components/schemas/Count"}
@@ -2428,7 +2428,7 @@ components:
         sent_messages: {$ref: "#/components/schemas/Count", description: gRPC messages to other nodes.}
         sent_bytes: {$ref: "#/components/schemas/Count"}
         peak_resident_bytes: {$ref: "#/components/schemas/Count"}
-        memory_bytes: {$ref: "#/components/schemas/Count", description: What the Go runtime holds at present.}
+        resident_bytes: {$ref: "#/components/schemas/Count", description: The present value. Zero except on Linux.}
     ShardStatus:
       type: object
       required: [id, start, end, leader, replicas, size_bytes, rows_per_second, available, lock_count, stable_timestamp]

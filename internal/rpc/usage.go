@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"runtime"
-	"runtime/metrics"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,6 +33,19 @@ func RecordDiskWrite(byteCount int) { diskByteCount.Add(int64(byteCount)) }
 // RecordFileRead counts one positioned read of a file by this process.
 func RecordFileRead() { fileReadCount.Add(1) }
 
+var openMemoryStatus = sync.OnceValues(func() (*os.File, error) { return os.Open("/proc/self/statm") })
+
+// readResidentBytes returns zero on a system without procfs.
+func readResidentBytes() int64 {
+	var totalPageCount, residentPageCount int64
+	if file, err := openMemoryStatus(); err == nil {
+		var line [64]byte
+		length, _ := file.ReadAt(line[:], 0)
+		_, _ = fmt.Sscan(string(line[:length]), &totalPageCount, &residentPageCount)
+	}
+	return residentPageCount * int64(os.Getpagesize())
+}
+
 // ReadUsage returns the totals of this process since it started.
 func ReadUsage() *pb.ProcessUsage {
 	var usage syscall.Rusage
@@ -39,8 +54,6 @@ func ReadUsage() *pb.ProcessUsage {
 	if runtime.GOOS != "darwin" {
 		usage.Maxrss <<= 10
 	}
-	memory := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
-	metrics.Read(memory)
 	return &pb.ProcessUsage{
 		ProcessId:         processID,
 		CpuMicroseconds:   time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Microseconds(),
@@ -50,7 +63,7 @@ func ReadUsage() *pb.ProcessUsage {
 		SentMessageCount:  sentMessageCount.Load(),
 		SentBytes:         sentByteCount.Load(),
 		PeakResidentBytes: usage.Maxrss,
-		MemoryBytes:       int64(memory[0].Value.Uint64() - memory[1].Value.Uint64()),
+		ResidentBytes:     readResidentBytes(),
 		Build:             GetBuild(),
 	}
 }

@@ -298,8 +298,8 @@ type ProcessUsage struct {
 	// Positioned reads, and what the kernel has read from storage for the process.
 	FileReadCount int64 `protobuf:"varint,7,opt,name=file_read_count,json=fileReadCount,proto3" json:"file_read_count,omitempty"`
 	DiskBytesRead int64 `protobuf:"varint,8,opt,name=disk_bytes_read,json=diskBytesRead,proto3" json:"disk_bytes_read,omitempty"`
-	// What the Go runtime holds at present.
-	MemoryBytes   int64  `protobuf:"varint,9,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The present value, or zero except on Linux.
+	ResidentBytes int64  `protobuf:"varint,9,opt,name=resident_bytes,json=residentBytes,proto3" json:"resident_bytes,omitempty"`
 	Build         *Build `protobuf:"bytes,400,opt,name=build,proto3" json:"build,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -391,9 +391,9 @@ func (x *ProcessUsage) GetDiskBytesRead() int64 {
 	return 0
 }
 
-func (x *ProcessUsage) GetMemoryBytes() int64 {
+func (x *ProcessUsage) GetResidentBytes() int64 {
 	if x != nil {
-		return x.MemoryBytes
+		return x.ResidentBytes
 	}
 	return 0
 }
@@ -3977,7 +3977,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12$\n" +
 	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
-	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\x9e\x03\n" +
+	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\xa2\x03\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -3988,8 +3988,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"sent_bytes\x18\x05 \x01(\x03R\tsentBytes\x12.\n" +
 	"\x13peak_resident_bytes\x18\x06 \x01(\x03R\x11peakResidentBytes\x12&\n" +
 	"\x0ffile_read_count\x18\a \x01(\x03R\rfileReadCount\x12&\n" +
-	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\x12!\n" +
-	"\fmemory_bytes\x18\t \x01(\x03R\vmemoryBytes\x12&\n" +
+	"\x0fdisk_bytes_read\x18\b \x01(\x03R\rdiskBytesRead\x12%\n" +
+	"\x0eresident_bytes\x18\t \x01(\x03R\rresidentBytes\x12&\n" +
 	"\x05build\x18\x90\x03 \x01(\v2\x0f.cutwater.BuildR\x05build\"\xa5\x02\n" +
 	"\vStoreRecord\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +

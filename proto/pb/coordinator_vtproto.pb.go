@@ -97,7 +97,7 @@ func (m *ProcessUsage) CloneVT() *ProcessUsage {
 	r.PeakResidentBytes = m.PeakResidentBytes
 	r.FileReadCount = m.FileReadCount
 	r.DiskBytesRead = m.DiskBytesRead
-	r.MemoryBytes = m.MemoryBytes
+	r.ResidentBytes = m.ResidentBytes
 	r.Build = m.Build.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1410,7 +1410,7 @@ func (this *ProcessUsage) EqualVT(that *ProcessUsage) bool {
 	if this.DiskBytesRead != that.DiskBytesRead {
 		return false
 	}
-	if this.MemoryBytes != that.MemoryBytes {
+	if this.ResidentBytes != that.ResidentBytes {
 		return false
 	}
 	if !this.Build.EqualVT(that.Build) {
@@ -3582,8 +3582,8 @@ func (m *ProcessUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
-	if m.MemoryBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryBytes))
+	if m.ResidentBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResidentBytes))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -7186,8 +7186,8 @@ func (m *ProcessUsage) SizeVT() (n int) {
 	if m.DiskBytesRead != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytesRead))
 	}
-	if m.MemoryBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryBytes))
+	if m.ResidentBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResidentBytes))
 	}
 	if m.Build != nil {
 		l = m.Build.SizeVT()
@@ -9190,9 +9190,9 @@ func (m *ProcessUsage) UnmarshalVT(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResidentBytes", wireType)
 			}
-			m.MemoryBytes = 0
+			m.ResidentBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9202,7 +9202,7 @@ func (m *ProcessUsage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MemoryBytes |= int64(b&0x7F) << shift
+				m.ResidentBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -18792,9 +18792,9 @@ func (m *ProcessUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MemoryBytes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResidentBytes", wireType)
 			}
-			m.MemoryBytes = 0
+			m.ResidentBytes = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -18804,7 +18804,7 @@ func (m *ProcessUsage) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MemoryBytes |= int64(b&0x7F) << shift
+				m.ResidentBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
