@@ -1,5 +1,3 @@
-// Package registration has the rules by which shards and clients join the registrations and
-// removals of observers. It does no I/O.
 package registration
 
 import (

@@ -20,7 +20,7 @@ It applied only to coordinators, and only to a peer whose probes take 1 s or mor
 |---|---|---|
 | Virtual time, round trip of 1.4 s, a timestamp (25 and 30 runs) | 11 to 38, median 17 | 12 to 28, median 13 |
 | Virtual time, 2.2 s (25 and 30 runs) | 35 to 89, median 55 | 34 to 60, median 44 |
-| Real processes, 2.2 s, an ingest | 91 and 107 (the tester's runs) | 76 and 125; 75 and 91 with an earlier version |
-| Real processes, no delay | 1.2 to 1.4 (the tester's runs) | 1.2 to 1.4 |
+| Real processes, 2.2 s, an ingest | 91 and 107 (the first report's runs) | 76 and 125; 75 and 91 with an earlier version |
+| Real processes, no delay | 1.2 to 1.4 (the first report's runs) | 1.2 to 1.4 |
 
 With it, the original test passed 30 of 30 runs, and the tests of replication, the protocol and `internal/multiraft` passed, as did 20 seeds of the simulation. But real processes showed no gain, which does not justify a change to elections. A vote also still split in 30 of 30 runs of the second test. The likely cause is that a link's delay is measured only after a request on it has timed out, and two followers' Raft connections are idle. On real processes the link also moved to a tunnel and back, which resets its connections.

@@ -11,7 +11,7 @@
 - A critical store released all applied entries, also those that an absent replica lacked, once its log was larger than the space left for deletions.
 - The returning store then needed snapshots. So while the cluster took only deletions, a voter's snapshot could go down to 16 MiB of free space instead of half the reserve. As at the usual floor, a store with space for only one copy first destroyed its old replica.
 
-With it the tester's script passed: `expire` ended, and the third store caught up and passed `verify --replicas`. But all shards of that script together have under 3 MiB, so each snapshot fitted beside its old replica.
+With it the reproducing script passed: `expire` ended, and the third store caught up and passed `verify --replicas`. But all shards of that script together have under 3 MiB, so each snapshot fitted beside its old replica.
 
 A second script had about 55 MiB of data on each store, and 26 MiB free. It killed s3, ran `expire` for up to 45 s, killed s2, and started s3, so that s1 and s3 were the only quorum.
 
@@ -22,7 +22,7 @@ A second script had about 55 MiB of data on each store, and 26 MiB free. It kill
 
 A destroyed replica does not vote until it has a snapshot, and only a leader sends one. So the change deleted a copy that the only quorum needed, where the log had been enough to catch up. That is worse than a stall that ends when the store starts. Without the destruction, a shard that exceeds the free space would never catch up, which is the earlier bug again. Releasing entries only for small shards was not tried: it would fix the script and not a store of realistic size.
 
-**The tester's lead, untried:** let a log that only waits for an absent replica use the emergency space. Do not revert that fix: a store that never catches up is worse.
+**An untried idea:** let a log that only waits for an absent replica use the emergency space. Do not revert that fix: a store that never catches up is worse.
 
 **Test:** `TestCriticalDiskKeepsSpaceForDeletionsWhileReplicaIsDown`, marked as expected to fail. It shows the cause in the Raft layer, on a leader whose free space it computes from the live bytes of its log, and does not run `expire`.
 

@@ -2,7 +2,7 @@
 
 **Who found it:** a model testing the fix in [bug-contracts-oracle-livelock-slow-fsync.md](bug-contracts-oracle-livelock-slow-fsync.md).
 
-**How it showed:** the tester suspected it with slow coordinator disks and a killed store, and filed no confirmed result on real processes. In virtual time, with syncs of 6.5 s, 4 of 16 runs had no leader 2 minutes after the kill. With the fix, all 16 had one within 58 s.
+**How it showed:** it was suspected with slow coordinator disks and a killed store, but not confirmed on real processes. In virtual time, with syncs of 6.5 s, 4 of 16 runs had no leader 2 minutes after the kill. With the fix, all 16 had one within 58 s.
 
 **Cause:** a candidate waited a fixed 6 s for the registration of its term. A registration can take two syncs, so each term was replaced before it was registered.
 

@@ -13,7 +13,7 @@
 
 **What failed:** lower thresholds alone admitted 7,500 deletions instead of 3,000, and then deferred over 100 compactions. A trace of the prunings showed why: the files with garbage had 46 to 212 MiB, and the disk and half the ballast held about 41 MiB.
 
-**Result:** a store with 850 to 900 MiB of run files and 27 MiB free admitted all 40,000 deletions in three runs; without the fix, the hardest of them stalled after 7,500. In each, the log's space came first: it shrank by 15 MiB or more. In the hardest run that let files of 50 MiB be rewritten. That result is not reliable: in a tester's rerun with the fix, the store stalled once, after 21,000 deletions. So the fix does not end the stall on a store of this size.
+**Result:** a store with 850 to 900 MiB of run files and 27 MiB free admitted all 40,000 deletions in three runs; without the fix, the hardest of them stalled after 7,500. In each, the log's space came first: it shrank by 15 MiB or more. In the hardest run that let files of 50 MiB be rewritten. That result is not reliable: in an independent rerun with the fix, the store stalled once, after 21,000 deletions. So the fix does not end the stall on a store of this size.
 
 **What stays open:** a file is freed only as a whole, so one whose live rest exceeds the free space and half the ballast keeps its garbage. If that holds for all files, deletions still take the disk to 24 MiB. Two fixes were weighed, and not built:
 

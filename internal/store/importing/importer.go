@@ -1,6 +1,3 @@
-// Package importing writes the rows of restores and initial loads. A shard's leader joins concurrent
-// requests into a group, and builds run files from it. Once a quorum has staged those, one log entry
-// installs them. A group that is too small for a file is written to the log instead.
 package importing
 
 import (
