@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
@@ -22,7 +21,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/simulation/simruntime"
 )
 
@@ -47,11 +45,7 @@ const (
 	// maxPrintedBytes applies to the output of each failed seed.
 	maxPrintedBytes = 2000
 	resultFileName  = "result.json"
-	// More exits with lateRollbackPattern than one, plus one for so many seeds, are not the known bug.
-	seedsPerLateRollback = 200
 )
-
-var lateRollbackPattern = regexp.MustCompile(`store-\d+ exited by itself: .*log rollback detected: .*restart the node`)
 
 // result is what the process of a seed reports if it passed.
 type result struct {
@@ -79,7 +73,6 @@ func TestSimulation(t *testing.T) {
 	group.SetLimit(*parallelism)
 	var mutex sync.Mutex
 	var failedSeeds []uint64
-	var lateRollbacks []string
 	var firstResult result
 	totals := map[string]int{}
 	for seed, canContinue := *firstSeed, true; seed-*firstSeed < *seedCount && canContinue; seed++ {
@@ -87,9 +80,7 @@ func TestSimulation(t *testing.T) {
 			actual, err := runSeedProcess(t.Context(), binaryPath, *scenarioName, seed, *keepsFiles)
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil && lateRollbackPattern.MatchString(err.Error()) && len(lateRollbacks) <= int(*seedCount/seedsPerLateRollback) {
-				lateRollbacks = append(lateRollbacks, fmt.Sprintf("seed %d: %v", seed, err))
-			} else if err != nil {
+			if err != nil {
 				failedSeeds = append(failedSeeds, seed)
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -106,9 +97,6 @@ func TestSimulation(t *testing.T) {
 		mutex.Unlock()
 	}
 	_ = group.Wait()
-	t.Run("no store exits for a rollback", func(t *testing.T) {
-		knownbug.ExpectFailure(t, "late-rollback-detection-stops-store", func(t require.TestingT) { require.Empty(t, lateRollbacks) })
-	})
 	slices.Sort(failedSeeds)
 	require.Empty(t, failedSeeds, "seeds that failed, beside %d that passed", totals[passedSeedCountName])
 	for _, name := range slices.Sorted(maps.Keys(totals)) {

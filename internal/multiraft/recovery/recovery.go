@@ -118,7 +118,7 @@ func NewTracker(config Config) *Tracker { return &Tracker{config: config, bounds
 func (t *Tracker) IsRecovered() bool { return t.bounds != nil }
 
 // IsCaughtUp reports whether the replica's log has had all that it may have acknowledged.
-// Only then may it campaign. The result never changes back.
+// Only then may it campaign. Only ReceiveLateRecord changes the result back.
 func (t *Tracker) IsCaughtUp() bool {
 	if !t.isCaughtUp && t.IsRecovered() && t.config.Log.GetLastPosition().IsAtLeast(t.bounds.Position) {
 		t.isCaughtUp, t.round = true, nil

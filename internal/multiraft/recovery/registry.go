@@ -22,6 +22,17 @@ func (t *Tracker) ReceiveRecord(nonce uint64, record *pb.ShardCommit) Output {
 	return t.updateRound(nonce, func(r *round) { r.record, r.recordRefreshTick = record, r.tickCount+recordRefreshTicks })
 }
 
+// ReceiveLateRecord takes a record whose position the log of a caught-up replica lacks. A leader may
+// register an acknowledgement of an earlier run after this one has read its bounds, so the replica
+// catches up again. isEarlierTerm is false, and nothing changes, if only this run can have acknowledged it.
+func (t *Tracker) ReceiveLateRecord(record *pb.ShardCommit) (output Output, isEarlierTerm bool) {
+	if record.Term > t.bounds.Term {
+		return Output{}, false
+	}
+	t.isCaughtUp, t.bounds = false, &Bounds{Term: t.bounds.Term, Position: GetRegisteredPosition(record), LastIndex: t.bounds.LastIndex}
+	return Output{Bounds: t.bounds}, true
+}
+
 // includeRecord returns b, raised to the values of record, which may be nil.
 func (b Bounds) includeRecord(record *pb.ShardCommit) Bounds {
 	b.Term, b.LastIndex = max(b.Term, record.GetGrantedTerm()), max(b.LastIndex, record.GetIndex())

@@ -89,7 +89,7 @@ func (e *election) finishCandidacy(record *pb.ShardCommit, isAdmitted bool) {
 	case isAdmitted:
 		c.isAdmitted = true
 	case !e.log.GetLastPosition().IsAtLeast(registered.Position):
-		e.reportMissingCommit(record)
+		e.onMissingCommit(record)
 	case record.GrantedTerm > e.currentTerm:
 		e.restartElection(record.GrantedTerm)
 	}

@@ -34,6 +34,8 @@ type election struct {
 	*raftState
 	termBackoff termBackoff
 	candidacy   candidacy
+	// onMissingCommit takes the record that has rejected a candidacy for the position of its log.
+	onMissingCommit func(record *pb.ShardCommit)
 	// heldVoteRequests wait for the registration of the membership and the candidacy.
 	heldVoteRequests []*pb.RaftMessage
 	// registrationTicks is how long a candidate has waited for the current registration.

@@ -67,6 +67,15 @@ func (r *Replica) handleRecoveryOutput(output recovery.Output) {
 	}
 }
 
+// handleMissingCommit is election.onMissingCommit.
+func (r *Replica) handleMissingCommit(record *pb.ShardCommit) {
+	if output, isEarlierTerm := r.recovery.ReceiveLateRecord(record); isEarlierTerm {
+		r.handleRecoveryOutput(output)
+	} else {
+		r.reportMissingCommit(record)
+	}
+}
+
 func (r *Replica) receiveRecoveryMessage(message *pb.RaftMessage) {
 	from := message.From
 	if query := message.RecoveryQuery; query != nil {

@@ -94,7 +94,7 @@ func New(config Config) (*Replica, error) {
 	state := &raftState{config: config, id: config.ID, membership: config.Membership, appliedIndex: config.Tail.entries[0].Position.Index}
 	state.log = newLogView(state)
 	r := &Replica{raftState: state, election: &election{raftState: state}, pendingQueries: map[uint64]pendingQuery{}, acceptedRounds: continuity.NewFollower(config.NewNonce())}
-	r.onMembershipRegistered = r.election.releaseVoteRequests
+	r.onMembershipRegistered, r.election.onMissingCommit = r.election.releaseVoteRequests, r.handleMissingCommit
 	r.recovery = recovery.NewTracker(recovery.Config{
 		ReplicaID: config.ID.Replica, Bounds: config.Bounds, Log: r.log, IsLost: config.IsLost, NewNonce: config.NewNonce, CheckLostWrites: config.CheckLostWrites,
 		HasRegistry: config.HasRegistry, HasMembershipSource: config.HasMembershipSource, RefreshTicks: recoveryRefreshTicks,
