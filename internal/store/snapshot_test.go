@@ -160,8 +160,12 @@ func TestCollectionBetweenAttemptsOfTransferRevivesNothing(t *testing.T) {
 	require.Equal(t, []string{"c=collected", "d=late", "e=flushed"}, f.listVersions("a"))
 }
 
-// receiveLargeRunList receives a snapshot that has state, and needs an unknown file of 1 MiB.
+// receiveLargeRunList receives a snapshot that has state and a third voter, and needs an unknown file of 1 MiB.
 func (f *fixture) receiveLargeRunList(state *pb.ShardState) error {
+	state = state.CloneVT()
+	state.Shard.Membership.Members = append(state.Shard.Membership.Members, &pb.Member{NodeId: f.node.GetID() + 2, ReplicaId: 3})
+	f.replicas.IsLost = isolatedOwner{}.IsLost
+	f.replicas.DescribePeers = func(*pb.ShardDescriptor) map[uint64][]*pb.ReplicaDescription { return nil }
 	sink, err := f.offerSnapshot(&multiraft.Snapshot{State: pb.MustMarshal(state)})
 	require.NoError(f.t, err)
 	defer sink.Close()

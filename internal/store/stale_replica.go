@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/store/replica"
@@ -68,6 +69,27 @@ func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) b
 		}
 	}
 	return false
+}
+
+// describePeers is replica.Config.DescribePeers.
+func (s *store) describePeers(shard *pb.ShardDescriptor) map[uint64][]*pb.ReplicaDescription {
+	ctx, cancel := context.WithTimeout(s.ctx, successorCheckTimeout)
+	defer cancel()
+	descriptions := make([]*pb.StoreDescription, len(shard.Membership.Members))
+	var calls sync.WaitGroup
+	for index, member := range shard.Membership.Members {
+		if s.isSurvivingPeer(member.NodeId) {
+			calls.Go(func() { descriptions[index] = s.describePeer(ctx, member.NodeId) })
+		}
+	}
+	calls.Wait()
+	replicasByNodeID := map[uint64][]*pb.ReplicaDescription{}
+	for _, description := range descriptions {
+		if description != nil {
+			replicasByNodeID[description.NodeId] = description.Replicas
+		}
+	}
+	return replicasByNodeID
 }
 
 // describePeer lists the replicas of a store. It returns nil if that does not respond.

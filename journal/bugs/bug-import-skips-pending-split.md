@@ -23,4 +23,4 @@ The test of the snapshot also showed that a checkpoint waited for the fetch of t
 
 ## Limit
 
-The same assumption is in `FreeSpaceForSnapshot`. A lagging store that is nearly full may delete its replica while the other follower still lacks imported files, and only the leader then has them. This follows from the code, and has not been reproduced.
+The same assumption was in [the deletion of a replica for its snapshot](bug-full-follower-deletes-second-copy.md).

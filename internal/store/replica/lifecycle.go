@@ -197,12 +197,17 @@ func (s *Set) DestroyReplica(r *Replica, tombstone uint64, removal *pb.Membershi
 			return nil
 		}
 		s.stopReplica(r)
-		s.Logger.Info("destroying replica", "shard", r.ID.Group, "replica", r.ID.Replica)
-		if err := s.Engine.Catalog.Commit(new(storage.CatalogEdit).RemoveReplica(r.ID.Group, s.recordTombstone(r.ID.Group, tombstone, removal))); err != nil {
-			return err
-		}
-		return s.host.RemoveLog(r.ID)
+		return s.deleteStoppedReplica(r, tombstone, removal)
 	}))
+}
+
+// deleteStoppedReplica takes the arguments of DestroyReplica. The caller holds the lifecycle lock.
+func (s *Set) deleteStoppedReplica(r *Replica, tombstone uint64, removal *pb.Membership) error {
+	s.Logger.Info("destroying replica", "shard", r.ID.Group, "replica", r.ID.Replica)
+	if err := s.Engine.Catalog.Commit(new(storage.CatalogEdit).RemoveReplica(r.ID.Group, s.recordTombstone(r.ID.Group, tombstone, removal))); err != nil {
+		return err
+	}
+	return s.host.RemoveLog(r.ID)
 }
 
 // IsMergedAway reports whether current proves that shard no longer exists. A

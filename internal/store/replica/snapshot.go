@@ -95,18 +95,6 @@ func (s *Set) listOverlappingReplicas(shard *pb.ShardDescriptor) []*Replica {
 	})
 }
 
-// FreeSpaceForSnapshot deletes the replica that the snapshot would replace, if the disk
-// holds only one of the two. The sender's log no longer reaches that replica, so a majority
-// has committed more than it has. The commit registry has the bounds of its promises.
-func (s *Set) FreeSpaceForSnapshot(state *pb.ShardState, lackingBytes int64) {
-	if r := s.FindShardReplica(state.Shard); r != nil && lackingBytes > 0 && lackingBytes <= r.Storage.Tree.GetStatus().DiskBytes {
-		s.DestroyReplica(r, 0, nil, func() bool {
-			// The log may have caught up since the snapshot was offered.
-			return s.findMergeTarget(r) == nil && !r.isSalvageSource.Load() && !s.host.HasPosition(r.ID, multiraft.GetAppliedPosition(state))
-		})
-	}
-}
-
 func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, images []replicaImage) error {
 	if index := slices.IndexFunc(replaced, func(r *Replica) bool { return r.ID == id }); index >= 0 {
 		s.stopReplica(replaced[index])

@@ -11,11 +11,16 @@ import (
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
-// importWithoutNode commits imports whose entries node has and cannot apply, and whose files its peers have merged.
-func (f *importFixture) importWithoutNode(node *clustertest.Node) (resumeFiles func()) {
-	resumeFiles = f.AddFilter(func(m fixture.Message) bool {
+// withholdFiles lets node neither stage nor fetch any file.
+func (f *importFixture) withholdFiles(node *clustertest.Node) (resumeFiles func()) {
+	return f.AddFilter(func(m fixture.Message) bool {
 		return m.To == node.Name && m.Request.GetStageImport() != nil || m.From == node.Name && m.FileRequest != nil
 	})
+}
+
+// importWithoutNode commits imports whose entries node has and cannot apply, and whose files its peers have merged.
+func (f *importFixture) importWithoutNode(node *clustertest.Node) (resumeFiles func()) {
+	resumeFiles = f.withholdFiles(node)
 	require.NoError(f.T, f.importBatches(mergedBatchCount))
 	time.Sleep(5 * time.Second)
 	return resumeFiles
