@@ -7,21 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// applyForecast runs the layout for a sample of a first load, and leaves the cluster idle.
+func (s *simulator) applyForecast() {
+	s.createShards(1, s.chooseInitialStores)
+	s.workload.setLoad(1e6, firstLoadWeights)
+	s.workload.setBytes(1e12)
+	s.workload.measureShard(&s.shards[0])
+	forecast := s.workload.sampleShard(s.random, &s.shards[0], 100*len(s.stores))
+	s.workload.setLoad(0, firstLoadWeights)
+	s.workload.setBytes(0)
+
+	require.Positive(s.t, s.planner.SetForecast(time.Unix(0, 0).Add(time.Duration(s.roundCount)*roundInterval), s.stores, s.shards, nil, forecast))
+	for s.planner.HasLayout() {
+		s.runRound()
+	}
+}
+
 func TestForecastSpreadsEachLargeTableBeforeItsLoad(t *testing.T) {
 	runForStoreCounts(t, []int{4, 5, 6, 30, 400}, func(t *testing.T, storeCount int) {
 		s := newEmptySimulator(t, 1, storeCount, 0)
-		s.createShards(1, s.chooseInitialStores)
-		s.workload.setLoad(1e6, firstLoadWeights)
-		s.workload.setBytes(1e12)
-		s.workload.measureShard(&s.shards[0])
-		forecast := s.workload.sampleShard(s.random, &s.shards[0], 100*storeCount)
-		s.workload.setLoad(0, firstLoadWeights)
-		s.workload.setBytes(0)
-
-		require.Positive(t, s.planner.SetForecast(time.Unix(0, 0).Add(time.Duration(s.roundCount)*roundInterval), s.stores, s.shards, nil, forecast))
-		for s.planner.HasLayout() {
-			s.runRound()
-		}
+		s.applyForecast()
 		require.LessOrEqual(t, s.measureQuality().shardsPerStore, maxShardFactor*shardsPerStore)
 		for _, weights := range []tableWeights{{3: 1}, {4: 1}, firstLoadWeights} {
 			s.workload.setLoad(10_000*float64(storeCount), weights)
@@ -33,4 +38,20 @@ func TestForecastSpreadsEachLargeTableBeforeItsLoad(t *testing.T) {
 		s.runFor(time.Minute)
 		require.Zero(t, s.layoutCount)
 	})
+}
+
+func TestForecastOutlastsPassingLoadsAndSpareStores(t *testing.T) {
+	s := newEmptySimulator(t, 1, 396, 3)
+	// These make one zone 3% larger, so no layout uses all its stores.
+	s.addStores(4, 1)
+	s.applyForecast()
+	s.workload.setBytes(400 * 60e6)
+	for table := range len(tableWeights{}) {
+		s.workload.setLoad(0, firstLoadWeights)
+		// A tenth of one table, and so at most a few dozen stores, get all the load.
+		rowCount := len(s.workload.rows) / len(tableWeights{})
+		s.workload.addLoad(testStoreLoad/2, table*rowCount, rowCount/10)
+		s.runFor(30 * time.Second)
+	}
+	require.Zero(t, s.layoutCount)
 }

@@ -38,7 +38,10 @@ const (
 	// several hundred always has one.
 	wideTolerance         = 1.5
 	maxWideBytesTolerance = 8 << 30
-	// A store is unused below unusedFraction of its quota.
+	// A store below harmlessLoadFraction of the busy load needs no correction, whatever the mean.
+	// On hundreds of stores the load of any passing job, such as a backlog of one view, is uneven.
+	harmlessLoadFraction = 0.5
+	// A store is unused below unusedFraction of its quota, in bytes and in total.
 	unusedFraction = 0.25
 	// Among hundreds of stores a few always are, so it takes an empty one or one in unusedStoreDivisor.
 	unusedStoreDivisor = 8
@@ -126,10 +129,12 @@ func (s *Survey) setTolerances(isPaused bool) {
 	for dimension, minimum := range (vector{minLoadTolerance, minBytesTolerance, minPinsTolerance}) {
 		s.tolerance[dimension] = max(minimum, relativeTolerance*s.computeStoreMean(dimension))
 	}
+	s.excludeSpareStores()
 	isBusy, hasEmptyStore, unusedCount := false, false, 0
 	for store, weight := range s.sumStoreWeights() {
 		isBusy = isBusy || weight[dimensionLoad] >= s.config.BusyLoad
-		if s.normalize(weight).computeSum() < unusedFraction*s.quotas[store]*s.normalize(s.total).computeSum() {
+		limit := vector{}.addScaled(unusedFraction*s.quotas[store], s.total)
+		if s.normalize(weight).computeSum() < s.normalize(limit).computeSum() && weight[dimensionBytes] <= limit[dimensionBytes] {
 			hasEmptyStore, unusedCount = hasEmptyStore || s.stores[store].replicaCount == 0, unusedCount+1
 		}
 	}
@@ -139,6 +144,27 @@ func (s *Survey) setTolerances(isPaused bool) {
 	s.tolerance[dimensionBytes] = max(s.tolerance[dimensionBytes], min(maxWideBytesTolerance, wideTolerance*s.computeStoreMean(dimensionBytes)))
 	if isPaused || !isBusy {
 		s.tolerance[dimensionLoad] *= wideTolerance / relativeTolerance
+	}
+	s.tolerance[dimensionLoad] = max(s.tolerance[dimensionLoad], harmlessLoadFraction*s.config.BusyLoad-s.computeStoreMean(dimensionLoad))
+	s.tolerance[dimensionPins] = max(s.tolerance[dimensionPins], s.computeStoreMean(dimensionPins)/3)
+}
+
+// excludeSpareStores reduces the quotas to what a layout can give, if that leaves a store empty.
+// The last few stores of the largest failure domain would need too small a copyset with each of
+// many peers. They add no capacity, and wait as spares. Large stores get single moves instead.
+func (s *Survey) excludeSpareStores() {
+	isEmpty := func(store storeIndex) bool { return s.stores[store].replicaCount == 0 }
+	if s.hasLargeStores || !slices.ContainsFunc(s.liveStores, isEmpty) {
+		return
+	}
+	quotas := make([]float64, len(s.stores))
+	for _, set := range s.chooseCopysets() {
+		for _, store := range set.stores {
+			quotas[store] += set.share
+		}
+	}
+	if slices.ContainsFunc(s.liveStores, func(store storeIndex) bool { return isEmpty(store) && quotas[store] == 0 && s.quotas[store] > 0 }) {
+		s.quotas = quotas
 	}
 }
 
