@@ -18,7 +18,7 @@ type (
 )
 
 // InitialLoad is one partition of a load that fills an empty cluster without transactions. The cluster
-// serves nothing until that is complete. docs/guides/bulk-load.md has its stages. Any call may be repeated.
+// serves nothing until that is complete. Package initialload has its stages. Any call may be repeated.
 type InitialLoad struct{ load *initialload.Load }
 
 // NewInitialLoad sends no request.

@@ -38,6 +38,9 @@ type Observer struct {
 	// Backfill makes the observer run also for each cell that exists when it is first
 	// registered. The shards notify those rows at the pace of the workers, and keep
 	// their position through any failure. Until all are processed the watermark is zero.
+	// A repeated Register does not restart it. Failing rows stop it only with ThrottlesWrites,
+	// once a shard has nine times --max-backlog of them. After Unregister, a new backfill
+	// does not cover the cells that were deleted in between.
 	Backfill bool
 	// BackfillColumn is the column whose cells select the rows of the backfill. The default
 	// is Column, which has no cells if it is only notified. A transaction that sets such a
@@ -48,7 +51,9 @@ type Observer struct {
 	AssumesNameNotReused bool
 	// ThrottlesWrites makes writes to the column fail with client.ErrOverloaded while a
 	// shard's backlog is at its limit. That bounds the observer's lag, but stops the writers
-	// when it has no worker. By default the excess waits on the stores' disks.
+	// when it has no worker. By default the excess waits on the stores' disks. The limit does
+	// not apply to the writes of this observer or of one that has it in Upstream, nor to a
+	// write of only rows on which it has failed.
 	ThrottlesWrites bool
 	// Upstream has the observers whose transactions write or notify the observed column.
 	// Wait follows a change through them.

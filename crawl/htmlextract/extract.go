@@ -1,7 +1,3 @@
-// Package htmlextract finds the links and the content hash of an HTML page.
-//
-// It runs on a tokenizer and builds no tree, so its memory does not grow with
-// the number of elements. docs/reference/input.md states the rules.
 package htmlextract
 
 import (

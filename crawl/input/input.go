@@ -1,5 +1,3 @@
-// Package input reads page changes from a stream in any supported format: JSON
-// Lines, WARC or WAT, plain, compressed with gzip or zstd, or in a WACZ file.
 package input
 
 import (

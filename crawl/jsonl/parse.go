@@ -1,5 +1,3 @@
-// Package jsonl reads and writes page changes as JSON Lines. docs/reference/input.md
-// describes the format.
 package jsonl
 
 import (

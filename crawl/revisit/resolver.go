@@ -4,6 +4,8 @@
 // A first pass over the inputs ingests everything else and collects the revisits. Only if
 // there are any, a second pass picks out their originals. The package also indexes the requests
 // of a set of files. State that grows with the input is in temporary files.
+// For a pipe or upload, those hold all pages, other text and request headers, compressed, in up
+// to half of the free space. Past that, only an input that has revisits of pages fails.
 package revisit
 
 import (

@@ -1,8 +1,3 @@
-// Package warc turns the records of WARC and WAT files into page changes.
-//
-// A Reader frames the records of a decompressed stream, sequentially. A
-// Converter interprets them, concurrently. The Exchange of each result lets the caller skip
-// the responses to methods other than GET. docs/reference/input.md states the rules.
 package warc
 
 import (

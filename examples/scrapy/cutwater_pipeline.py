@@ -3,7 +3,37 @@
 Each response is sent with its request as WARC records, so the gateway applies its own rules
 for methods, statuses, charsets and robots directives. The setting CUTWATER_ENDPOINT, or the
 environment variable of that name, is the URL of the gateway. For a gateway with TLS,
-the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_FILE.
+the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_FILE. A proxy
+before the gateway must accept a request of the size of a page.
+
+The statistics cutwater/committed, cutwater/skipped and cutwater/rejected count the items. A
+rejected item is dropped with its cause. So is one whose URL Scrapy cannot request exactly, such
+as "/m;" or "/e?".
+
+Downloads:
+
+- A compressed body is sent as it was downloaded, without the changes of any middleware.
+- Twisted is patched so that a body without a length or chunks is a failed download if it ends
+  with a connection reset before any TLS close_notify, or inside a TLS record.
+- The pipeline does not start with a download handler that derives from neither
+  HTTP11DownloadHandler nor H2DownloadHandler, as with TWISTED_REACTOR_ENABLED=False.
+
+Scrapy's HTTP cache:
+
+- A cached response has the date of its download, unless a 304 has confirmed it.
+- An incomplete download is not cached. A response that cannot be stored is still sent, and
+  counted in cutwater/cache_store_errors.
+- An entry is a miss if it lacks the pipeline's digest, is for another URL or for other values of
+  the headers that mark a script's request, or is shorter than its Content-Length.
+
+Failures:
+
+- A failed connection, or status 408, 429, 502, 503 or 504, is retried for about 5 minutes.
+- After that, or if the gateway rejects the request, the spider closes with the reason
+  cutwater_failed, and Scrapy exits with 1. So it does if its scheduler fails, or if a paused job
+  has requests that JOBDIR cannot serialize.
+- After such a failure, SIGKILL or a second signal, the next run in that JOBDIR exits with 1, since
+  Scrapy would not fetch the unsent pages again. A job that one signal has paused resumes.
 """
 
 import asyncio

@@ -11,7 +11,9 @@ info:
 
     Each query reads one snapshot. By default that is a recent one at which the read
     waits for no writer. To read your own ingest, pass its `commit_timestamp` as
-    `indexed_through`.
+    `indexed_through`. Only `fresh` and a wait for `indexed_through` need the coordinators.
+
+    An endpoint that takes no body accepts only an empty one, `{}` or `null`.
   license: {name: Apache 2.0, identifier: Apache-2.0}
 servers:
   - url: /
@@ -36,6 +38,17 @@ paths:
         Status 200 means that every valid record is committed, not that every record was
         valid: check `rejected`. After any other outcome, any subset of the records may be
         committed: send the body again.
+
+        A new request gets 429 before its body is parsed if the gateway's queue is full, and
+        at its first page in a shard for which accepted pages already wait. An admitted request
+        is slowed while it has 8 MiB uncommitted. It gets 429 only if a shard stays overloaded
+        for 5 s, or after waiting 10 s for large buffers or for bulk capacity. A page with over
+        32 KiB of links waits for the indexing of earlier such pages.
+
+        The pages of an unavailable shard wait for 10 s, and longer if they are large or the
+        network is slow. The request is still read to its end, and then gets 503 with the
+        number of such pages, one URL and the cause. The rejected rest of a damaged upload is
+        also read: all of it with a Content-Length, and otherwise for up to a minute.
       parameters:
         - name: priority
           in: query
@@ -545,6 +558,15 @@ paths:
         A `since` stays valid for at least the retention period, and gets 410 once garbage
         collection has passed it. After a later failure the last line is an ErrorResponse, and
         the connection closes without the final chunk.
+
+        While a batch is sent, its `since` is pinned until the consumer has made the gateway wait
+        for as long as the batch covers. After a broken connection within that time, the consumer
+        has 10 s to resume. The checkpoint of a batch with `until` is pinned for the rest of that
+        time, up to a minute. A feed takes up to 26 MiB of the gateway's memory during a batch. A
+        batch over 256 KiB waits while feeds use half of the memory for large responses.
+
+        A page that a repair has removed is a deletion dated in the year 1. Changes that follow a
+        reboot of all coordinators are dated up to 15 s late for `since_time` and `until_time`.
       parameters:
         - name: since
           in: query

@@ -1,5 +1,3 @@
-// Package loader is the pipeline of the ingest command. It reads crawl files, sends
-// their changes to a gateway in batches, and records its progress in a checkpoint.
 package loader
 
 import (

@@ -4,7 +4,7 @@ All figures are from a 32-core AMD EPYC VM that other jobs were using (load aver
 
 ## Schema
 
-The problem: four views that are never torn, within 660 µs of CPU per change for the whole system. The baseline took the simple schema: a row per reverse link, a blind count delta in a table of its own, and two copies of each page with an ack cell. The present one is in [docs/concepts/views.md](../../docs/concepts/views.md), and differs in three ways:
+The problem: four views that are never torn, within 660 µs of CPU per change for the whole system. The baseline took the simple schema: a row per reverse link, a blind count delta in a table of its own, and two copies of each page with an ack cell. The present one is in the comment of package `linkindex/internal/schema`, and differs in three ways:
 
 | Commit | Change |
 |---|---|

@@ -1,7 +1,3 @@
-// Package pairing finds the request of each WARC response. docs/reference/input.md states the rule.
-//
-// A Window links the records of one stream by ID, in memory. An Index of the whole input
-// resolves the responses that a Window leaves unlinked.
 package pairing
 
 import (

@@ -1,6 +1,3 @@
-// Package initialload fills an empty index without transactions. Its partitions first import every
-// version of every page as a candidate. Once all have done so, they scan the candidates, choose each
-// page's winner, and import its rows of the views. Any call may be repeated, through any client.
 package initialload
 
 import (

@@ -3,6 +3,16 @@
 // The digests and passes treat all views alike. A view is defined by its cases in scan.go, which
 // yields its expected and stored rows, in repair_rows.go, and in the formatting in digest.go.
 //
+// Each store recomputes the views from its own indexed versions. Both sides are summed into 1,024
+// buckets of randomly keyed 128-bit hashes, and only those sums leave a store. So a correct index
+// takes one pass, in constant memory. A pass fails unless the reported ranges join to exactly the
+// whole tables. If buckets differ, further passes narrow them to 200,000 rows.
+//
+// A page differs if its source version at or below the watermark is not indexed, or if its indexed
+// version is malformed, has no source version, is newer than it, violates a block, or hides a link
+// that no block matches. A number of the ranking views is compared including its queued updates,
+// and corrected by one more update.
+//
 // # Repair
 //
 // A repair finds the differences at a snapshot. Later indexing changes a counter and its expected
