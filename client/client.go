@@ -56,7 +56,8 @@ type Config struct {
 	// TLSDirectory is the directory "node" that "cutwater cert" creates. It is
 	// required if the nodes have --tls-dir, and must be empty otherwise.
 	TLSDirectory string
-	// DialOptions apply to every connection.
+	// DialOptions apply to every connection. With grpc.WithContextDialer, a cut connection is
+	// not rerouted through another node.
 	DialOptions []grpc.DialOption
 }
 

@@ -25,6 +25,8 @@ var ErrIncomplete = errors.New("observer has processed only a part of its rows")
 // ErrAmbiguousBackfill reports that Backfill cannot be turned on for a strong observer whose
 // registration has no timestamp. Its acks cannot be distinguished from those of a removed
 // observer of the same name, so the backfill could skip rows that it has never processed.
+// Unregister the observer, delete its output unless that is idempotent, and register it again;
+// or set AssumesNameNotReused.
 var ErrAmbiguousBackfill = errors.New("cannot turn Backfill on for a registration of an earlier release, which may have the acks of a removed observer")
 
 // Observer is a named function that follows one column of one table.

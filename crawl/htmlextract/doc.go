@@ -14,20 +14,4 @@
 //     noindex.
 //   - A meta element names the charset only in the first 64 KiB. In a link, the path is escaped in
 //     UTF-8 and the query in the page's charset.
-//
-// # Content hash
-//
-// The hash is the first 128 bits of the SHA-256 of the visible text in UTF-8, as 32 lower-case
-// hexadecimal digits. CSS is not evaluated. The start and end tags of these elements count as
-// whitespace:
-//
-//	address article aside blockquote br caption center dd details dialog div dl dt
-//	fieldset figcaption figure footer form h1 to h6 header hr legend li main menu
-//	nav ol option p pre section summary table td th tr ul
-//
-// Text of fewer than 128 bytes is followed by a zero byte and the SHA-256 of the page's resources,
-// if it has any. Those are, in document order, the text of title and script, and the src, data-src
-// and data attributes of img, script, iframe, frame, embed, object, video, audio and source. Each
-// that is not empty is taken unresolved, with its whitespace collapsed, and followed by a zero
-// byte.
 package htmlextract

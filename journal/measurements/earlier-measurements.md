@@ -110,6 +110,14 @@ One batch of 100,000 page changes, with 2.3 million events and 484 MB, was writt
 
 A crawl of 40,000 changes a second makes 1.2 million events a second, so use `--json` near that rate. Totals have not been measured under saturated ingest; at 8,000 changes a second they added another 6 to 14% to the cluster's CPU. Beyond one consumer's core, follow the views in separate feeds, or raise `interval`, so that more changes share an event.
 
+A page change of the synthetic crawl makes about 30 events, or 6 KB. `watch --json` is about twice as fast as the text form.
+
+In one run beside `up` on 8 AMD EPYC cores, the tantivy example followed 5,000 synthetic changes a second with 0.4 of a core. Its lag in `feed list` was 0.6 s at most, and 2.7 s when a store was killed.
+
+## Export
+
+A link takes about 360 bytes of JSON Lines or 40 of Parquet, without the ranking views. In three runs on 2.7 million links, a JSON Lines export cost the stores 1.9 to 3.2 µs of CPU per link, and the gateway and the command 3.0 to 3.5.
+
 ## Bulk priority
 
 160,000 new pages in eight zstd files, beside 1,000 live changes per second. The default `cutwater up --memory 1GiB` and both loads share 22 cores of an AMD EPYC virtual machine with other programs. Three alternating runs, each on a new cluster and followed by `verify`:

@@ -1,4 +1,4 @@
-// Package docs_test checks that the documentation refers only to things that exist.
+// Package docs_test checks that the manual is short, and refers only to things that exist.
 package docs_test
 
 import (

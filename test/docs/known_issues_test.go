@@ -45,3 +45,13 @@ func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
 		require.True(t, strings.Contains(sources.String(), `"`+name+`"`), "known-issues.md lists %s, which no test marks", name)
 	}
 }
+
+func TestReadmeNamesIssuesThatLoseDataOrAnswerWrongly(t *testing.T) {
+	pages := readManual(t)
+	_, section, hasSection := strings.Cut(pages["docs/reference/known-issues.md"], "\n## Wrong answers and data loss\n")
+	require.True(t, hasSection)
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, name := range listMatchedNames(knownIssuePattern, section) {
+		require.True(t, strings.Contains(pages["README.md"], "`"+name+"`"), "README.md does not name %s", name)
+	}
+}
