@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"google.golang.org/grpc"
 
@@ -14,7 +13,6 @@ import (
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/commit"
-	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -22,7 +20,6 @@ const (
 	// maxStreamRequests bounds the pending requests of one client. Past it the
 	// store stops reading from that client.
 	maxStreamRequests = 16 << 10
-	keepAliveInterval = timing.StreamKeepAliveInterval
 	// maxIdleGoroutines of a stream serve its usual concurrency. A new goroutine copies
 	// its stack several times during its first read of the engine.
 	maxIdleGoroutines = 4
@@ -44,9 +41,7 @@ type clientStream struct {
 	pendingCount atomic.Int64
 	sentSignal   chan struct{}
 	budget       *admission.StreamBudget
-	// keepAliveTimer runs only while isTimerArmed is set, so an idle stream costs nothing.
-	keepAliveTimer *time.Timer
-	isTimerArmed   atomic.Bool
+	keepAlive    *keepAliveTimer
 	// isReceiving is set if bytes have arrived since the last whole batch or keep-alive.
 	isReceiving atomic.Bool
 }
@@ -57,11 +52,11 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 	stream := &clientStream{server: s, budget: s.Admission.OpenStreamBudget(), ctx: ctx, cancel: cancel, responses: queue.New[*pb.Response](), sentSignal: make(chan struct{}, 1)}
 	stream.send, stream.sendSlot = transport.Send, make(chan struct{}, 1)
 	stream.pool = queue.NewGoroutinePool(ctx, maxIdleGoroutines)
-	stream.keepAliveTimer = time.NewTimer(keepAliveInterval)
+	stream.keepAlive = newKeepAliveTimer(func() bool { return stream.isReceiving.Load() || stream.pendingCount.Load() > 0 })
 	// On a slow link, the upload of one batch must not reach the client's idle timeout.
 	rpc.ObserveReceivedBytes(ctx, func() {
 		stream.isReceiving.Store(true)
-		stream.armKeepAlive()
+		stream.keepAlive.start()
 	})
 	defer stream.budget.Close()
 	defer stream.tasks.Wait()
@@ -90,7 +85,7 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 				}
 			}
 			stream.pendingCount.Add(int64(len(requests)))
-			stream.armKeepAlive()
+			stream.keepAlive.start()
 			stream.scheduleRequests(requests)
 		}
 	}
@@ -105,12 +100,6 @@ func (s *clientStream) StartTask(task func()) {
 	})
 }
 
-func (s *clientStream) armKeepAlive() {
-	if s.isTimerArmed.CompareAndSwap(false, true) {
-		s.keepAliveTimer.Reset(keepAliveInterval)
-	}
-}
-
 // runSender runs until the stream fails. It begins with an empty message, which tells a
 // client that had lost the store that it is back.
 func (s *clientStream) runSender() {
@@ -118,10 +107,11 @@ func (s *clientStream) runSender() {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.keepAliveTimer.C:
-			if s.isTimerArmed.Store(false); s.isReceiving.Swap(false) || s.pendingCount.Load() > 0 {
-				s.armKeepAlive()
+		case <-s.keepAlive.timer.C:
+			if s.isReceiving.Swap(false) || s.pendingCount.Load() > 0 {
 				err = s.sendInTurn(nil)
+			} else {
+				s.keepAlive.restart()
 			}
 		case <-s.responses.Ready():
 			if pending := s.responses.Take(); len(pending) > 0 {
@@ -152,7 +142,10 @@ func (s *clientStream) sendOrEnqueue(response *pb.Response) {
 
 // sendAndReleaseSlot sends an empty message if pending is empty.
 func (s *clientStream) sendAndReleaseSlot(pending []*pb.Response) (err error) {
-	defer func() { <-s.sendSlot }()
+	defer func() {
+		s.keepAlive.restart()
+		<-s.sendSlot
+	}()
 	if len(pending) == 0 {
 		return s.send(&pb.ResponseBatch{})
 	}
