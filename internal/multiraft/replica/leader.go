@@ -121,12 +121,14 @@ func (l *leader) needsCommitBroadcast() bool {
 
 // isRedundantAppend reports whether message is an empty append that lazy proposals do not need. Raft
 // sends one when the commit index advances, although the next append or probe has that index. It also
-// sends one after each heartbeat of ReadIndex, although the last append is still in flight.
+// sends one after each response to a heartbeat or a probe, although the last append is still in flight,
+// or its acknowledgement waits for the registry.
 func (l *leader) isRedundantAppend(message *raftpb.Message, hasCommitAdvanced bool) bool {
 	if message.GetType() != raftpb.MsgApp || len(message.Entries) > 0 {
 		return false
 	}
-	return hasCommitAdvanced || (!l.config.HasRegistry && l.hasAppendedInTick && message.GetIndex() == l.log.tail.getLast().Position.Index &&
+	isSentRecently := l.hasAppendedInTick || l.gate.acknowledged[message.GetTo()] >= message.GetIndex()
+	return hasCommitAdvanced || (isSentRecently && message.GetIndex() == l.log.tail.getLast().Position.Index &&
 		l.getFollowerProgress(message.GetTo()).State == tracker.StateReplicate)
 }
 

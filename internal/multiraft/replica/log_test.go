@@ -46,10 +46,8 @@ func TestLeaderCommitsWhileEntriesOfLaggingFollowerAreRead(t *testing.T) {
 		3 applies through 103
 		1 reads entries 104 to 104
 		1->3 MsgApp after 2/103, entries=1 commit=104
-		1->3 MsgApp after 2/104, entries=0 commit=104
 		3->1 MsgAppResp index=104
-		3 applies through 104
-		3->1 MsgAppResp index=104`)
+		3 applies through 104`)
 }
 
 // The follower has another entry 3, which the leader appended before it resumed from a snapshot.
