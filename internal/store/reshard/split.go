@@ -25,16 +25,16 @@ func (r *Resharder) flushReplicas(l *leader.Leader) error {
 
 // SplitShard makes row the start of a shard.
 func (r *Resharder) SplitShard(l *leader.Leader, row []byte, isPinned bool) error {
+	// Every process that opens a new index requests the same splits. Their confirmations share a round.
+	if bytes.Equal(row, l.Shard.Start) && (l.Shard.IsStartPinned || !isPinned) {
+		return l.ConfirmLeadership()
+	}
 	return l.RunRangeChange(func() error { return r.runSplit(l, row, isPinned) })
 }
 
 func (r *Resharder) runSplit(l *leader.Leader, row []byte, isPinned bool) error {
 	command := &pb.SplitCommand{Row: row, IsPinned: isPinned, AwaitsConfirmation: true}
-	if bytes.Equal(row, l.Shard.Start) {
-		if l.Shard.IsStartPinned || !isPinned {
-			return l.ConfirmLeadership()
-		}
-	} else {
+	if !bytes.Equal(row, l.Shard.Start) {
 		if err := r.confirmSplit(l); err != nil {
 			return err
 		}
