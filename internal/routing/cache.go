@@ -11,6 +11,9 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/cutwater/cutwater/internal/pacing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -102,7 +105,7 @@ func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
 		if cached := r.findCachedRoute(row); cached != nil {
 			return cached, nil
 		}
-		err := r.Refresh(ctx, row)
+		err := r.lookUpUncachedRow(ctx, row)
 		if cached := r.findCachedRoute(row); cached != nil {
 			return cached, nil
 		} else if errors.Is(err, ErrIncompatibleCluster) || errors.Is(err, ErrClusterReplaced) {
@@ -117,6 +120,18 @@ func (r *Router) findRoute(ctx context.Context, row []byte) (*route, error) {
 	}
 }
 
+// lookUpUncachedRow is Refresh. While the coordinator's own map has a gap, any number of callers
+// together cause one small lookup of it in each minRepairInterval.
+func (r *Router) lookUpUncachedRow(ctx context.Context, row []byte) error {
+	if gapTime := r.lastGapTime.Load(); gapTime == nil || time.Since(*gapTime) > maxRepairInterval {
+		return r.Refresh(ctx, row)
+	}
+	if err := rpc.Sleep(ctx, pacing.GetAlignedDelay(time.Now(), minRepairInterval)); err != nil || r.findCachedRoute(row) != nil {
+		return err
+	}
+	return r.awaitRefresh(ctx, row, repairShardCount)
+}
+
 // FindShardEnd returns where the shard of row ends by the cache, which may be stale.
 func (r *Router) FindShardEnd(ctx context.Context, row []byte) ([]byte, error) {
 	route, err := r.findRoute(ctx, row)
@@ -129,8 +144,12 @@ func (r *Router) FindShardEnd(ctx context.Context, row []byte) ([]byte, error) {
 // Refresh asks the coordinator, once, for the stores and the shards from row on. It fails with
 // ErrUnavailable if no coordinator answers as the leader.
 func (r *Router) Refresh(ctx context.Context, row []byte) error {
+	return r.awaitRefresh(ctx, row, lookupShardCount)
+}
+
+func (r *Router) awaitRefresh(ctx context.Context, row []byte, shardCount uint32) error {
 	select {
-	case result := <-r.startRefresh(row, lookupShardCount):
+	case result := <-r.startRefresh(row, shardCount):
 		return result.Err
 	case <-ctx.Done():
 		return context.Cause(ctx)
@@ -221,6 +240,8 @@ func (r *Router) startRefresh(row []byte, shardCount uint32) <-chan singleflight
 		r.learnLookup(response)
 		if !isFinal {
 			err = unansweredLookupError{err}
+		} else if !bytes.Equal(row, rowcodec.MaxRow) && r.findCachedRoute(row) == nil {
+			r.lastGapTime.Store(new(time.Now()))
 		}
 		return nil, err
 	})

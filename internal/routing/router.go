@@ -51,6 +51,8 @@ type Router struct {
 	directory       atomic.Pointer[Directory]
 	// lookupHistoryStart is the greatest start of a history in the response to a lookup.
 	lookupHistoryStart atomic.Uint64
+	// lastGapTime is that of the last lookup whose response had no shard for its row.
+	lastGapTime atomic.Pointer[time.Time]
 
 	mutex  sync.RWMutex
 	shards shardmap.Map[*route]
