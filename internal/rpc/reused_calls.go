@@ -21,7 +21,10 @@ import (
 // interceptors see each request as a call of its own, but a server's context has no deadline.
 
 var (
-	reusedMethods         = []string{pb.Coordinator_RegisterCommits_FullMethodName, pb.RegistryRelay_RelayRegistrations_FullMethodName}
+	reusedMethods = []string{
+		pb.Coordinator_RegisterCommits_FullMethodName, pb.RegistryRelay_RelayRegistrations_FullMethodName,
+		pb.Coordinator_Heartbeat_FullMethodName, pb.Coordinator_AssignStores_FullMethodName,
+	}
 	reusedCallDescription = &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
 )
 
