@@ -73,6 +73,12 @@ func (s Schedule) GetPeriod() time.Duration { return ticksPerRound * s.tick }
 // GetTickDelay returns the time from now to the next tick, which is positive.
 func (s Schedule) GetTickDelay(now time.Time) time.Duration { return GetAlignedDelay(now, s.tick) }
 
+// GetSendDelay returns the time from now until a client sends the paced writes that it has gathered: half
+// a tick before the next one or, for those that are later, a quarter of a tick.
+func (s Schedule) GetSendDelay(now time.Time) time.Duration {
+	return min(s.GetTickDelay(now.Add(s.tick/2)), s.GetTickDelay(now.Add(s.tick/4)))
+}
+
 // GetPhaseDelay returns the time from now to the next instant of phase, which is positive.
 func (s Schedule) GetPhaseDelay(now time.Time, phase Phase) time.Duration {
 	return GetAlignedDelay(now.Add(-time.Duration(float64(phase)*float64(s.tick))), s.GetPeriod())

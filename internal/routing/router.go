@@ -47,6 +47,7 @@ type Router struct {
 	timestampRetrySemaphore chan struct{}
 	// unansweredCount follows the requests to all stores, a message at a time.
 	unansweredCount atomic.Int64
+	holdingStreams  holdingStreams
 	lookups         singleflight.Group
 	directory       atomic.Pointer[Directory]
 	// lookupHistoryStart is the greatest start of a history in the response to a lookup.

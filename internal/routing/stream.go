@@ -12,6 +12,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/pacing"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
@@ -48,8 +49,8 @@ type storeClient struct {
 type storeStream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	// requestIDs has the IDs of the requests to send, which may have left pending.
-	requestIDs *queue.Queue[uint64]
+	// sendSignal has the sender take unsentIDs.
+	sendSignal chan struct{}
 	// hasReceived and uploadedBytes are reset by the silence check.
 	hasReceived   atomic.Bool
 	uploadedBytes atomic.Int64
@@ -60,6 +61,8 @@ type storeStream struct {
 	lastID    uint64
 	pending   map[uint64]*exchange
 	isWatched bool
+	// unsentIDs are those of the requests to send, which may have left pending.
+	unsentIDs []uint64
 	// countedRequests is the stream's part of Router.unansweredCount.
 	countedRequests int
 }
@@ -113,13 +116,18 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	stream.lastID++
 	id := stream.lastID
 	request.Id, e.unsent, e.unsentBytes = id, request, byteCount
-	stream.pending[id] = e
+	stream.pending[id], stream.unsentIDs = e, append(stream.unsentIDs, id)
+	isFirst := len(stream.unsentIDs) == 1
 	c.mutex.Unlock()
-	stream.requestIDs.Push(id)
+	if !c.router.mayHoldRequest(request, byteCount) {
+		queue.Signal(stream.sendSignal)
+	} else if isFirst {
+		c.router.scheduleSend(stream)
+	}
 }
 
 func (c *storeClient) startStream() *storeStream {
-	stream := &storeStream{requestIDs: queue.New[uint64](), pending: map[uint64]*exchange{}}
+	stream := &storeStream{sendSignal: make(chan struct{}, 1), pending: map[uint64]*exchange{}}
 	stream.ctx, stream.cancel = context.WithCancelCause(c.router.ctx)
 	go func() {
 		stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), c.runStream(stream)))
@@ -181,13 +189,20 @@ func (c *storeClient) runStream(stream *storeStream) error {
 }
 
 func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingClient[pb.RequestBatch, pb.ResponseBatch]) {
+	var takenIDs []uint64
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-s.requestIDs.Ready():
+		case <-s.sendSignal:
 		}
-		for requestIDs := s.requestIDs.Take(); len(requestIDs) > 0; {
+		c.mutex.Lock()
+		takenIDs, s.unsentIDs = s.unsentIDs, takenIDs[:0]
+		c.mutex.Unlock()
+		if len(takenIDs) == 0 {
+			continue
+		}
+		for requestIDs := takenIDs; len(requestIDs) > 0; {
 			var batch []*pb.Request
 			if batch, requestIDs = c.takeBatch(s, requestIDs); len(batch) == 0 {
 				continue
@@ -274,7 +289,12 @@ func computeSendInterval(unansweredCount, storeCount int) time.Duration {
 // not taken for silence.
 func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 	var silence, uploadTime time.Duration
-	for rpc.Sleep(stream.ctx, silenceCheckInterval) == nil {
+	for {
+		// The checks of all streams share a wake-up.
+		delay := pacing.GetAlignedDelay(time.Now(), silenceCheckInterval)
+		if rpc.Sleep(stream.ctx, delay) != nil {
+			return
+		}
 		c.mutex.Lock()
 		for _, e := range stream.pending {
 			e.dropIfAbandoned()
@@ -291,7 +311,7 @@ func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 			continue
 		}
 		uploadTime = max(uploadTime, time.Duration(stream.uploadedBytes.Load()+stream.downloadBytes.Load())*time.Second/minUploadBytesPerSecond)
-		if silence += silenceCheckInterval; silence >= timing.StreamIdleTimeout+uploadTime+c.router.getStoreTimeoutExtension(c.connection) {
+		if silence += delay; silence >= timing.StreamIdleTimeout+uploadTime+c.router.getStoreTimeoutExtension(c.connection) {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
 			c.router.links.ReportStall(rpc.GetAddress(c.connection))
 		}
