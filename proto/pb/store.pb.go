@@ -2401,9 +2401,11 @@ type DecideResponse struct {
 	// It is that of the WriteCommand.
 	CallTimestamp uint64 `protobuf:"fixed64,3,opt,name=call_timestamp,json=callTimestamp,proto3" json:"call_timestamp,omitempty"`
 	// Set with UNKNOWN. A request to commit above it would have found the record of that commit.
-	SafePoint     uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SafePoint uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// Set with UNDECIDED, if the primary row is locked. No check rolls it back before this time has passed.
+	RemainingTtlMs int64 `protobuf:"varint,4,opt,name=remaining_ttl_ms,json=remainingTtlMs,proto3" json:"remaining_ttl_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DecideResponse) Reset() {
@@ -2460,6 +2462,13 @@ func (x *DecideResponse) GetCallTimestamp() uint64 {
 func (x *DecideResponse) GetSafePoint() uint64 {
 	if x != nil {
 		return x.SafePoint
+	}
+	return 0
+}
+
+func (x *DecideResponse) GetRemainingTtlMs() int64 {
+	if x != nil {
+		return x.RemainingTtlMs
 	}
 	return 0
 }
@@ -4743,13 +4752,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"KEEP_ALIVE\x10\x02\x12\n" +
 	"\n" +
 	"\x06COMMIT\x10\x03\x12\r\n" +
-	"\tROLL_BACK\x10\x04\"\x85\x02\n" +
+	"\tROLL_BACK\x10\x04\"\xaf\x02\n" +
 	"\x0eDecideResponse\x12:\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2 .cutwater.DecideResponse.OutcomeR\aoutcome\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12%\n" +
 	"\x0ecall_timestamp\x18\x03 \x01(\x06R\rcallTimestamp\x12\x1e\n" +
 	"\n" +
-	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\"E\n" +
+	"safe_point\x18\xa0\x01 \x01(\x04R\tsafePoint\x12(\n" +
+	"\x10remaining_ttl_ms\x18\x04 \x01(\x03R\x0eremainingTtlMs\"E\n" +
 	"\aOutcome\x12\r\n" +
 	"\tUNDECIDED\x10\x00\x12\r\n" +
 	"\tCOMMITTED\x10\x01\x12\x0f\n" +

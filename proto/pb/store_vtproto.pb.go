@@ -876,6 +876,7 @@ func (m *DecideResponse) CloneVT() *DecideResponse {
 	r.CommitTimestamp = m.CommitTimestamp
 	r.CallTimestamp = m.CallTimestamp
 	r.SafePoint = m.SafePoint
+	r.RemainingTtlMs = m.RemainingTtlMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3292,6 +3293,9 @@ func (this *DecideResponse) EqualVT(that *DecideResponse) bool {
 		return false
 	}
 	if this.CallTimestamp != that.CallTimestamp {
+		return false
+	}
+	if this.RemainingTtlMs != that.RemainingTtlMs {
 		return false
 	}
 	if this.SafePoint != that.SafePoint {
@@ -6535,6 +6539,11 @@ func (m *DecideResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.RemainingTtlMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingTtlMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.CallTimestamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallTimestamp))
@@ -9422,6 +9431,9 @@ func (m *DecideResponse) SizeVT() (n int) {
 	}
 	if m.CallTimestamp != 0 {
 		n += 9
+	}
+	if m.RemainingTtlMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingTtlMs))
 	}
 	if m.SafePoint != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SafePoint))
@@ -15340,6 +15352,25 @@ func (m *DecideResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CallTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingTtlMs", wireType)
+			}
+			m.RemainingTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingTtlMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)
@@ -24908,6 +24939,25 @@ func (m *DecideResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CallTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemainingTtlMs", wireType)
+			}
+			m.RemainingTtlMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemainingTtlMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SafePoint", wireType)

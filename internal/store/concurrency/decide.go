@@ -76,7 +76,7 @@ func (d *decide) evaluateLocked(m *Manager, primary *Lock, now time.Time) Step {
 		primary.expiry = now.Add(timing.LockTTL)
 	}
 	if now.Before(primary.expiry) {
-		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
+		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{RemainingTtlMs: primary.expiry.Sub(now).Milliseconds()}}
 	}
 	return d.proposeOutcome(m, 0, now)
 }

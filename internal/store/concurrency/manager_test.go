@@ -151,3 +151,17 @@ func TestOldLockIsCheckedOnceAtATime(t *testing.T) {
 	require.Equal(t, []*Lock{lock}, f.TakeOldLocks(f.Now.Add(3*timing.LockTTL)))
 	require.Equal(t, pb.DecideRequest_CHECK_OVERDUE, f.BuildCheck(lock, f.Now.Add(3*timing.LockTTL)).Action)
 }
+
+func TestOldLockIsNotCheckedAgainBeforeItsPrimaryCanExpire(t *testing.T) {
+	f := newFixture(t)
+	f.prewrite(10, "z", "=z").expectSteps("lock z-z").applyChange()
+	checkTime, expiry := f.Now.Add(timing.LockTTL/4), f.Now.Add(timing.LockTTL)
+	step := NewDecide([]byte("z"), &pb.DecideRequest{StartTimestamp: 10}).Advance(f.Manager, Inputs{Now: checkTime})
+	require.Equal(t, expiry.Sub(checkTime).Milliseconds(), step.Outcome.RemainingTtlMs)
+
+	lock := f.TakeOldLocks(expiry)[0]
+	f.PostponeCheck(lock, step.Outcome, expiry)
+	f.FinishCheck(lock)
+	require.Empty(t, f.TakeOldLocks(expiry.Add(2*lockCheckInterval)))
+	require.Len(t, f.TakeOldLocks(expiry.Add(expiry.Sub(checkTime))), 1)
+}

@@ -63,6 +63,17 @@ func (m *Manager) TakeOldLocks(now time.Time) (oldLocks []*Lock) {
 	return oldLocks
 }
 
+// PostponeCheck takes the response to a check of lock, and omits the checks before its primary can
+// expire. While one store stalls all transactions, each other one asks about all of them.
+func (m *Manager) PostponeCheck(lock *Lock, response *pb.DecideResponse, now time.Time) {
+	nextCheck := now.Add(time.Duration(response.GetRemainingTtlMs()) * time.Millisecond)
+	for _, lock := range m.locks.byTransaction[lock.StartTimestamp] {
+		if nextCheck.After(lock.nextCheck) {
+			lock.nextCheck = nextCheck
+		}
+	}
+}
+
 // FinishCheck ends the check of a lock from TakeOldLocks, whatever its result.
 func (m *Manager) FinishCheck(lock *Lock) { lock.isBeingChecked = false }
 

@@ -29,6 +29,9 @@ func (l *Leader) resolveLock(ctx context.Context, lock *concurrency.Lock) {
 		l.set.Events.Record(events.RollForward, 1)
 	case pb.DecideResponse_ROLLED_BACK:
 	default:
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.indexes.Locks.PostponeCheck(lock, response, time.Now())
 		return
 	}
 	request, done := &pb.ResolveRequest{StartTimestamp: lock.StartTimestamp, CommitTimestamp: response.CommitTimestamp}, make(chan struct{})
