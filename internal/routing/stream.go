@@ -215,7 +215,7 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 			}
 			s.uploadedBytes.Store(int64(max(byteCount, rpc.MaxBatchBytes)))
 			// Recv reports why a Send failed.
-			if transport.Send(&pb.RequestBatch{Requests: batch, ClusterId: c.router.history.clusterID.Load(), HistoryStartTimestamp: c.router.GetHistoryStart()}) != nil {
+			if transport.Send(c.router.newRequestBatch(batch)) != nil {
 				return
 			}
 		}
@@ -223,6 +223,14 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 		unansweredCount := c.countUnanswered(s)
 		c.mutex.Unlock()
 		time.Sleep(computeSendInterval(unansweredCount, len(c.router.GetDirectory().Stores)))
+	}
+}
+
+func (r *Router) newRequestBatch(requests []*pb.Request) *pb.RequestBatch {
+	timeline := r.GetTimeline()
+	return &pb.RequestBatch{
+		Requests: requests, ClusterId: r.history.clusterID.Load(), HistoryStartTimestamp: r.GetHistoryStart(),
+		LastTimestamp: timeline.LastTimestamp.Load(), TimelineId: timeline.ID[:],
 	}
 }
 

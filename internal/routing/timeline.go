@@ -95,6 +95,13 @@ func (r *Router) ConfirmTimeline(ctx context.Context) (*Timeline, error) {
 	return r.GetTimeline(), nil
 }
 
+// RecordSenderTimestamp is RecordTimestamp for the sender of batch, unless that has another timeline or none.
+func (r *Router) RecordSenderTimestamp(batch *pb.RequestBatch) {
+	if timeline := r.GetTimeline(); timeline.ID != (TimelineID{}) && timeline.ID == decodeTimelineID(batch.TimelineId) {
+		timeline.LastTimestamp.Raise(batch.LastTimestamp)
+	}
+}
+
 // reportStoreTimeline must be called before the responses that came with encodedID are used. A
 // store without a timeline has allocated no timestamp, and so serves no read.
 func (r *Router) reportStoreTimeline(encodedID []byte) {

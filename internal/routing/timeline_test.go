@@ -26,3 +26,21 @@ func TestDelayedResponseDoesNotRestoreEarlierTimeline(t *testing.T) {
 	require.Equal(t, TimelineID{2}, current.ID)
 	require.Equal(t, []uint64{502, 500}, []uint64{router.GetLastTimestamp(), current.StableTimestamp.Load()})
 }
+
+// Failure: a timestamp of a lost timeline is above the oracle's, and a leader that counts it as
+// allocated serves later reads without a confirmation.
+func TestSenderTimestampCountsOnlyInItsOwnTimeline(t *testing.T) {
+	newRouter := func(id TimelineID, lastTimestamp uint64) *Router {
+		router, timeline := &Router{}, &Timeline{ID: id}
+		timeline.LastTimestamp.Raise(lastTimestamp)
+		router.timeline.current.Store(timeline)
+		return router
+	}
+	store, startingStore := newRouter(TimelineID{1}, 10), newRouter(TimelineID{}, 0)
+	for _, sender := range []*Router{newRouter(TimelineID{1}, 20), newRouter(TimelineID{2}, 30), newRouter(TimelineID{}, 40)} {
+		store.RecordSenderTimestamp(sender.newRequestBatch(nil))
+		startingStore.RecordSenderTimestamp(sender.newRequestBatch(nil))
+	}
+	require.EqualValues(t, 20, store.GetLastTimestamp())
+	require.Zero(t, startingStore.GetLastTimestamp())
+}

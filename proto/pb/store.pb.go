@@ -314,8 +314,11 @@ type RequestBatch struct {
 	ClusterId uint64 `protobuf:"fixed64,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The greatest History.start_timestamp that the sender knows.
 	HistoryStartTimestamp uint64 `protobuf:"varint,120,opt,name=history_start_timestamp,json=historyStartTimestamp,proto3" json:"history_start_timestamp,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The greatest timestamp that the sender knows to be allocated in the timeline with this ID.
+	LastTimestamp uint64 `protobuf:"fixed64,3,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	TimelineId    []byte `protobuf:"bytes,4,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -367,6 +370,20 @@ func (x *RequestBatch) GetHistoryStartTimestamp() uint64 {
 		return x.HistoryStartTimestamp
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
+func (x *RequestBatch) GetTimelineId() []byte {
+	if x != nil {
+		return x.TimelineId
+	}
+	return nil
 }
 
 type ResponseBatch struct {
@@ -4550,12 +4567,15 @@ var File_cutwater_store_proto protoreflect.FileDescriptor
 
 const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/store.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\x94\x01\n" +
+	"\x14cutwater/store.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/scan.proto\x1a\x14cutwater/shard.proto\x1a\x18cutwater/timestamp.proto\"\xdc\x01\n" +
 	"\fRequestBatch\x12-\n" +
 	"\brequests\x18\x01 \x03(\v2\x11.cutwater.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x06R\tclusterId\x126\n" +
-	"\x17history_start_timestamp\x18x \x01(\x04R\x15historyStartTimestamp\"\xc4\x01\n" +
+	"\x17history_start_timestamp\x18x \x01(\x04R\x15historyStartTimestamp\x12%\n" +
+	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\x12\x1f\n" +
+	"\vtimeline_id\x18\x04 \x01(\fR\n" +
+	"timelineId\"\xc4\x01\n" +
 	"\rResponseBatch\x12(\n" +
 	"\x10next_batch_bytes\x18\x0e \x01(\x04R\x0enextBatchBytes\x120\n" +
 	"\tresponses\x18\x01 \x03(\v2\x12.cutwater.ResponseR\tresponses\x126\n" +

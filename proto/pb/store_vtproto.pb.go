@@ -28,12 +28,18 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r := new(RequestBatch)
 	r.ClusterId = m.ClusterId
 	r.HistoryStartTimestamp = m.HistoryStartTimestamp
+	r.LastTimestamp = m.LastTimestamp
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Requests = tmpContainer
+	}
+	if rhs := m.TimelineId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TimelineId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1681,6 +1687,12 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		}
 	}
 	if this.ClusterId != that.ClusterId {
+		return false
+	}
+	if this.LastTimestamp != that.LastTimestamp {
+		return false
+	}
+	if string(this.TimelineId) != string(that.TimelineId) {
 		return false
 	}
 	if this.HistoryStartTimestamp != that.HistoryStartTimestamp {
@@ -4374,6 +4386,19 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if len(m.TimelineId) > 0 {
+		i -= len(m.TimelineId)
+		copy(dAtA[i:], m.TimelineId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimelineId)))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.LastTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastTimestamp))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.ClusterId != 0 {
 		i -= 8
@@ -8443,6 +8468,13 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.ClusterId != 0 {
 		n += 9
 	}
+	if m.LastTimestamp != 0 {
+		n += 9
+	}
+	l = len(m.TimelineId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.HistoryStartTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartTimestamp))
 	}
@@ -10233,6 +10265,50 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTimestamp", wireType)
+			}
+			m.LastTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = append(m.TimelineId[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimelineId == nil {
+				m.TimelineId = []byte{}
+			}
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartTimestamp", wireType)
@@ -19866,6 +19942,47 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTimestamp", wireType)
+			}
+			m.LastTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartTimestamp", wireType)

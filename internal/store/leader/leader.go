@@ -119,10 +119,17 @@ func (l *Leader) RunRangeChange(change func() error) error {
 // ConfirmLeadership returns once this leader is known to have been current, for all its
 // rows, at some moment after the call.
 func (l *Leader) ConfirmLeadership() error {
+	lastTimestamp := l.set.Router.GetLastTimestamp()
+	return l.finishConfirmation(lastTimestamp, l.Replica.Group.ConfirmLeadership(l.Term))
+}
+
+// finishConfirmation takes the result of a confirmation that began after lastTimestamp was allocated.
+func (l *Leader) finishConfirmation(lastTimestamp uint64, err error) error {
 	// The epoch is checked last: a split may be among the entries just applied.
-	if l.Replica.Group.ConfirmLeadership(l.Term) != nil || l.Context.Err() != nil {
+	if err != nil || l.Context.Err() != nil {
 		return pb.ErrWrongStore
 	}
+	l.reads.confirmedBound.Raise(lastTimestamp)
 	return nil
 }
 

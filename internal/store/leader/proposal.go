@@ -27,14 +27,11 @@ func (l *Leader) SubmitMaintenance(command *pb.MaintenanceCommand, isPaced bool)
 // ConfirmWithWrites is ConfirmLeadership, but sends no message of its own if writes are queued:
 // an entry that is proposed after the call commits only if the term has lasted.
 func (l *Leader) ConfirmWithWrites() error {
-	result := make(chan error, 1)
+	lastTimestamp, result := l.set.Router.GetLastTimestamp(), make(chan error, 1)
 	if !l.set.Pipeline.JoinEntry(&l.target, func(err error) { result <- err }) {
 		return l.ConfirmLeadership()
 	}
-	if <-result != nil || l.Context.Err() != nil {
-		return pb.ErrWrongStore
-	}
-	return nil
+	return l.finishConfirmation(lastTimestamp, <-result)
 }
 
 func (l *Leader) finishChanges(changes []*commit.Change) {

@@ -69,7 +69,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if response.Timestamp == 0 {
 		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)
 	}
-	if timestamp := max(response.Timestamp, request.PreferredTimestamp); timestamp > confirmed {
+	if timestamp := max(response.Timestamp, request.PreferredTimestamp); timestamp > max(confirmed, l.reads.confirmedBound.Load()) {
 		if err := l.confirmTimestamp(c, timestamp, request.MinTimestamp != 0); err != nil {
 			return nil, err
 		}

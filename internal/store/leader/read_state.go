@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 )
 
@@ -15,6 +16,8 @@ type readState struct {
 	mutex sync.Mutex
 	// These are copies of the concurrency.Timestamps, written with both mutexes held.
 	stableTimestamp, confirmedTimestamp uint64
+	// confirmedBound had been allocated before a confirmation of leadership began, so no read at or below it needs another.
+	confirmedBound routing.Maximum[uint64]
 	// confirmedViewTimestamp covers no lower timestamp, since it may be of a lost timeline.
 	confirmedViewTimestamp atomic.Uint64
 	rollups                map[counterAddress]struct{}

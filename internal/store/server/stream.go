@@ -76,6 +76,7 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 			return fmt.Errorf("requests for cluster %x reached store %q of cluster %x", batch.ClusterId, s.StoreName, s.ClusterID)
 		}
 		s.Router.RecordHistoryStart(batch.HistoryStartTimestamp)
+		s.Router.RecordSenderTimestamp(batch)
 		for requests := range slices.Chunk(batch.Requests, commit.MaxChangesPerEntry) {
 			for stream.pendingCount.Load()+int64(len(requests)) > maxStreamRequests {
 				select {
