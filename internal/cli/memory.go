@@ -20,6 +20,9 @@ const executableBytes = 32 << 20
 // minHugePageBudget leaves room for the free parts of huge pages, which stay resident.
 const minHugePageBudget memory.Budget = 1 << 30
 
+// usualHeapBytes covers the heap of a coordinator, a gateway or a worker, except with large pages.
+const usualHeapBytes = 512 << 20
+
 // From minRelaxedCollectorBudget on, a store has the memory to collect half as often.
 const minRelaxedCollectorBudget memory.Budget = 2 << 30
 
@@ -48,6 +51,18 @@ func getDefaultBudget(role string, available memory.Budget, logger *slog.Logger)
 		logger.Warn("the machine or cgroup has too little memory for large pages", "budget", budget.String(), "minimum", minBudgets[role].String())
 	}
 	return budget
+}
+
+// getHugePageBytes returns how much of the heap of a role should have transparent huge pages.
+func getHugePageBytes(role string, budget memory.Budget) int {
+	switch {
+	case role == "store" && budget >= minHugePageBudget:
+		return int(budget.GetBytes() / 2)
+	case budget >= minBudgets[role]+minHugePageBudget:
+		return usualHeapBytes
+	default:
+		return 0
+	}
 }
 
 // tuneCollector sets the pace of Go's collector for a role, unless GOGC does. The

@@ -105,8 +105,8 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		if isWholeProcess(ctx) {
 			// The default logger receives the records of gRPC and of package log.
 			slog.SetDefault(options.logger)
-			if command.Name() == "store" && options.budget >= minHugePageBudget {
-				requestHugePages(int(options.budget.GetBytes() / 2))
+			if byteCount := getHugePageBytes(command.Name(), options.budget); byteCount > 0 {
+				requestHugePages(byteCount)
 			}
 			limitRuntimeMemory(command.Name(), options.budget, ballast.Cap())
 			raiseTimerSlack()
