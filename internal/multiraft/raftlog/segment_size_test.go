@@ -31,3 +31,22 @@ func TestFilesOfTruncatedLogShrinkWithItsEntries(t *testing.T) {
 	require.Equal(t, []string{"idle"}, readData(t, recovered, idleID))
 	require.Equal(t, []string{data}, readData(t, recovered, testID))
 }
+
+func TestZerosAfterTheTailFollowTheSmallRecordsSinceALargeOne(t *testing.T) {
+	l, err := Open(vfs.NewMem(), testDirectory)
+	require.NoError(t, err)
+	defer l.Close()
+	var lastIndex uint64
+	appendAndCountZeros := func(byteCount int) int64 {
+		lastIndex++
+		require.NoError(t, l.Write(newAppend(testID, lastIndex, strings.Repeat("x", byteCount)), true))
+		return l.getLastSegment().fileBytes - int64(l.tail.length)
+	}
+	require.Zero(t, appendAndCountZeros(100<<10))
+	require.InDelta(t, pageBytes, appendAndCountZeros(100), pageBytes/2)
+	var maxZeroCount int64
+	for range 100 {
+		maxZeroCount = max(maxZeroCount, appendAndCountZeros(1000))
+	}
+	require.Greater(t, maxZeroCount, int64(64<<10))
+}

@@ -13,6 +13,8 @@ const (
 	// maxRetainedBufferBytes bounds the encoding buffer kept between writes.
 	maxRetainedBufferBytes = 32 << 20
 	pageBytes              = 4096
+	// zeroFillFactor bounds the zeros after the tail, as a multiple of tailState.smallRecordBytes.
+	zeroFillFactor = 4
 )
 
 // tailState tracks the end of the last segment.
@@ -20,6 +22,8 @@ type tailState struct {
 	length, syncedLength uint32
 	// hasUnsyncedRecords ignores sync markers, whose loss is harmless.
 	hasUnsyncedRecords bool
+	// smallRecordBytes is the size of the records since the last one that extendWithZeros took for large.
+	smallRecordBytes int
 	// isTruncated is Tail.IsTruncated.
 	isTruncated bool
 }
@@ -121,17 +125,22 @@ func (l *Log) commitRecord(record []byte, updates []Update, sync bool) error {
 // extendWithZeros grows a new file ahead of a small record. An fdatasync that
 // changes neither the size nor the blocks of a file needs no file system journal
 // commit; fallocate does not achieve that, because it leaves extents unwritten.
-// A large record amortizes the commit and is not worth writing twice.
+// A large record amortizes the commit and is not worth writing twice, so the zeros
+// are in proportion to the small records since the last large one.
 func (l *Log) extendWithZeros(recordBytes int) error {
 	s, stepBytes := l.getLastSegment(), int(l.limits.segmentBytes/64)
 	end := int64(l.tail.length) + int64(recordBytes) + recordHeaderBytes
-	if recordBytes > stepBytes/8 || end <= s.fileBytes {
+	if recordBytes > stepBytes/8 {
+		l.tail.smallRecordBytes = 0
+		return nil
+	}
+	if l.tail.smallRecordBytes += recordBytes; end <= s.fileBytes {
 		return nil
 	}
 	// Linux sizes a page cache folio by the write that creates it, and accounts
 	// each later write as dirtying all of that folio. So write page by page.
 	zeros := make([]byte, min(stepBytes, pageBytes))
-	for end += int64(stepBytes); s.fileBytes < end; {
+	for end += int64(min(zeroFillFactor*l.tail.smallRecordBytes, stepBytes)); s.fileBytes < end; {
 		if err := s.writeAt(zeros, uint32(s.fileBytes)); err != nil {
 			return err
 		}
