@@ -193,12 +193,10 @@ func (s *conditionalSet) buildRequest(rows []conditionalRow) *pb.Request {
 		byteCount += s.countBytes(rows[index])
 	}
 	var key, previousKey []byte
-	var mutations rowcodec.Mutations
 	batch, column := make(rowcodec.Batch, 0, byteCount), []byte(s.column.Column)
 	for _, row := range rows {
 		key, previousKey = rowcodec.AppendRowKey(previousKey[:0], s.column.Table, row.Row), key
-		mutations = mutations[:0].Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: row.Value})
-		batch = batch.Append(previousKey, key, mutations)
+		batch = batch.AppendMutation(previousKey, key, rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: row.Value})
 	}
 	return &pb.Request{IsPaced: s.options.IsPaced, Body: &pb.Request_ConditionalWrite{ConditionalWrite: &pb.ConditionalWriteRequest{
 		Rows: batch, VersionOffset: uint32(s.column.VersionOffset), FormatLength: uint32(s.column.FormatLength),

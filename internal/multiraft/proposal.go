@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,13 +17,13 @@ import (
 // earlier one was lost. A command that exceeds one message is refused, and not
 // appended. The state machine finds attachment in the entry.
 func (g *Group) Propose(term uint64, command []byte, attachment any) error {
-	return g.submitProposal(term, &replica.Proposal{Entry: &raftpb.Entry{Data: command}, Attachment: attachment})
+	return g.submitProposal(term, &replica.Proposal{Entry: &raftpb.Entry{Data: slices.Clip(command)}, Attachment: attachment})
 }
 
 // ProposeLazily is Propose with half the messages, for a command that followers may
 // apply a heartbeat interval later. It is just as durable.
 func (g *Group) ProposeLazily(term uint64, command []byte, attachment any) error {
-	return g.submitProposal(term, &replica.Proposal{Entry: &raftpb.Entry{Data: command}, Attachment: attachment, IsLazy: true})
+	return g.submitProposal(term, &replica.Proposal{Entry: &raftpb.Entry{Data: slices.Clip(command)}, Attachment: attachment, IsLazy: true})
 }
 
 func (g *Group) submitProposal(term uint64, p *replica.Proposal) error {
@@ -41,7 +43,12 @@ func (h *Host) awaitResult(result <-chan error) error {
 	}
 }
 
-// Proposal has the arguments of Group.ProposeLazily.
+// NewCommandBuffer returns a Proposal.Command of length byteCount that the leader can extend in place.
+func NewCommandBuffer(byteCount int) []byte {
+	return make([]byte, byteCount, byteCount+replica.ChecksumFieldBytes)
+}
+
+// Proposal has the arguments of Group.ProposeLazily. The leader overwrites the spare capacity of Command.
 type Proposal struct {
 	Group      *Group
 	Term       uint64

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/crlib/crbytes"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Operation is the kind of a mutation. The values are part of the stored format.
@@ -139,6 +140,14 @@ type Batch []byte
 func (b Batch) Append(previousRow, row []byte, mutations Mutations) Batch {
 	sharedLength := crbytes.CommonPrefix(previousRow, row)
 	return appendField(appendField(binary.AppendUvarint(b, uint64(sharedLength)), row[sharedLength:]), mutations)
+}
+
+// AppendMutation is Append for a row with one mutation, whose value it copies only once.
+func (b Batch) AppendMutation(previousRow, row []byte, mutation Mutation) Batch {
+	sharedLength := crbytes.CommonPrefix(previousRow, row)
+	b = appendField(binary.AppendUvarint(b, uint64(sharedLength)), row[sharedLength:])
+	b = binary.AppendUvarint(b, uint64(1+countFieldBytes(mutation.Column)+countFieldBytes(mutation.Value)))
+	return Batch(Mutations(b).Append(mutation))
 }
 
 // All yields the rows. A key is valid only until the next; mutations alias the batch.
@@ -344,6 +353,8 @@ func (m Mutations) validateMutations() error {
 	}
 	return nil
 }
+
+func countFieldBytes(field []byte) int { return protowire.SizeBytes(len(field)) }
 
 func appendField(buffer, field []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)

@@ -130,3 +130,15 @@ func TestSelectAllocatesItsResultOnce(t *testing.T) {
 	// The other allocations hold row keys.
 	require.LessOrEqual(t, testing.AllocsPerRun(100, func() { batch.Select(func([]byte) bool { return true }) }), 6.0)
 }
+
+func TestAppendMutationEqualsAppend(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		mutation := rowcodec.Mutation{
+			Operation: rowcodec.OperationSet,
+			Column:    make([]byte, rapid.IntRange(1, 255).Draw(t, "column length")), Value: make([]byte, rapid.IntRange(0, 20_000).Draw(t, "value length")),
+		}
+		previousRow, row := []byte("row-a"), []byte("row-b")
+		expected := rowtest.NewBatch("row-a").Append(previousRow, row, rowcodec.Mutations(nil).Append(mutation))
+		require.Equal(t, expected, rowtest.NewBatch("row-a").AppendMutation(previousRow, row, mutation))
+	})
+}

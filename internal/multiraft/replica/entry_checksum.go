@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,6 +23,8 @@ const (
 	// checksumFieldNumber is unknown to every command and membership change, whose decoders skip it.
 	checksumFieldNumber = 2047
 	checksumBytes       = 8
+	// ChecksumFieldBytes is the spare capacity with which the data of a proposal is not copied for the field.
+	ChecksumFieldBytes = 2 + checksumBytes
 )
 
 // EntryChecksum identifies an entry and, within its term, all entries before it.
@@ -66,8 +67,7 @@ func (l *leader) appendChecksum(entry *raftpb.Entry) {
 	digest := xxhash.NewWithSeed(l.lastChecksum)
 	_, _ = digest.Write(entry.Data) // It never fails.
 	l.lastChecksum = digest.Sum64()
-	field := protowire.AppendFixed64(protowire.AppendTag(nil, checksumFieldNumber, protowire.Fixed64Type), l.lastChecksum)
-	entry.Data = slices.Concat(entry.Data, field)
+	entry.Data = protowire.AppendFixed64(protowire.AppendTag(entry.Data, checksumFieldNumber, protowire.Fixed64Type), l.lastChecksum)
 }
 
 // describeEntry returns the zero value if the log lacks index, or only the disk has it. Such an entry

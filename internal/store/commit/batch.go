@@ -81,5 +81,7 @@ func (t *Target) buildCommandProposal(change *Change) multiraft.Proposal {
 
 func (t *Target) encodeCommand(command *pb.Command) []byte {
 	command.Epoch = t.Epoch
-	return pb.MustMarshal(command)
+	encoded := multiraft.NewCommandBuffer(command.SizeVT())
+	_, _ = command.MarshalToSizedBufferVT(encoded) // Only messages with required fields can fail.
+	return encoded
 }

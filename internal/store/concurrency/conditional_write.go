@@ -212,14 +212,12 @@ func substitutePatches(lock *mvcc.Lock, patches [][]byte) rowcodec.Batch {
 		return lock.Rows
 	}
 	var previousRow []byte
-	var mutations rowcodec.Mutations
 	batch := make(rowcodec.Batch, 0, byteCount)
 	for row, mutation := range listLockedCells(lock) {
 		if patches[0] != nil {
 			mutation.Operation, mutation.Value = rowcodec.OperationPatch, patches[0]
 		}
-		mutations, patches = mutations[:0].Append(mutation), patches[1:]
-		batch = batch.Append(previousRow, row, mutations)
+		batch, patches = batch.AppendMutation(previousRow, row, mutation), patches[1:]
 		previousRow = append(previousRow[:0], row...)
 	}
 	return batch
