@@ -105,10 +105,32 @@ func TestForgeryWithCrawlersIDHasBytesOfRestartedCrawl(t *testing.T) {
 	})
 }
 
+// The file has Common Crawl's layout, in which one flipped bit must cost only its own member.
+func TestForgeryWithCrawlersIDHasBytesOfFileWithCorruptMember(t *testing.T) {
+	first, last := compressGzip(t, []byte(formatIdentifiedRecord(0))), compressGzip(t, []byte(formatIdentifiedRecord(2)))
+	corrupt := storeGzip(t, []byte(formatIdentifiedRecord(1)+formatIdentifiedRecord(1)))
+	corrupt[len(corrupt)/2] ^= 1
+	crawled := slices.Concat(first, corrupt, last)
+
+	// In this file a site has served last. The crawler was killed after it, and the start of the download was overwritten.
+	headerBytes := bytes.Index(storeGzip(t, formatDownload(warcinfoField, slices.Concat(make([]byte, 100), last))), last) - 100
+	download := storeGzip(t, formatDownload(warcinfoField, slices.Concat(make([]byte, len(corrupt)-headerBytes), last)))
+	download = download[:bytes.Index(download, last)+len(last)]
+	copy(download, corrupt)
+	forged := slices.Concat(first, download)
+
+	require.Equal(t, crawled, forged)
+	require.Equal(t, []string{"/0", "/2"}, listPaths(readAll(t, crawled)))
+}
+
 func TestResponseToPOSTBeforeUnreadableRequestIsNotCommitted(t *testing.T) {
-	records := formatFetches([]string{"-/a", "POST/a"})
-	overwritten := bytes.Repeat([]byte{0xFF}, len(compressGzip(t, []byte(records[1]))))
-	paths := listPaths(readAll(t, slices.Concat(compressGzip(t, []byte(records[0])), overwritten)))
+	truncateSecondRecord := func(description string) []byte {
+		records := formatFetches(strings.Fields(description))
+		return []byte(records[0] + records[1][:len("WARC/1")])
+	}
+	truncated := truncateSecondRecord("-/a POST/a")
+	require.Equal(t, truncateSecondRecord("-/a -/b"), truncated, "a truncated crawl of GETs without requests")
+	paths := listPaths(readAll(t, truncated))
 	knownbug.ExpectFailure(t, "damaged-warc-commits-wrong-page", func(t require.TestingT) {
 		require.Empty(t, paths)
 	})

@@ -16,6 +16,19 @@ In all but the last two, a refusal would refuse intact files, so they are beyond
 
 In the last two neither file is valid, and the exit code is 1. The overwritten member is a detected fault: nothing wrong is committed, and the rejection names the remedy. The forgery is a trade-off. Resuming only at an offset that the user passes would prevent it, but would cost the rest of every damaged file of wget or Common Crawl. So is a POST's response that is the first record of a file whose rest is unreadable: skipping it would skip every response before the damage in a file without requests. Each has the bytes of a damaged file whose intact records `ingest` [promises to commit](../../docs/reference/input.md), so no reader keeps both promises. Killed crawlers and damaged files are ordinary, and the two wrong readings need a coincidence besides. So the records are committed, and the README lists the risk as `damaged-warc-commits-wrong-page`.
 
+## Attempts to close it
+
+Neither half can be closed without dropping the intact pages of ordinary damaged files.
+
+| Half | Proof | Rule | Cost |
+|---|---|---|---|
+| The response to a POST | `TestResponseToPOSTBeforeUnreadableRequestIsNotCommitted`: a file that is truncated in that request is also a truncated crawl of GETs without requests. | Skip every response of a damaged file without a readable request. Built. | Such a file loses all its pages. 13 tests of damaged input fail. |
+| | | Skip only a file's sole response. Built. | Nine fail, such as `TestCutInputYieldsNoPartialPage`, and two damaged requests still give a wrong page. |
+| The forgery | `TestForgeryWithCrawlersIDHasBytesOfFileWithCorruptMember`: any file that continues after a corrupt member is also one whose download was overwritten with that member. | Resume only at an offset that the user passes. | One flipped bit costs the rest of a file of Common Crawl or wget. |
+| | | Never resume within the declared length of a record. | It loses the records that a wrong length covers, and leaves the forgery after a damaged header. |
+
+No stronger secret exists: a site that can read the file reads all that the crawler has written. So a crawl's files must not be served while it runs.
+
 ## Cases that were decidable
 
 | Case | Now | Test |
