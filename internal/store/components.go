@@ -75,7 +75,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 	s.dispatcher = dispatch.NewDispatcher(dispatch.Config{
 		MaxBacklog: config.MaxBacklog, Replicas: s.replicas, Leaders: s.leaders, Admission: s.admission, Router: router, Events: &s.events,
 	})
-	s.resharder = &reshard.Resharder{NodeID: n.GetID(), Replicas: s.replicas, Engine: s.engine, Router: router, Logger: n.Logger}
+	s.resharder = &reshard.Resharder{NodeID: n.GetID(), Replicas: s.replicas, Engine: s.engine, Router: router, Logger: n.Logger, DescribePeer: s.describePeer}
 	return s
 }
 

@@ -63,6 +63,8 @@ func (r *replicator) commitFiles(imports []*pb.ImportCommand, runs table.Runs) e
 		return err
 	}
 	command := &pb.ImportGroupCommand{Imports: imports, Runs: staged.Runs, MembershipVersion: membership.Version}
+	l.Replica.MoveMutex.Lock()
+	defer l.Replica.MoveMutex.Unlock()
 	if err = l.Propose(&pb.Command{Effect: &pb.Command_ImportGroup{ImportGroup: command}}); err == nil {
 		r.previousIndex = l.Replica.GetState().AppliedIndex
 	}

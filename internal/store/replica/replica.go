@@ -24,7 +24,8 @@ type Replica struct {
 	Group   *multiraft.Group
 	Storage *storage.Shard
 	Gaps    mvcc.Gaps
-	// MoveMutex is held from the admission of a move until its step has been applied.
+	// MoveMutex is held from the admission of a move until its step has been applied, and while the
+	// entry of imported files is proposed.
 	MoveMutex queue.LongMutex
 
 	set      *Set

@@ -32,6 +32,7 @@ func (r *Resharder) MoveReplica(ctx context.Context, l *leader.Leader, request *
 	}
 	isComplete, err := l.Replica.Group.AdvanceMove(l.Term, multiraft.Move{
 		FromNodeID: request.FromNodeId, ToNodeID: request.ToNodeId, MinVoterCount: int(request.MinVoterCount),
+		PrepareChange: func() error { return r.waitForImportedFiles(ctx, l, request.ToNodeId) },
 	})
 	switch {
 	case errors.Is(err, multiraft.ErrTooFewVoters):

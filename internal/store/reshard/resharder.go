@@ -3,12 +3,14 @@
 package reshard
 
 import (
+	"context"
 	"log/slog"
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/storage"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Resharder drives the splits, merges and moves of the shards that one store leads. Their progress
@@ -19,8 +21,8 @@ type Resharder struct {
 	Engine   *storage.Engine
 	Router   *routing.Router
 	Logger   *slog.Logger
-	// CheckTransferTarget reports whether the store nodeID has not declined to lead the shard of l.
-	CheckTransferTarget func(l *leader.Leader, nodeID uint64) bool
+	// DescribePeer lists the replicas of the store nodeID. It returns nil if that does not respond.
+	DescribePeer func(ctx context.Context, nodeID uint64) *pb.StoreDescription
 }
 
 // FinishPendingChanges confirms the pending splits, and aborts the merges that no request drives.

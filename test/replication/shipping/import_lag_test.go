@@ -1,6 +1,7 @@
 package shipping
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -67,6 +68,41 @@ func TestReplicaWithoutImportedFilesCompletesQuorumAfterMoves(t *testing.T) {
 				time.Sleep(5 * time.Second)
 				resumeFiles()
 				f.finishAndReadRows()
+			})
+		})
+	}
+}
+
+// Failure: the learner has the import's entry, and so replaces a voter that has its files too. Only the leader keeps them.
+func TestLearnerWithoutImportedFilesReplacesNoVoter(t *testing.T) {
+	for _, isFinished := range []bool{false, true} {
+		t.Run(fmt.Sprint("isFinished=", isFinished), func(t *testing.T) {
+			runImportTest(t, func(t *testing.T, f *importFixture) {
+				leader, replaced, stopped, learner := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2], f.AddStore()
+				move := fixture.NewMove(fixture.FirstShardID, f.GetStoreID(replaced), f.GetStoreID(learner))
+				startMove := func() (stopMove func()) {
+					return f.StartTask(func(ctx context.Context) { _, _ = f.Router.CallRow(ctx, fixture.EncodeRow(fixture.LeftRow), move) })
+				}
+				resumeEntries, stopMove := f.WithholdEntries(fixture.FirstShardID, learner), startMove()
+				f.WaitUntil("the learner is added", func() bool { return len(f.GetLocalShard(leader, fixture.LeftRow).Membership.Members) == 4 })
+				stopMove()
+				resumeEntries()
+				f.WaitUntil("the learner has a replica", func() bool { return f.GetLocalShard(learner, fixture.LeftRow) != nil })
+				stopped.Stop()
+				resumeFiles := f.withholdFiles(learner)
+				require.NoError(t, f.importBatches(1))
+				if isFinished {
+					require.NoError(t, f.admin.FinishRestore(f.Ctx, importID, nil))
+				}
+				stopMove = startMove()
+				time.Sleep(settleDuration)
+				stopMove()
+
+				leader.Kill()
+				stopped.Start()
+				resumeFiles()
+				f.finishAndReadRows()
+				f.MoveReplica(fixture.LeftRow, replaced, learner)
 			})
 		})
 	}
