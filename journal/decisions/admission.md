@@ -43,7 +43,7 @@ Three stores as real processes, each on a tmpfs, with a retention of 10 s. One r
 - An empty store preallocates 64 MiB instead of 32, and those with 1.2 GB of runs up to 150 MiB.
 - A full follower that lags by more than its headroom cannot be in a quorum. No design can change that, since the entries do not fit.
 - Writes that were admitted in the seconds before another program filled a majority of the disks must fit in the headroom and the truncated log. Otherwise their shard waits for space. A withdrawal covered some of those cases.
-- A store without room for two copies deletes its replica for the snapshot. If a second store is down and the sender then restarts, the shard waits for that store.
+- A store without room for two copies deletes its replica for the snapshot. It does so only if [a quorum has its data](../bugs/bug-full-follower-deletes-second-copy.md).
 
 ## Stalls that remain
 
@@ -66,10 +66,12 @@ This gap in the tests is open:
 
 - A flush that waits for space holds `storage.Shard.catalogMutex`, on which `planJob` then blocks. That stops virtual time, and hung a throwaway test twice; the committed tests did not hang in 137 runs. The mutex should be a `queue.LongMutex`.
 
-## Open without a test
+## Two stalls that had no test
 
-- Indexing can stall if observers write more than eight times their backlog.
-- With full disks and a second store down, a restart of a snapshot's sender can stall its shard.
+| Stall | Result |
+|---|---|
+| Observers write more than eight times their backlog. | Open as `observer-output-exceeds-disk-reserve`. No admission can know what an observer will write, and the accepted rows need that space in any order. |
+| With full disks and a second store down, the sender of a snapshot restarts after the receiver has deleted its replica. | It does not stall: the sender offers its replica without a leader, and the receiver takes its bounds from the registry. `TestShardCommitsOnFullDisksAfterRestartOfSnapshotSenderWhileStoreIsDown` passed without a change. |
 
 ## Tests that were weaker for a time
 

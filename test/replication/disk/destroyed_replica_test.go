@@ -33,3 +33,26 @@ func TestShardElectsLeaderAfterSnapshotWithoutSpaceWhileStoreIsDown(t *testing.T
 		require.NoError(t, errorWhileStopped)
 	})
 }
+
+// All disks stay full, so the snapshot fits only in the space of the deleted replica.
+func TestShardCommitsOnFullDisksAfterRestartOfSnapshotSenderWhileStoreIsDown(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{LogRetentionBytes: fixture.SmallLogRetentionBytes})
+		disks := attachMinimumDisks(f)
+		leader, stopped, lagging := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
+		f.TransferLeader(fixture.LeftRow, leader)
+		f.StopWithOutdatedFiles(lagging)
+		stopped.Stop()
+		setFreeBytes(disks, 0)
+		require.NoError(t, disks[2].SetAvailableBytes(fixture.OneCopyAvailableBytes))
+
+		resumeFiles := f.AddFilter(func(m fixture.Message) bool { return m.From == lagging.Name && m.FileRequest != nil })
+		lagging.Start()
+		f.WaitForMessages("the lagging store requests files", 1, func(m fixture.Message) bool { return m.From == lagging.Name && m.FileRequest != nil })
+		require.Nil(t, f.GetLocalShard(lagging, fixture.LeftRow))
+		fixture.RestartWithDisk(leader, leader.Disk)
+		resumeFiles()
+		require.NoError(t, commitSafePoint(f))
+		f.RequireLastMissedRow()
+	})
+}

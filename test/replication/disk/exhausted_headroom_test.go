@@ -197,3 +197,28 @@ func TestFollowerWithoutHeadroomCatchesUpAfterDeletions(t *testing.T) {
 		knownbug.ExpectFailure(t, "exhausted-follower-keeps-deleted-data", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
+
+// Failure: admission reserves eight times the size of the backlog, and the observer writes more than the disk holds.
+func TestAcceptedBacklogIsProcessedIfObserverWritesManyTimesItsSize(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		disks, derived := attachMinimumDisks(f), []byte(fixture.NewIncompressibleValue(1<<20))
+		o := newWeakObserver(func(transaction client.ReadWriter, key client.Key) { transaction.Set(key, derived) })
+		o.ThrottlesWrites, o.MaxBatchRows = true, 1
+		require.NoError(t, observer.Register(f.Ctx, f.Client, o))
+		// The space above the headroom is for observers, and what exceeds another headroom is for clients too.
+		setFreeBytes(disks, exhaustingMebibyteCount<<20)
+		time.Sleep(5 * time.Second)
+		for index := range exhaustingMebibyteCount + 4 {
+			f.SetCell(newNumberedKey(index).Row, "small")
+		}
+		through := client.Timestamp(f.AllocateTimestamp())
+		f.StartTask(func(ctx context.Context) { _ = observer.Run(ctx, f.Client, observer.Options{}, o) })
+		_, errorWhileFull := observer.Wait(f.NewDeadline(time.Minute), f.Client, o, through)
+
+		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+		_, err := observer.Wait(f.NewDeadline(time.Minute), f.Client, o, through)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "observer-output-exceeds-disk-reserve", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
