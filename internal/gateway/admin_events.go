@@ -45,8 +45,26 @@ func (r *route) getEventKind(incoming *request) string {
 	if isDryRun, _ := incoming.getBool("dry_run"); isDryRun || isLaterRevertStep {
 		return ""
 	}
-	kind, _, _ := strings.Cut(strings.TrimPrefix(r.path, "/v1/"), "/")
-	return kind
+	return r.getCommandName()
+}
+
+func (r *route) getCommandName() string {
+	name, _, _ := strings.Cut(strings.TrimPrefix(r.path, "/v1/"), "/")
+	return name
+}
+
+// listEventKinds returns every kind that the event log can have, sorted.
+func listEventKinds() []string {
+	kinds := pb.ListCoordinatorEventKinds()
+	for _, r := range listRoutes() {
+		if kind := eventKindsByPath[r.path]; kind != "" {
+			kinds = append(kinds, kind)
+		} else if r.scope == security.ScopeAdmin && r.method != http.MethodGet {
+			kinds = append(kinds, r.getCommandName())
+		}
+	}
+	slices.Sort(kinds)
+	return slices.Compact(kinds)
 }
 
 // beginRequestEvent records the start of a request, so that one whose gateway fails is listed too. The

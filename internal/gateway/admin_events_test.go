@@ -45,4 +45,9 @@ func TestAdminRequestsAreRecordedWithTheirTokenName(t *testing.T) {
 	require.Contains(t, events[1].Error, "url")
 	require.Empty(t, listEvents(security.ScopeAdmin, "expire"))
 	require.Empty(t, listEvents(security.ScopeRead, "block"))
+
+	require.Empty(t, listEvents(security.ScopeAdmin, "feed"))
+	statusCode, body := sendRequest(security.ScopeAdmin, http.MethodGet, "/v1/events?kind=elections")
+	require.Equal(t, http.StatusBadRequest, statusCode)
+	require.Contains(t, body, "election, expire, feed")
 }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"net"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cutwater/cutwater/client/admin"
@@ -58,8 +60,12 @@ func (s *service) handleEvents(ctx context.Context, incoming *request) (any, err
 	if err != nil {
 		return nil, err
 	}
+	kind := incoming.parameters.Get("kind")
+	if kinds := listEventKinds(); kind != "" && !slices.Contains(kinds, kind) {
+		return nil, newInvalidRequestError("parameter kind is %.100q, expected one of: %s", kind, strings.Join(kinds, ", "))
+	}
 	// Requests name the blocked patterns, which only that scope may list.
-	filter := admin.EventFilter{OmitsRequests: incoming.grantedScope < security.ScopeAdmin, Kind: escapeBytes(incoming.parameters.Get("kind")), Limit: int(limit)}
+	filter := admin.EventFilter{OmitsRequests: incoming.grantedScope < security.ScopeAdmin, Kind: kind, Limit: int(limit)}
 	if text := incoming.parameters.Get("since_time"); incoming.parameters.Has("since_time") {
 		if filter.SinceTime, err = time.Parse(time.RFC3339, text); err != nil {
 			return nil, newInvalidRequestError("parameter since_time is %.100q, expected an RFC 3339 time such as 2020-01-01T00:00:00Z", text)

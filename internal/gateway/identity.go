@@ -23,7 +23,7 @@ import (
 // shortest common timeout of a health check, which is the 1 s of Kubernetes.
 const confirmationTimeout = 750 * time.Millisecond
 
-var errIndexNotOpen = errors.New("gateway is starting: the index is not open yet")
+var errIndexNotOpen = errors.New("gateway is starting: the index is not open yet; that needs a quorum of the coordinators and of the stores, and in a new cluster --replicas stores")
 
 // currentService holds the service of the present cluster. Until the index is open, that
 // has only a client.

@@ -1354,7 +1354,7 @@ paths:
       description: Admin requests are listed only for a token of scope `admin`.
       parameters:
         - {name: since_time, in: query, description: Omits what ended before this time., schema: {type: string, format: date-time}}
-        - {name: kind, in: query, description: Selects the events of one kind., schema: {type: string}}
+        - {name: kind, in: query, description: Selects the events of one kind. An unknown kind gets 400., schema: {type: string}}
         - {name: limit, in: query, description: Keeps only this many of the newest events., schema: {type: integer, minimum: 1}}
         - $ref: "#/components/parameters/timeout"
       responses:

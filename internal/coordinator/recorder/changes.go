@@ -39,7 +39,7 @@ type changeTracker struct {
 func newChangeTracker(history []*pb.Event, commits map[uint64]*pb.ShardCommit) *changeTracker {
 	t := &changeTracker{nodes: map[nodeKey]nodeState{}, storeNames: map[uint64]string{}, leaderTerms: map[uint64]uint64{}}
 	for _, event := range history {
-		if event.Kind == kindNodeState {
+		if event.Kind == pb.EventKindNodeState {
 			t.nodes[nodeKey{event.StoreName, event.CoordinatorAddress}] = nodeState{state: event.State}
 		}
 	}
@@ -105,7 +105,7 @@ func (t *changeTracker) observeNode(key nodeKey, state, cause string, usage *pb.
 	if cause != "" {
 		message += ": " + cause
 	}
-	return []*pb.Event{{Kind: kindNodeState, StoreName: key.storeName, CoordinatorAddress: key.coordinatorAddress, State: state, Message: message}}
+	return []*pb.Event{{Kind: pb.EventKindNodeState, StoreName: key.storeName, CoordinatorAddress: key.coordinatorAddress, State: state, Message: message}}
 }
 
 // observeLeaders returns one event for each store that has won elections. It must precede observeShards.
@@ -124,7 +124,7 @@ func (t *changeTracker) observeLeaders(shards []*pb.ShardStatus) (events []*pb.E
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(shardIDsByStore)) {
-		events = append(events, &pb.Event{Kind: kindElection, StoreName: name, Message: name + " leads shard " + strings.Join(shardIDsByStore[name], ", ")})
+		events = append(events, &pb.Event{Kind: pb.EventKindElection, StoreName: name, Message: name + " leads shard " + strings.Join(shardIDsByStore[name], ", ")})
 	}
 	return events
 }
@@ -140,14 +140,14 @@ func (t *changeTracker) observeShards(statuses []*pb.ShardStatus) (events []*pb.
 		switch previous := t.shards[shard.Id]; {
 		case len(t.shards) == 0:
 		case previous == nil:
-			addEvent(kindSplit, shard.Id, fmt.Sprintf("was split off at %.100s", pb.FormatRowKey(shard.Start)))
+			addEvent(pb.EventKindSplit, shard.Id, fmt.Sprintf("was split off at %.100s", pb.FormatRowKey(shard.Start)))
 		case !slices.Equal(listVoterIDs(previous), listVoterIDs(shard)):
-			addEvent(kindMove, shard.Id, fmt.Sprintf("moved from %s to %s", t.formatVoters(previous), t.formatVoters(shard)))
+			addEvent(pb.EventKindMove, shard.Id, fmt.Sprintf("moved from %s to %s", t.formatVoters(previous), t.formatVoters(shard)))
 		}
 	}
 	for _, shardID := range slices.Sorted(maps.Keys(t.shards)) {
 		if current[shardID] == nil {
-			addEvent(kindMerge, shardID, "was merged into another shard")
+			addEvent(pb.EventKindMerge, shardID, "was merged into another shard")
 			delete(t.leaderTerms, shardID)
 		}
 	}

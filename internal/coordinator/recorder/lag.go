@@ -111,7 +111,7 @@ func (t *lagTracker) observeCluster(cluster *pb.ClusterStatus, now time.Time) *p
 // extendSpan returns a copy of span that lasts until now, or a new span if that is nil.
 func extendSpan(span *pb.Event, slowest shardLag, now time.Time) *pb.Event {
 	if span = span.CloneVT(); span == nil {
-		span = &pb.Event{Id: nonce.New(), Kind: kindLag, TimeMs: now.Add(lagThreshold - slowest.lag).UnixMilli(), IsUnfinished: true}
+		span = &pb.Event{Id: nonce.New(), Kind: pb.EventKindLag, TimeMs: now.Add(lagThreshold - slowest.lag).UnixMilli(), IsUnfinished: true}
 	}
 	span.DurationMs = max(span.DurationMs, now.UnixMilli()-span.TimeMs)
 	if slowest.lag.Milliseconds() > span.MaxLagMs {
@@ -124,7 +124,7 @@ func extendSpan(span *pb.Event, slowest shardLag, now time.Time) *pb.Event {
 // finishLagEvents returns finished copies of the unfinished spans among events.
 func finishLagEvents(events []*pb.Event) (finished []*pb.Event) {
 	for _, event := range events {
-		if event.Kind == kindLag && event.IsUnfinished {
+		if event.Kind == pb.EventKindLag && event.IsUnfinished {
 			event = event.CloneVT()
 			event.IsUnfinished = false
 			finished = append(finished, event)

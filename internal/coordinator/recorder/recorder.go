@@ -11,16 +11,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// The values of pb.Event.Kind that this package records.
-const (
-	kindElection  = "election"
-	kindNodeState = "node_state"
-	kindMove      = "move"
-	kindSplit     = "split"
-	kindMerge     = "merge"
-	kindLag       = "lag"
-)
-
 // sampleInterval also bounds the rate of the recorder's log entries.
 const sampleInterval = time.Second
 
@@ -46,7 +36,7 @@ func (r *Recorder) RecordHeartbeat(request *pb.HeartbeatRequest) {
 func (r *Recorder) Run(address string, buildStatus func() *pb.ClusterStatus) {
 	history := r.term.State.Events.Export().Events
 	changes := newChangeTracker(history, r.initialCommits)
-	election := &pb.Event{Kind: kindElection, CoordinatorAddress: address, Message: "coordinator " + address + " leads"}
+	election := &pb.Event{Kind: pb.EventKindElection, CoordinatorAddress: address, Message: "coordinator " + address + " leads"}
 	r.appendLog(&pb.EventLog{Events: append(finishLagEvents(history), election)})
 	rpc.Repeat(r.term.Context, sampleInterval, func() {
 		if r.term.IsNew() {
