@@ -64,7 +64,7 @@ func newDemoCommand() *cobra.Command {
 		Short: "Index a synthetic crawl on a temporary cluster while its nodes are killed",
 		Long: `Start a local cluster in a temporary directory, stream a synthetic crawl into it,
 kill a worker and a store on the way, verify the views, show sample queries, and
-clean up. It takes about 30 seconds.`,
+clean up. It takes about 30 seconds. After a failure, it keeps the directory.`,
 		Args: requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.duration < minDemoDuration {

@@ -13,7 +13,7 @@ func newDrainCommand() *cobra.Command {
 		Short: "Move every replica off a store",
 		Long: `Move every replica off the store named STORE, and return once it holds none. The
 store can then be stopped permanently. The other stores must be able to hold all
-replicas.`,
+replicas. A drained store never takes a replica again. STORE is a name or an ID.`,
 		Example: "  cutwater drain store-4",
 	}, "drained", drainStore)
 }

@@ -42,8 +42,10 @@ from P+4 up. One monitoring port for each node follows: 16 ports by default.
 
 The command exits with 1 if a port is busy, another 'up' runs in D, the cluster does
 not serve within 2 minutes, or D was rolled back to an old copy. In the last case,
---accept-data-loss serves the old state under a new index_id. No node outlives the
-command, even after SIGKILL.`,
+--accept-data-loss serves the old state under a new index_id; if a store's log then
+asks for 'cutwater recover-shards', run that while the command waits.
+
+A node gets SIGKILL 15 s after SIGTERM. None outlives the command, even after SIGKILL.`,
 		Example: "  cutwater up --data-dir data\n  cutwater up --data-dir data --stores 5 --base-port 9000 --memory 1GiB",
 		Args:    requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) error {
