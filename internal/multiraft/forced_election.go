@@ -41,3 +41,16 @@ func (h *Host) isIgnored(nodeID uint64) bool {
 	startTime, exists := h.ignoreTimes[nodeID]
 	return exists && time.Since(startTime) < ignoreDuration
 }
+
+// detectPeerExit is called when a stream from a node has ended. If that node also refuses a new
+// connection, its process has exited, and its followers campaign without waiting for the leader timeout.
+// After a wrong guess the leader's next heartbeat ends the campaign, whose pre-vote raises no term.
+func (h *Host) detectPeerExit(nodeID uint64) {
+	h.transport.CheckPeer(nodeID, func() {
+		h.events.Push(func() {
+			for _, g := range h.groups {
+				g.replica.ForceElection(nodeID, func(uint64) bool { return true })
+			}
+		})
+	})
+}

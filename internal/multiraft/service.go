@@ -38,15 +38,19 @@ func (s *Service) getHost(clusterID, nodeID uint64) (*Host, error) {
 
 // Deliver implements pb.RaftServer.
 func (s *Service) Deliver(stream grpc.ClientStreamingServer[pb.RaftBatch, pb.RaftReceipt]) error {
-	for {
+	for peerNodeID := uint64(0); ; {
 		batch, err := transport.ReceiveBatch(stream)
 		if err != nil {
+			if host := s.host.Load(); host != nil && peerNodeID != 0 {
+				host.detectPeerExit(peerNodeID)
+			}
 			return err
 		}
 		host, err := s.getHost(batch.ClusterId, batch.ToNodeId)
 		if err != nil {
 			return err
 		}
+		peerNodeID = batch.FromNodeId
 		host.transport.RecordReceipt(batch)
 		if batch.HasReceived && s.OnAnswer != nil {
 			s.OnAnswer(host.config.Owner.ResolveAddress(batch.FromNodeId))
