@@ -16,8 +16,11 @@ const (
 	slowDelayFactor = 5
 	// slowDuration is that time for the store's own peak delay, which one stall raises.
 	slowDuration = 3 * time.Second
-	// slowLinkDuration is that for the mean delay of its links, and spans two heartbeats.
-	slowLinkDuration = 2 * timing.PlacementInterval
+	// slowMeanDuration is that for the mean delay of its links or fsyncs, and spans two heartbeats.
+	slowMeanDuration = 2 * timing.PlacementInterval
+	// A change waits for about ten fsyncs in turn. So a mean above minLastingSyncDuration, which
+	// replaces minSlowDelay, also makes a store slow after slowDuration.
+	minLastingSyncDuration = 25 * time.Millisecond
 	// Undelayed time counts against that at 1/scoreDecayDivisor, so frequent stalls add up.
 	scoreDecayDivisor = 3
 	// minSlowBackoff is how long it stays slow afterwards. Without its leaders it may only
@@ -58,7 +61,7 @@ type StoreStatus struct {
 
 // ClusterMonitor compares the stores of a cluster. It is not safe for concurrent use.
 type ClusterMonitor struct {
-	ownDelays, linkDelays outlierTracker
+	ownDelays, linkDelays, slowSyncs, lastingSyncs outlierTracker
 	// These are keyed by node ID. slowCauses has the slow stores, which are all active in slowStores.
 	slowStores, slowTransfers backoffTable
 	slowCauses                map[uint64]string
@@ -67,6 +70,10 @@ type ClusterMonitor struct {
 // NewClusterMonitor returns a ClusterMonitor for which all stores are healthy.
 func NewClusterMonitor() *ClusterMonitor {
 	return &ClusterMonitor{
+		ownDelays:     outlierTracker{minDelay: minSlowDelay, maxScore: slowDuration, subject: "its disk, CPU or link to the coordinators"},
+		linkDelays:    outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its network link"},
+		slowSyncs:     outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its disk", omitsZeros: true},
+		lastingSyncs:  outlierTracker{minDelay: minLastingSyncDuration, maxScore: slowDuration, subject: "its disk", omitsZeros: true},
 		slowStores:    newBackoffTable(minSlowBackoff, maxStoreBackoff),
 		slowTransfers: newBackoffTable(minTransferBackoff, maxStoreBackoff),
 		slowCauses:    map[uint64]string{},
@@ -78,10 +85,10 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 	m.slowStores.removeExpired(now)
 	m.slowTransfers.removeExpired(now)
 	maps.DeleteFunc(m.slowCauses, func(nodeID uint64, _ string) bool { return !m.slowStores.isActive(now, nodeID) })
-	ownDelays, statuses := map[uint64]time.Duration{}, map[uint64]StoreStatus{}
+	ownDelays, syncDurations, statuses := map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]StoreStatus{}
 	for nodeID, sample := range samples {
 		if !sample.IsOverdue {
-			ownDelays[nodeID] = sample.Delay
+			ownDelays[nodeID], syncDurations[nodeID] = sample.Delay, sample.MeanSyncDuration
 		}
 		statuses[nodeID] = StoreStatus{IsBalancingSuspended: sample.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
 	}
@@ -91,8 +98,10 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 			m.slowStores.startBackoff(now, nodeID)
 		}
 	}
-	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples), slowLinkDuration, "its network link")
-	m.markOutliers(now, &m.ownDelays, ownDelays, slowDuration, "its disk, CPU or link to the coordinators")
+	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples))
+	m.markOutliers(now, &m.slowSyncs, syncDurations)
+	m.markOutliers(now, &m.ownDelays, ownDelays)
+	m.markOutliers(now, &m.lastingSyncs, syncDurations)
 	for nodeID, cause := range m.slowCauses {
 		statuses[nodeID] = StoreStatus{SlowCause: cause, IsBalancingSuspended: true}
 	}
@@ -108,15 +117,15 @@ func (m *ClusterMonitor) RecordTransfer(now time.Time, nodeID uint64, duration t
 	}
 }
 
-func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, delays map[uint64]time.Duration, duration time.Duration, subject string) {
-	for _, nodeID := range tracker.listOutliers(now, delays, duration, m.slowCauses) {
+func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, delays map[uint64]time.Duration) {
+	for _, nodeID := range tracker.listOutliers(now, delays, m.slowCauses) {
 		if m.slowCauses[nodeID] == "" {
 			// A displaced store displaces none during its backoff, so that a delay which follows the
 			// leaders does not keep them moving.
 			if len(m.slowCauses) >= len(delays)/slowStoreDivisor && (m.slowStores.isActive(now, nodeID) || !m.unmarkRecoveredStore()) {
 				continue
 			}
-			m.slowCauses[nodeID] = fmt.Sprintf("%s delayed it by %s", subject, delays[nodeID].Round(time.Millisecond))
+			m.slowCauses[nodeID] = fmt.Sprintf("%s delayed it by %s", tracker.subject, delays[nodeID].Round(time.Millisecond))
 		}
 		m.slowStores.startBackoff(now, nodeID)
 	}
@@ -125,46 +134,12 @@ func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, de
 // unmarkRecoveredStore ends the slow status of one store that is no longer an outlier, if there is one.
 func (m *ClusterMonitor) unmarkRecoveredStore() bool {
 	for _, nodeID := range slices.Sorted(maps.Keys(m.slowCauses)) {
-		if !m.ownDelays[nodeID].isOutlier && !m.linkDelays[nodeID].isOutlier {
+		if !m.ownDelays.records[nodeID].isOutlier && !m.linkDelays.records[nodeID].isOutlier && !m.lastingSyncs.records[nodeID].isOutlier {
 			delete(m.slowCauses, nodeID)
 			return true
 		}
 	}
 	return false
-}
-
-// outlierTracker is keyed by node ID.
-type outlierTracker map[uint64]outlierRecord
-
-// outlierRecord is as of sampleTime. score is the time for which the store's delay has been far above
-// the median, less 1/scoreDecayDivisor of the other time.
-type outlierRecord struct {
-	isOutlier  bool
-	score      time.Duration
-	sampleTime time.Time
-}
-
-// listOutliers takes the delay of each store, and returns the outliers whose score has reached maxScore.
-// The stores in slowCauses have half the threshold, since a follower has less to do.
-func (t *outlierTracker) listOutliers(now time.Time, delays map[uint64]time.Duration, maxScore time.Duration, slowCauses map[uint64]string) (nodeIDs []uint64) {
-	sorted, next := slices.Sorted(maps.Values(delays)), outlierTracker{}
-	for nodeID, delay := range delays {
-		if slowCauses[nodeID] != "" {
-			delay *= 2
-		}
-		last := (*t)[nodeID]
-		record := outlierRecord{delay > max(minSlowDelay, slowDelayFactor*sorted[len(sorted)/2]), last.score, now}
-		if elapsed := now.Sub(last.sampleTime); !record.isOutlier {
-			record.score = max(last.score-elapsed/scoreDecayDivisor, 0)
-		} else if last.isOutlier {
-			record.score = min(last.score+elapsed, maxScore)
-		}
-		if next[nodeID] = record; record.isOutlier && record.score == maxScore {
-			nodeIDs = append(nodeIDs, nodeID)
-		}
-	}
-	*t = next
-	return nodeIDs
 }
 
 // computeLinkDelays attributes the delays of appends, each of which has two ends, to stores.

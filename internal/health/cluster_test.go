@@ -95,7 +95,7 @@ func TestSlowLinksAreAttributedToTheirCommonStore(t *testing.T) {
 			}
 			monitor := NewClusterMonitor()
 			require.Empty(t, listSlowStores(monitor, time.Unix(1, 0), samples))
-			nodeIDs := listSlowStores(monitor, time.Unix(1, 0).Add(slowLinkDuration), samples)
+			nodeIDs := listSlowStores(monitor, time.Unix(1, 0).Add(slowMeanDuration), samples)
 			require.Equal(t, test.expectedNodeIDs, nodeIDs, "%s, %d stores", name, storeCount)
 		}
 	}
@@ -139,5 +139,29 @@ func TestBalancingIsSuspendedAfterSlowTransferAndDuringCatchUp(t *testing.T) {
 		now = now.Add(step.elapsed)
 		expected := map[uint64]StoreStatus{1: {IsBalancingSuspended: step.isSuspended}, 2: {}, 3: {IsBalancingSuspended: true}}
 		require.Equal(t, expected, monitor.ObserveStores(now, map[uint64]StoreSample{1: {}, 2: {}, 3: {IsCatchingUp: true}}), "step %d", index)
+	}
+}
+
+func TestMeanSyncDurationMakesStoreSlow(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		milliseconds  []time.Duration
+		expectedDelay time.Duration
+	}{
+		"far above the others":      {[]time.Duration{5, 5, 500}, slowMeanDuration},
+		"six times the others":      {[]time.Duration{5, 5, 30}, slowDuration},
+		"too short to matter":       {[]time.Duration{1, 1, 20}, time.Minute},
+		"all disks are slow":        {[]time.Duration{200, 300, 900}, time.Minute},
+		"most stores write nothing": {[]time.Duration{0, 0, 0, 0, 0, 0, 40, 40, 40}, time.Minute},
+	} {
+		samples, monitor := map[uint64]StoreSample{}, NewClusterMonitor()
+		for index, duration := range test.milliseconds {
+			samples[uint64(index+1)] = StoreSample{MeanSyncDuration: duration * time.Millisecond}
+		}
+		var delay time.Duration
+		for delay < time.Minute && len(listSlowStores(monitor, time.Unix(1, 0).Add(delay), samples)) == 0 {
+			delay += timing.PlacementInterval
+		}
+		require.Equal(t, test.expectedDelay, delay, name)
 	}
 }
