@@ -35,7 +35,8 @@ type route struct {
 	shard        *pb.ShardDescriptor
 	leaderNodeID atomic.Uint64
 	// outage is nil if the last call to the shard reached its leader.
-	outage atomic.Pointer[outage]
+	outage       atomic.Pointer[outage]
+	announcement atomic.Pointer[announcement]
 	// confirmTime is when a store last described the shard as the route does.
 	confirmTime, nextRepairTime atomic.Pointer[time.Time]
 }

@@ -56,7 +56,7 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 				return nil, err
 			}
 			attempt = &exchange{route: route, nodeID: route.leaderNodeID.Load()}
-			attempt.response, attempt.err = r.CallStore(ctx, attempt.nodeID, build(route.shard.End))
+			attempt.response, attempt.err = r.callMember(ctx, route, attempt.nodeID, build(route.shard.End))
 		}
 		route, nodeID, response, err := attempt.route, attempt.nodeID, attempt.response, attempt.err
 		failure, isFailure := errors.AsType[*pb.Failure](err)

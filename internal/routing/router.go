@@ -128,8 +128,13 @@ func raiseTimestamp(maximum *atomic.Uint64, timestamp uint64) {
 
 // CallStore sends a request once, to one store.
 func (r *Router) CallStore(ctx context.Context, nodeID uint64, request *pb.Request) (*pb.Response, error) {
+	return r.callMember(ctx, nil, nodeID, request)
+}
+
+// callMember is CallStore for the presumed leader of route, which may be nil.
+func (r *Router) callMember(ctx context.Context, route *route, nodeID uint64, request *pb.Request) (*pb.Response, error) {
 	done := make(chan *exchange, 1)
-	r.startExchange(request, &exchange{ctx: ctx, done: done, nodeID: nodeID})
+	r.startExchange(request, &exchange{ctx: ctx, done: done, route: route, nodeID: nodeID})
 	select {
 	case e := <-done:
 		return e.response, e.err

@@ -80,7 +80,9 @@ type exchange struct {
 	// the storeClient guards them.
 	unsent      *pb.Request
 	unsentBytes int
-	// These fields are the sender's.
+	// checkCount counts the silence checks at which it was pending, under the same mutex.
+	checkCount int
+	// These fields are the sender's. route is nil in a request that is not for a shard's leader.
 	route         *route
 	nodeID        uint64
 	subrangeIndex int
@@ -176,6 +178,8 @@ func (c *storeClient) runStream(stream *storeStream) error {
 		// The callers that this wakes need the mutex for their next requests.
 		for index, e := range answered {
 			switch response := batch.Responses[index]; {
+			case response.Announcement != nil:
+				c.router.learnAnnouncement(response.Announcement)
 			case e == nil:
 			case response.HeldResponseId != 0:
 				go c.fetchResponse(response.HeldResponseId, e)
@@ -303,6 +307,7 @@ func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 		if rpc.Sleep(stream.ctx, delay) != nil {
 			return
 		}
+		c.redirectPending(stream)
 		c.mutex.Lock()
 		for _, e := range stream.pending {
 			e.dropIfAbandoned()

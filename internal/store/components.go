@@ -90,7 +90,7 @@ func (s *store) startServer() {
 	importer := importing.New(s.ctx, importing.Config{NodeID: s.node.GetID(), Engine: s.engine, Replicas: s.replicas, Admission: s.admission, Router: s.router})
 	s.tasks.Go(importer.RunCleanup)
 	service := server.New(server.Config{
-		StoreName: s.node.Name, ClusterID: s.node.GetClusterID(), Router: s.router, Relay: s.router.StartRelayServer(s.node.GetID()),
+		StoreName: s.node.Name, ClusterID: s.node.GetClusterID(), NodeID: s.node.GetID(), Router: s.router, Relay: s.router.StartRelayServer(s.node.GetID()),
 		Admission: s.admission, Replicas: s.replicas, Leaders: s.leaders, Pipeline: s.pipeline, Dispatcher: s.dispatcher, Resharder: s.resharder,
 		Importer: importer, DescribeStore: s.describeStore, CheckLeadershipOffer: s.checkLeadershipOffer,
 	})

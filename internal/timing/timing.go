@@ -84,6 +84,10 @@ const (
 	LinkProbeDelay = 600 * time.Millisecond
 	// StreamIdleTimeout is how long a store with pending requests may send nothing.
 	StreamIdleTimeout = 1500 * time.Millisecond
+	// AnnouncementTTL is how long a client believes a store that announces its leadership of a shard.
+	AnnouncementTTL = 5 * time.Second
+	// AnnouncementRetention is how long a new leader also announces itself on new streams.
+	AnnouncementRetention = 2 * AnnouncementTTL
 	// CoordinatorCallTimeout is how long one coordinator has to respond, or to show that it
 	// runs, before the next is tried.
 	CoordinatorCallTimeout = 1500 * time.Millisecond

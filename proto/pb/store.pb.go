@@ -86,7 +86,7 @@ func (x Failure_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Code.Descriptor instead.
 func (Failure_Code) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{7, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type ConditionalWriteResponse_Outcome int32
@@ -145,7 +145,7 @@ func (x ConditionalWriteResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ConditionalWriteResponse_Outcome.Descriptor instead.
 func (ConditionalWriteResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16, 0}
 }
 
 type DecideRequest_Action int32
@@ -202,7 +202,7 @@ func (x DecideRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideRequest_Action.Descriptor instead.
 func (DecideRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{16, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17, 0}
 }
 
 type DecideResponse_Outcome int32
@@ -255,7 +255,7 @@ func (x DecideResponse_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use DecideResponse_Outcome.Descriptor instead.
 func (DecideResponse_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18, 0}
 }
 
 type InspectRequest_Subject int32
@@ -304,7 +304,7 @@ func (x InspectRequest_Subject) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use InspectRequest_Subject.Descriptor instead.
 func (InspectRequest_Subject) EnumDescriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33, 0}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34, 0}
 }
 
 type RequestBatch struct {
@@ -1154,9 +1154,80 @@ func (*Request_ReadCheckpoint) isRequest_Body() {}
 
 func (*Request_FetchResponse) isRequest_Body() {}
 
+// LeaderAnnouncement says that its sender has recently begun to lead a shard. It is only a hint.
+type LeaderAnnouncement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	ShardStart    []byte                 `protobuf:"bytes,2,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	NodeId        uint64                 `protobuf:"fixed64,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderAnnouncement) Reset() {
+	*x = LeaderAnnouncement{}
+	mi := &file_cutwater_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderAnnouncement) ProtoMessage() {}
+
+func (x *LeaderAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderAnnouncement.ProtoReflect.Descriptor instead.
+func (*LeaderAnnouncement) Descriptor() ([]byte, []int) {
+	return file_cutwater_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaderAnnouncement) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *LeaderAnnouncement) GetShardStart() []byte {
+	if x != nil {
+		return x.ShardStart
+	}
+	return nil
+}
+
+func (x *LeaderAnnouncement) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderAnnouncement) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 type Response struct {
-	state            protoimpl.MessageState    `protogen:"open.v1"`
-	Id               uint64                    `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// A response with an announcement answers no request, and has no other field.
+	Announcement     *LeaderAnnouncement       `protobuf:"bytes,610,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	Failure          *Failure                  `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Read             *ReadResponse             `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
 	ConditionalWrite *ConditionalWriteResponse `protobuf:"bytes,95,opt,name=conditional_write,json=conditionalWrite,proto3" json:"conditional_write,omitempty"`
@@ -1186,7 +1257,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_cutwater_store_proto_msgTypes[3]
+	mi := &file_cutwater_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1269,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[3]
+	mi := &file_cutwater_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1282,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1219,6 +1290,13 @@ func (x *Response) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *Response) GetAnnouncement() *LeaderAnnouncement {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
 }
 
 func (x *Response) GetFailure() *Failure {
@@ -1366,7 +1444,7 @@ type CandidatesRequest struct {
 
 func (x *CandidatesRequest) Reset() {
 	*x = CandidatesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[4]
+	mi := &file_cutwater_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1456,7 @@ func (x *CandidatesRequest) String() string {
 func (*CandidatesRequest) ProtoMessage() {}
 
 func (x *CandidatesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[4]
+	mi := &file_cutwater_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1469,7 @@ func (x *CandidatesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidatesRequest.ProtoReflect.Descriptor instead.
 func (*CandidatesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CandidatesRequest) GetBackupId() string {
@@ -1421,7 +1499,7 @@ type CandidatesResponse struct {
 
 func (x *CandidatesResponse) Reset() {
 	*x = CandidatesResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[5]
+	mi := &file_cutwater_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1511,7 @@ func (x *CandidatesResponse) String() string {
 func (*CandidatesResponse) ProtoMessage() {}
 
 func (x *CandidatesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[5]
+	mi := &file_cutwater_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1524,7 @@ func (x *CandidatesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CandidatesResponse.ProtoReflect.Descriptor instead.
 func (*CandidatesResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CandidatesResponse) GetRows() []byte {
@@ -1481,7 +1559,7 @@ type StoredReplica struct {
 
 func (x *StoredReplica) Reset() {
 	*x = StoredReplica{}
-	mi := &file_cutwater_store_proto_msgTypes[6]
+	mi := &file_cutwater_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1571,7 @@ func (x *StoredReplica) String() string {
 func (*StoredReplica) ProtoMessage() {}
 
 func (x *StoredReplica) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[6]
+	mi := &file_cutwater_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1584,7 @@ func (x *StoredReplica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReplica.ProtoReflect.Descriptor instead.
 func (*StoredReplica) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredReplica) GetCheckpoint() *Checkpoint {
@@ -1541,7 +1619,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_cutwater_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1631,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[7]
+	mi := &file_cutwater_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1644,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Failure) GetCode() Failure_Code {
@@ -1622,7 +1700,7 @@ type ShardLocation struct {
 
 func (x *ShardLocation) Reset() {
 	*x = ShardLocation{}
-	mi := &file_cutwater_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1712,7 @@ func (x *ShardLocation) String() string {
 func (*ShardLocation) ProtoMessage() {}
 
 func (x *ShardLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[8]
+	mi := &file_cutwater_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1725,7 @@ func (x *ShardLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLocation.ProtoReflect.Descriptor instead.
 func (*ShardLocation) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardLocation) GetShard() *ShardDescriptor {
@@ -1683,7 +1761,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_cutwater_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1773,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[9]
+	mi := &file_cutwater_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1786,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{9}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Cell) GetRow() []byte {
@@ -1764,7 +1842,7 @@ type ColumnAddress struct {
 
 func (x *ColumnAddress) Reset() {
 	*x = ColumnAddress{}
-	mi := &file_cutwater_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1854,7 @@ func (x *ColumnAddress) String() string {
 func (*ColumnAddress) ProtoMessage() {}
 
 func (x *ColumnAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[10]
+	mi := &file_cutwater_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1867,7 @@ func (x *ColumnAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnAddress.ProtoReflect.Descriptor instead.
 func (*ColumnAddress) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{10}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ColumnAddress) GetIsCounter() bool {
@@ -1843,7 +1921,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +1933,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[11]
+	mi := &file_cutwater_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +1946,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{11}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadRequest) GetTimestamp() uint64 {
@@ -1994,7 +2072,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2084,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[12]
+	mi := &file_cutwater_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2097,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadResponse) GetTimestamp() uint64 {
@@ -2102,7 +2180,7 @@ type PrewriteRequest struct {
 
 func (x *PrewriteRequest) Reset() {
 	*x = PrewriteRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2192,7 @@ func (x *PrewriteRequest) String() string {
 func (*PrewriteRequest) ProtoMessage() {}
 
 func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[13]
+	mi := &file_cutwater_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2205,7 @@ func (x *PrewriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrewriteRequest.ProtoReflect.Descriptor instead.
 func (*PrewriteRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{13}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PrewriteRequest) GetStartTimestamp() uint64 {
@@ -2216,7 +2294,7 @@ type ConditionalWriteRequest struct {
 
 func (x *ConditionalWriteRequest) Reset() {
 	*x = ConditionalWriteRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2306,7 @@ func (x *ConditionalWriteRequest) String() string {
 func (*ConditionalWriteRequest) ProtoMessage() {}
 
 func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[14]
+	mi := &file_cutwater_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2319,7 @@ func (x *ConditionalWriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalWriteRequest.ProtoReflect.Descriptor instead.
 func (*ConditionalWriteRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{14}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConditionalWriteRequest) GetRows() []byte {
@@ -2300,7 +2378,7 @@ type ConditionalWriteResponse struct {
 
 func (x *ConditionalWriteResponse) Reset() {
 	*x = ConditionalWriteResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2390,7 @@ func (x *ConditionalWriteResponse) String() string {
 func (*ConditionalWriteResponse) ProtoMessage() {}
 
 func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[15]
+	mi := &file_cutwater_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2403,7 @@ func (x *ConditionalWriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConditionalWriteResponse.ProtoReflect.Descriptor instead.
 func (*ConditionalWriteResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{15}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConditionalWriteResponse) GetOutcomes() []ConditionalWriteResponse_Outcome {
@@ -2361,7 +2439,7 @@ type DecideRequest struct {
 
 func (x *DecideRequest) Reset() {
 	*x = DecideRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2373,7 +2451,7 @@ func (x *DecideRequest) String() string {
 func (*DecideRequest) ProtoMessage() {}
 
 func (x *DecideRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[16]
+	mi := &file_cutwater_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2386,7 +2464,7 @@ func (x *DecideRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideRequest.ProtoReflect.Descriptor instead.
 func (*DecideRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{16}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DecideRequest) GetAction() DecideRequest_Action {
@@ -2427,7 +2505,7 @@ type DecideResponse struct {
 
 func (x *DecideResponse) Reset() {
 	*x = DecideResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2517,7 @@ func (x *DecideResponse) String() string {
 func (*DecideResponse) ProtoMessage() {}
 
 func (x *DecideResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[17]
+	mi := &file_cutwater_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2530,7 @@ func (x *DecideResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecideResponse.ProtoReflect.Descriptor instead.
 func (*DecideResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{17}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DecideResponse) GetOutcome() DecideResponse_Outcome {
@@ -2502,7 +2580,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2592,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[18]
+	mi := &file_cutwater_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2605,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{18}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ResolveRequest) GetStartTimestamp() uint64 {
@@ -2559,7 +2637,7 @@ type ClaimRequest struct {
 
 func (x *ClaimRequest) Reset() {
 	*x = ClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2649,7 @@ func (x *ClaimRequest) String() string {
 func (*ClaimRequest) ProtoMessage() {}
 
 func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[19]
+	mi := &file_cutwater_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2662,7 @@ func (x *ClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRequest.ProtoReflect.Descriptor instead.
 func (*ClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{19}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ClaimRequest) GetObserver() string {
@@ -2631,7 +2709,7 @@ type ClaimResponse struct {
 
 func (x *ClaimResponse) Reset() {
 	*x = ClaimResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2721,7 @@ func (x *ClaimResponse) String() string {
 func (*ClaimResponse) ProtoMessage() {}
 
 func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[20]
+	mi := &file_cutwater_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2734,7 @@ func (x *ClaimResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimResponse.ProtoReflect.Descriptor instead.
 func (*ClaimResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{20}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClaimResponse) GetClaimId() uint64 {
@@ -2712,7 +2790,7 @@ type NotifiedRow struct {
 
 func (x *NotifiedRow) Reset() {
 	*x = NotifiedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2724,7 +2802,7 @@ func (x *NotifiedRow) String() string {
 func (*NotifiedRow) ProtoMessage() {}
 
 func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[21]
+	mi := &file_cutwater_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2737,7 +2815,7 @@ func (x *NotifiedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NotifiedRow.ProtoReflect.Descriptor instead.
 func (*NotifiedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{21}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NotifiedRow) GetRow() []byte {
@@ -2784,7 +2862,7 @@ type RenewClaimRequest struct {
 
 func (x *RenewClaimRequest) Reset() {
 	*x = RenewClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2874,7 @@ func (x *RenewClaimRequest) String() string {
 func (*RenewClaimRequest) ProtoMessage() {}
 
 func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[22]
+	mi := &file_cutwater_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2887,7 @@ func (x *RenewClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewClaimRequest.ProtoReflect.Descriptor instead.
 func (*RenewClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{22}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RenewClaimRequest) GetClaimId() uint64 {
@@ -2830,7 +2908,7 @@ type FinishClaimRequest struct {
 
 func (x *FinishClaimRequest) Reset() {
 	*x = FinishClaimRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +2920,7 @@ func (x *FinishClaimRequest) String() string {
 func (*FinishClaimRequest) ProtoMessage() {}
 
 func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[23]
+	mi := &file_cutwater_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +2933,7 @@ func (x *FinishClaimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishClaimRequest.ProtoReflect.Descriptor instead.
 func (*FinishClaimRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{23}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishClaimRequest) GetObserver() string {
@@ -2890,7 +2968,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2902,7 +2980,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[24]
+	mi := &file_cutwater_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2915,7 +2993,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{24}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *DescribeRequest) GetListsReplicas() bool {
@@ -2947,7 +3025,7 @@ type CoordinatorGroup struct {
 
 func (x *CoordinatorGroup) Reset() {
 	*x = CoordinatorGroup{}
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3037,7 @@ func (x *CoordinatorGroup) String() string {
 func (*CoordinatorGroup) ProtoMessage() {}
 
 func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[25]
+	mi := &file_cutwater_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3050,7 @@ func (x *CoordinatorGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CoordinatorGroup.ProtoReflect.Descriptor instead.
 func (*CoordinatorGroup) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{25}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CoordinatorGroup) GetClusterId() uint64 {
@@ -3029,7 +3107,7 @@ type StoreDescription struct {
 
 func (x *StoreDescription) Reset() {
 	*x = StoreDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3119,7 @@ func (x *StoreDescription) String() string {
 func (*StoreDescription) ProtoMessage() {}
 
 func (x *StoreDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[26]
+	mi := &file_cutwater_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3132,7 @@ func (x *StoreDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreDescription.ProtoReflect.Descriptor instead.
 func (*StoreDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{26}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StoreDescription) GetCoordinatorPosition() *CoordinatorPosition {
@@ -3148,7 +3226,7 @@ type ReplicaDescription struct {
 
 func (x *ReplicaDescription) Reset() {
 	*x = ReplicaDescription{}
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3160,7 +3238,7 @@ func (x *ReplicaDescription) String() string {
 func (*ReplicaDescription) ProtoMessage() {}
 
 func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[27]
+	mi := &file_cutwater_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3173,7 +3251,7 @@ func (x *ReplicaDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDescription.ProtoReflect.Descriptor instead.
 func (*ReplicaDescription) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{27}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaDescription) GetState() *ShardState {
@@ -3223,7 +3301,7 @@ type SalvageRequest struct {
 
 func (x *SalvageRequest) Reset() {
 	*x = SalvageRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3313,7 @@ func (x *SalvageRequest) String() string {
 func (*SalvageRequest) ProtoMessage() {}
 
 func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[28]
+	mi := &file_cutwater_store_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3326,7 @@ func (x *SalvageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SalvageRequest.ProtoReflect.Descriptor instead.
 func (*SalvageRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{28}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SalvageRequest) GetSource() *ShardDescriptor {
@@ -3309,7 +3387,7 @@ type HandOverClaimsRequest struct {
 
 func (x *HandOverClaimsRequest) Reset() {
 	*x = HandOverClaimsRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3399,7 @@ func (x *HandOverClaimsRequest) String() string {
 func (*HandOverClaimsRequest) ProtoMessage() {}
 
 func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[29]
+	mi := &file_cutwater_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3412,7 @@ func (x *HandOverClaimsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HandOverClaimsRequest.ProtoReflect.Descriptor instead.
 func (*HandOverClaimsRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{29}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HandOverClaimsRequest) GetShardStart() []byte {
@@ -3375,7 +3453,7 @@ type AwaitRetryRequest struct {
 
 func (x *AwaitRetryRequest) Reset() {
 	*x = AwaitRetryRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3465,7 @@ func (x *AwaitRetryRequest) String() string {
 func (*AwaitRetryRequest) ProtoMessage() {}
 
 func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[30]
+	mi := &file_cutwater_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3478,7 @@ func (x *AwaitRetryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitRetryRequest.ProtoReflect.Descriptor instead.
 func (*AwaitRetryRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{30}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AwaitRetryRequest) GetColumn() []byte {
@@ -3441,7 +3519,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3531,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[31]
+	mi := &file_cutwater_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3544,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{31}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ProgressRequest) GetObserver() string {
@@ -3500,7 +3578,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3590,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[32]
+	mi := &file_cutwater_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3603,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{32}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ProgressResponse) GetStableTimestamp() uint64 {
@@ -3614,7 +3692,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3704,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[33]
+	mi := &file_cutwater_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3717,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{33}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InspectRequest) GetSubject() InspectRequest_Subject {
@@ -3685,7 +3763,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3697,7 +3775,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[34]
+	mi := &file_cutwater_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3710,7 +3788,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{34}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *InspectResponse) GetObservedColumns() []*ObservedColumn {
@@ -3761,7 +3839,7 @@ type InspectedEntry struct {
 
 func (x *InspectedEntry) Reset() {
 	*x = InspectedEntry{}
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3773,7 +3851,7 @@ func (x *InspectedEntry) String() string {
 func (*InspectedEntry) ProtoMessage() {}
 
 func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[35]
+	mi := &file_cutwater_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3864,7 @@ func (x *InspectedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedEntry.ProtoReflect.Descriptor instead.
 func (*InspectedEntry) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{35}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *InspectedEntry) GetRow() []byte {
@@ -3858,7 +3936,7 @@ type BlockedRow struct {
 
 func (x *BlockedRow) Reset() {
 	*x = BlockedRow{}
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3870,7 +3948,7 @@ func (x *BlockedRow) String() string {
 func (*BlockedRow) ProtoMessage() {}
 
 func (x *BlockedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[36]
+	mi := &file_cutwater_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3883,7 +3961,7 @@ func (x *BlockedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockedRow.ProtoReflect.Descriptor instead.
 func (*BlockedRow) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{36}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BlockedRow) GetRow() []byte {
@@ -3926,7 +4004,7 @@ type SampleRequest struct {
 
 func (x *SampleRequest) Reset() {
 	*x = SampleRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4016,7 @@ func (x *SampleRequest) String() string {
 func (*SampleRequest) ProtoMessage() {}
 
 func (x *SampleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[37]
+	mi := &file_cutwater_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4029,7 @@ func (x *SampleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRequest.ProtoReflect.Descriptor instead.
 func (*SampleRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{37}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SampleRequest) GetEpoch() uint64 {
@@ -3981,7 +4059,7 @@ type SampleResponse struct {
 
 func (x *SampleResponse) Reset() {
 	*x = SampleResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4071,7 @@ func (x *SampleResponse) String() string {
 func (*SampleResponse) ProtoMessage() {}
 
 func (x *SampleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[38]
+	mi := &file_cutwater_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4084,7 @@ func (x *SampleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleResponse.ProtoReflect.Descriptor instead.
 func (*SampleResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{38}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SampleResponse) GetLoadRows() [][]byte {
@@ -4040,7 +4118,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4052,7 +4130,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[39]
+	mi := &file_cutwater_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4065,7 +4143,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{39}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SplitRequest) GetIsPinned() bool {
@@ -4085,7 +4163,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4097,7 +4175,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[40]
+	mi := &file_cutwater_store_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4110,7 +4188,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{40}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *MergeRequest) GetRight() *ShardDescriptor {
@@ -4135,7 +4213,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4225,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[41]
+	mi := &file_cutwater_store_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4238,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{41}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MoveRequest) GetShardId() uint64 {
@@ -4201,7 +4279,7 @@ type AwaitMovesRequest struct {
 
 func (x *AwaitMovesRequest) Reset() {
 	*x = AwaitMovesRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4291,7 @@ func (x *AwaitMovesRequest) String() string {
 func (*AwaitMovesRequest) ProtoMessage() {}
 
 func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[42]
+	mi := &file_cutwater_store_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4304,7 @@ func (x *AwaitMovesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AwaitMovesRequest.ProtoReflect.Descriptor instead.
 func (*AwaitMovesRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{42}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
 }
 
 type TransferLeaderRequest struct {
@@ -4238,7 +4316,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4250,7 +4328,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[43]
+	mi := &file_cutwater_store_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4263,7 +4341,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{43}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransferLeaderRequest) GetToNodeId() uint64 {
@@ -4287,7 +4365,7 @@ type BackupCursor struct {
 
 func (x *BackupCursor) Reset() {
 	*x = BackupCursor{}
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4299,7 +4377,7 @@ func (x *BackupCursor) String() string {
 func (*BackupCursor) ProtoMessage() {}
 
 func (x *BackupCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[44]
+	mi := &file_cutwater_store_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4312,7 +4390,7 @@ func (x *BackupCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupCursor.ProtoReflect.Descriptor instead.
 func (*BackupCursor) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{44}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupCursor) GetStart() []byte {
@@ -4355,7 +4433,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4367,7 +4445,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[45]
+	mi := &file_cutwater_store_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4380,7 +4458,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{45}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *BackupRequest) GetSinceTimestamp() uint64 {
@@ -4422,7 +4500,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4434,7 +4512,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[46]
+	mi := &file_cutwater_store_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4447,7 +4525,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{46}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BackupResponse) GetChunk() *BackupChunk {
@@ -4475,7 +4553,7 @@ type OccupancyRequest struct {
 
 func (x *OccupancyRequest) Reset() {
 	*x = OccupancyRequest{}
-	mi := &file_cutwater_store_proto_msgTypes[47]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4565,7 @@ func (x *OccupancyRequest) String() string {
 func (*OccupancyRequest) ProtoMessage() {}
 
 func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[47]
+	mi := &file_cutwater_store_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4500,7 +4578,7 @@ func (x *OccupancyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyRequest.ProtoReflect.Descriptor instead.
 func (*OccupancyRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{47}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
@@ -4521,7 +4599,7 @@ type OccupancyResponse struct {
 
 func (x *OccupancyResponse) Reset() {
 	*x = OccupancyResponse{}
-	mi := &file_cutwater_store_proto_msgTypes[48]
+	mi := &file_cutwater_store_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4611,7 @@ func (x *OccupancyResponse) String() string {
 func (*OccupancyResponse) ProtoMessage() {}
 
 func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_store_proto_msgTypes[48]
+	mi := &file_cutwater_store_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4624,7 @@ func (x *OccupancyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OccupancyResponse.ProtoReflect.Descriptor instead.
 func (*OccupancyResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_store_proto_rawDescGZIP(), []int{48}
+	return file_cutwater_store_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OccupancyResponse) GetRestore() *RestoreState {
@@ -4631,9 +4709,16 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\fstage_import\x18\xf5\x03 \x01(\v2\x16.cutwater.StagedImportH\x00R\vstageImport\x12E\n" +
 	"\x0fread_checkpoint\x18\xf6\x03 \x01(\v2\x19.cutwater.ShardDescriptorH\x00R\x0ereadCheckpoint\x12(\n" +
 	"\x0efetch_response\x18\x82\x01 \x01(\x06H\x00R\rfetchResponseB\x06\n" +
-	"\x04body\"\x80\b\n" +
+	"\x04body\"}\n" +
+	"\x12LeaderAnnouncement\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x1f\n" +
+	"\vshard_start\x18\x02 \x01(\fR\n" +
+	"shardStart\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x17\n" +
+	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\"\xc3\b\n" +
 	"\bResponse\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12A\n" +
+	"\fannouncement\x18\xe2\x04 \x01(\v2\x1c.cutwater.LeaderAnnouncementR\fannouncement\x12+\n" +
 	"\afailure\x18\x02 \x01(\v2\x11.cutwater.FailureR\afailure\x12*\n" +
 	"\x04read\x18\x03 \x01(\v2\x16.cutwater.ReadResponseR\x04read\x12O\n" +
 	"\x11conditional_write\x18_ \x01(\v2\".cutwater.ConditionalWriteResponseR\x10conditionalWrite\x120\n" +
@@ -4967,7 +5052,7 @@ func file_cutwater_store_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_store_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_cutwater_store_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_cutwater_store_proto_goTypes = []any{
 	(Failure_Code)(0),                     // 0: cutwater.Failure.Code
 	(ConditionalWriteResponse_Outcome)(0), // 1: cutwater.ConditionalWriteResponse.Outcome
@@ -4977,178 +5062,180 @@ var file_cutwater_store_proto_goTypes = []any{
 	(*RequestBatch)(nil),                  // 5: cutwater.RequestBatch
 	(*ResponseBatch)(nil),                 // 6: cutwater.ResponseBatch
 	(*Request)(nil),                       // 7: cutwater.Request
-	(*Response)(nil),                      // 8: cutwater.Response
-	(*CandidatesRequest)(nil),             // 9: cutwater.CandidatesRequest
-	(*CandidatesResponse)(nil),            // 10: cutwater.CandidatesResponse
-	(*StoredReplica)(nil),                 // 11: cutwater.StoredReplica
-	(*Failure)(nil),                       // 12: cutwater.Failure
-	(*ShardLocation)(nil),                 // 13: cutwater.ShardLocation
-	(*Cell)(nil),                          // 14: cutwater.Cell
-	(*ColumnAddress)(nil),                 // 15: cutwater.ColumnAddress
-	(*ReadRequest)(nil),                   // 16: cutwater.ReadRequest
-	(*ReadResponse)(nil),                  // 17: cutwater.ReadResponse
-	(*PrewriteRequest)(nil),               // 18: cutwater.PrewriteRequest
-	(*ConditionalWriteRequest)(nil),       // 19: cutwater.ConditionalWriteRequest
-	(*ConditionalWriteResponse)(nil),      // 20: cutwater.ConditionalWriteResponse
-	(*DecideRequest)(nil),                 // 21: cutwater.DecideRequest
-	(*DecideResponse)(nil),                // 22: cutwater.DecideResponse
-	(*ResolveRequest)(nil),                // 23: cutwater.ResolveRequest
-	(*ClaimRequest)(nil),                  // 24: cutwater.ClaimRequest
-	(*ClaimResponse)(nil),                 // 25: cutwater.ClaimResponse
-	(*NotifiedRow)(nil),                   // 26: cutwater.NotifiedRow
-	(*RenewClaimRequest)(nil),             // 27: cutwater.RenewClaimRequest
-	(*FinishClaimRequest)(nil),            // 28: cutwater.FinishClaimRequest
-	(*DescribeRequest)(nil),               // 29: cutwater.DescribeRequest
-	(*CoordinatorGroup)(nil),              // 30: cutwater.CoordinatorGroup
-	(*StoreDescription)(nil),              // 31: cutwater.StoreDescription
-	(*ReplicaDescription)(nil),            // 32: cutwater.ReplicaDescription
-	(*SalvageRequest)(nil),                // 33: cutwater.SalvageRequest
-	(*HandOverClaimsRequest)(nil),         // 34: cutwater.HandOverClaimsRequest
-	(*AwaitRetryRequest)(nil),             // 35: cutwater.AwaitRetryRequest
-	(*ProgressRequest)(nil),               // 36: cutwater.ProgressRequest
-	(*ProgressResponse)(nil),              // 37: cutwater.ProgressResponse
-	(*InspectRequest)(nil),                // 38: cutwater.InspectRequest
-	(*InspectResponse)(nil),               // 39: cutwater.InspectResponse
-	(*InspectedEntry)(nil),                // 40: cutwater.InspectedEntry
-	(*BlockedRow)(nil),                    // 41: cutwater.BlockedRow
-	(*SampleRequest)(nil),                 // 42: cutwater.SampleRequest
-	(*SampleResponse)(nil),                // 43: cutwater.SampleResponse
-	(*SplitRequest)(nil),                  // 44: cutwater.SplitRequest
-	(*MergeRequest)(nil),                  // 45: cutwater.MergeRequest
-	(*MoveRequest)(nil),                   // 46: cutwater.MoveRequest
-	(*AwaitMovesRequest)(nil),             // 47: cutwater.AwaitMovesRequest
-	(*TransferLeaderRequest)(nil),         // 48: cutwater.TransferLeaderRequest
-	(*BackupCursor)(nil),                  // 49: cutwater.BackupCursor
-	(*BackupRequest)(nil),                 // 50: cutwater.BackupRequest
-	(*BackupResponse)(nil),                // 51: cutwater.BackupResponse
-	(*OccupancyRequest)(nil),              // 52: cutwater.OccupancyRequest
-	(*OccupancyResponse)(nil),             // 53: cutwater.OccupancyResponse
-	(*ObservedColumn)(nil),                // 54: cutwater.ObservedColumn
-	(*SafePointCommand)(nil),              // 55: cutwater.SafePointCommand
-	(*MergeCommand)(nil),                  // 56: cutwater.MergeCommand
-	(*ChecksumCommand)(nil),               // 57: cutwater.ChecksumCommand
-	(*RemoveObserverCommand)(nil),         // 58: cutwater.RemoveObserverCommand
-	(*RestoreState)(nil),                  // 59: cutwater.RestoreState
-	(*ImportCommand)(nil),                 // 60: cutwater.ImportCommand
-	(*BulkScanRequest)(nil),               // 61: cutwater.BulkScanRequest
-	(*CutRangeRequest)(nil),               // 62: cutwater.CutRangeRequest
-	(*MergeIntent)(nil),                   // 63: cutwater.MergeIntent
-	(*ShardDescriptor)(nil),               // 64: cutwater.ShardDescriptor
-	(*StagedImport)(nil),                  // 65: cutwater.StagedImport
-	(*BulkScanResponse)(nil),              // 66: cutwater.BulkScanResponse
-	(*CutRangeResponse)(nil),              // 67: cutwater.CutRangeResponse
-	(*Checkpoint)(nil),                    // 68: cutwater.Checkpoint
-	(*RunList)(nil),                       // 69: cutwater.RunList
-	(*CoordinatorPosition)(nil),           // 70: cutwater.CoordinatorPosition
-	(*ShardState)(nil),                    // 71: cutwater.ShardState
-	(*BackupChunk)(nil),                   // 72: cutwater.BackupChunk
-	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
-	(*TimestampResponse)(nil),             // 74: cutwater.TimestampResponse
+	(*LeaderAnnouncement)(nil),            // 8: cutwater.LeaderAnnouncement
+	(*Response)(nil),                      // 9: cutwater.Response
+	(*CandidatesRequest)(nil),             // 10: cutwater.CandidatesRequest
+	(*CandidatesResponse)(nil),            // 11: cutwater.CandidatesResponse
+	(*StoredReplica)(nil),                 // 12: cutwater.StoredReplica
+	(*Failure)(nil),                       // 13: cutwater.Failure
+	(*ShardLocation)(nil),                 // 14: cutwater.ShardLocation
+	(*Cell)(nil),                          // 15: cutwater.Cell
+	(*ColumnAddress)(nil),                 // 16: cutwater.ColumnAddress
+	(*ReadRequest)(nil),                   // 17: cutwater.ReadRequest
+	(*ReadResponse)(nil),                  // 18: cutwater.ReadResponse
+	(*PrewriteRequest)(nil),               // 19: cutwater.PrewriteRequest
+	(*ConditionalWriteRequest)(nil),       // 20: cutwater.ConditionalWriteRequest
+	(*ConditionalWriteResponse)(nil),      // 21: cutwater.ConditionalWriteResponse
+	(*DecideRequest)(nil),                 // 22: cutwater.DecideRequest
+	(*DecideResponse)(nil),                // 23: cutwater.DecideResponse
+	(*ResolveRequest)(nil),                // 24: cutwater.ResolveRequest
+	(*ClaimRequest)(nil),                  // 25: cutwater.ClaimRequest
+	(*ClaimResponse)(nil),                 // 26: cutwater.ClaimResponse
+	(*NotifiedRow)(nil),                   // 27: cutwater.NotifiedRow
+	(*RenewClaimRequest)(nil),             // 28: cutwater.RenewClaimRequest
+	(*FinishClaimRequest)(nil),            // 29: cutwater.FinishClaimRequest
+	(*DescribeRequest)(nil),               // 30: cutwater.DescribeRequest
+	(*CoordinatorGroup)(nil),              // 31: cutwater.CoordinatorGroup
+	(*StoreDescription)(nil),              // 32: cutwater.StoreDescription
+	(*ReplicaDescription)(nil),            // 33: cutwater.ReplicaDescription
+	(*SalvageRequest)(nil),                // 34: cutwater.SalvageRequest
+	(*HandOverClaimsRequest)(nil),         // 35: cutwater.HandOverClaimsRequest
+	(*AwaitRetryRequest)(nil),             // 36: cutwater.AwaitRetryRequest
+	(*ProgressRequest)(nil),               // 37: cutwater.ProgressRequest
+	(*ProgressResponse)(nil),              // 38: cutwater.ProgressResponse
+	(*InspectRequest)(nil),                // 39: cutwater.InspectRequest
+	(*InspectResponse)(nil),               // 40: cutwater.InspectResponse
+	(*InspectedEntry)(nil),                // 41: cutwater.InspectedEntry
+	(*BlockedRow)(nil),                    // 42: cutwater.BlockedRow
+	(*SampleRequest)(nil),                 // 43: cutwater.SampleRequest
+	(*SampleResponse)(nil),                // 44: cutwater.SampleResponse
+	(*SplitRequest)(nil),                  // 45: cutwater.SplitRequest
+	(*MergeRequest)(nil),                  // 46: cutwater.MergeRequest
+	(*MoveRequest)(nil),                   // 47: cutwater.MoveRequest
+	(*AwaitMovesRequest)(nil),             // 48: cutwater.AwaitMovesRequest
+	(*TransferLeaderRequest)(nil),         // 49: cutwater.TransferLeaderRequest
+	(*BackupCursor)(nil),                  // 50: cutwater.BackupCursor
+	(*BackupRequest)(nil),                 // 51: cutwater.BackupRequest
+	(*BackupResponse)(nil),                // 52: cutwater.BackupResponse
+	(*OccupancyRequest)(nil),              // 53: cutwater.OccupancyRequest
+	(*OccupancyResponse)(nil),             // 54: cutwater.OccupancyResponse
+	(*ObservedColumn)(nil),                // 55: cutwater.ObservedColumn
+	(*SafePointCommand)(nil),              // 56: cutwater.SafePointCommand
+	(*MergeCommand)(nil),                  // 57: cutwater.MergeCommand
+	(*ChecksumCommand)(nil),               // 58: cutwater.ChecksumCommand
+	(*RemoveObserverCommand)(nil),         // 59: cutwater.RemoveObserverCommand
+	(*RestoreState)(nil),                  // 60: cutwater.RestoreState
+	(*ImportCommand)(nil),                 // 61: cutwater.ImportCommand
+	(*BulkScanRequest)(nil),               // 62: cutwater.BulkScanRequest
+	(*CutRangeRequest)(nil),               // 63: cutwater.CutRangeRequest
+	(*MergeIntent)(nil),                   // 64: cutwater.MergeIntent
+	(*ShardDescriptor)(nil),               // 65: cutwater.ShardDescriptor
+	(*StagedImport)(nil),                  // 66: cutwater.StagedImport
+	(*BulkScanResponse)(nil),              // 67: cutwater.BulkScanResponse
+	(*CutRangeResponse)(nil),              // 68: cutwater.CutRangeResponse
+	(*Checkpoint)(nil),                    // 69: cutwater.Checkpoint
+	(*RunList)(nil),                       // 70: cutwater.RunList
+	(*CoordinatorPosition)(nil),           // 71: cutwater.CoordinatorPosition
+	(*ShardState)(nil),                    // 72: cutwater.ShardState
+	(*BackupChunk)(nil),                   // 73: cutwater.BackupChunk
+	(*TimestampRequest)(nil),              // 74: cutwater.TimestampRequest
+	(*TimestampResponse)(nil),             // 75: cutwater.TimestampResponse
 }
 var file_cutwater_store_proto_depIdxs = []int32{
 	7,  // 0: cutwater.RequestBatch.requests:type_name -> cutwater.Request
-	8,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
-	16, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
-	18, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
-	19, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
-	21, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
-	23, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
-	28, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
-	36, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
-	54, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
-	55, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
-	44, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
-	45, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
-	56, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
-	46, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
-	48, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
-	57, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
-	35, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
-	58, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
-	38, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
-	50, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
-	52, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
-	59, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
-	60, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
-	9,  // 24: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
-	61, // 25: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
-	62, // 26: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
-	42, // 27: cutwater.Request.sample:type_name -> cutwater.SampleRequest
-	47, // 28: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
-	24, // 29: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
-	27, // 30: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
-	63, // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
-	57, // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
-	34, // 33: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
-	29, // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
-	64, // 35: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
-	33, // 36: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
-	65, // 37: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
-	64, // 38: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
-	12, // 39: cutwater.Response.failure:type_name -> cutwater.Failure
-	17, // 40: cutwater.Response.read:type_name -> cutwater.ReadResponse
-	20, // 41: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
-	22, // 42: cutwater.Response.decide:type_name -> cutwater.DecideResponse
-	37, // 43: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
-	25, // 44: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
-	64, // 45: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
-	39, // 46: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
-	51, // 47: cutwater.Response.backup:type_name -> cutwater.BackupResponse
-	53, // 48: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
-	10, // 49: cutwater.Response.candidates:type_name -> cutwater.CandidatesResponse
-	11, // 50: cutwater.Response.stored_replica:type_name -> cutwater.StoredReplica
-	66, // 51: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
-	67, // 52: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
-	31, // 53: cutwater.Response.description:type_name -> cutwater.StoreDescription
-	43, // 54: cutwater.Response.sample:type_name -> cutwater.SampleResponse
-	49, // 55: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
-	68, // 56: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
-	69, // 57: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
-	0,  // 58: cutwater.Failure.code:type_name -> cutwater.Failure.Code
-	13, // 59: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
-	14, // 60: cutwater.Failure.conflicts:type_name -> cutwater.Cell
-	64, // 61: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
-	14, // 62: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
-	15, // 63: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
-	14, // 64: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
-	15, // 65: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
-	14, // 66: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
-	1,  // 67: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
-	2,  // 68: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
-	3,  // 69: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
-	26, // 70: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
-	14, // 71: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
-	26, // 72: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
-	30, // 73: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	70, // 74: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	32, // 75: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
-	30, // 76: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	71, // 77: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
-	64, // 78: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
-	64, // 79: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
-	54, // 80: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
-	58, // 81: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	28, // 82: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
-	41, // 83: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
-	4,  // 84: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
-	40, // 85: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
-	54, // 86: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
-	40, // 87: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
-	40, // 88: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
-	58, // 89: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
-	64, // 90: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
-	72, // 91: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
-	49, // 92: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	59, // 93: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 94: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	73, // 95: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 96: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	74, // 97: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	96, // [96:98] is the sub-list for method output_type
-	94, // [94:96] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	9,  // 1: cutwater.ResponseBatch.responses:type_name -> cutwater.Response
+	17, // 2: cutwater.Request.read:type_name -> cutwater.ReadRequest
+	19, // 3: cutwater.Request.prewrite:type_name -> cutwater.PrewriteRequest
+	20, // 4: cutwater.Request.conditional_write:type_name -> cutwater.ConditionalWriteRequest
+	22, // 5: cutwater.Request.decide:type_name -> cutwater.DecideRequest
+	24, // 6: cutwater.Request.resolve:type_name -> cutwater.ResolveRequest
+	29, // 7: cutwater.Request.finish_claim:type_name -> cutwater.FinishClaimRequest
+	37, // 8: cutwater.Request.progress:type_name -> cutwater.ProgressRequest
+	55, // 9: cutwater.Request.observe:type_name -> cutwater.ObservedColumn
+	56, // 10: cutwater.Request.safe_point:type_name -> cutwater.SafePointCommand
+	45, // 11: cutwater.Request.split:type_name -> cutwater.SplitRequest
+	46, // 12: cutwater.Request.merge:type_name -> cutwater.MergeRequest
+	57, // 13: cutwater.Request.freeze:type_name -> cutwater.MergeCommand
+	47, // 14: cutwater.Request.move:type_name -> cutwater.MoveRequest
+	49, // 15: cutwater.Request.transfer_leader:type_name -> cutwater.TransferLeaderRequest
+	58, // 16: cutwater.Request.start_checksum:type_name -> cutwater.ChecksumCommand
+	36, // 17: cutwater.Request.await_retry:type_name -> cutwater.AwaitRetryRequest
+	59, // 18: cutwater.Request.remove_observer:type_name -> cutwater.RemoveObserverCommand
+	39, // 19: cutwater.Request.inspect:type_name -> cutwater.InspectRequest
+	51, // 20: cutwater.Request.backup:type_name -> cutwater.BackupRequest
+	53, // 21: cutwater.Request.occupancy:type_name -> cutwater.OccupancyRequest
+	60, // 22: cutwater.Request.restore:type_name -> cutwater.RestoreState
+	61, // 23: cutwater.Request.import:type_name -> cutwater.ImportCommand
+	10, // 24: cutwater.Request.read_candidates:type_name -> cutwater.CandidatesRequest
+	62, // 25: cutwater.Request.bulk_scan:type_name -> cutwater.BulkScanRequest
+	63, // 26: cutwater.Request.cut_range:type_name -> cutwater.CutRangeRequest
+	43, // 27: cutwater.Request.sample:type_name -> cutwater.SampleRequest
+	48, // 28: cutwater.Request.await_moves:type_name -> cutwater.AwaitMovesRequest
+	25, // 29: cutwater.Request.claim:type_name -> cutwater.ClaimRequest
+	28, // 30: cutwater.Request.renew_claim:type_name -> cutwater.RenewClaimRequest
+	64, // 31: cutwater.Request.await_freeze:type_name -> cutwater.MergeIntent
+	58, // 32: cutwater.Request.await_checksum:type_name -> cutwater.ChecksumCommand
+	35, // 33: cutwater.Request.hand_over_claims:type_name -> cutwater.HandOverClaimsRequest
+	30, // 34: cutwater.Request.describe:type_name -> cutwater.DescribeRequest
+	65, // 35: cutwater.Request.commit_log:type_name -> cutwater.ShardDescriptor
+	34, // 36: cutwater.Request.salvage:type_name -> cutwater.SalvageRequest
+	66, // 37: cutwater.Request.stage_import:type_name -> cutwater.StagedImport
+	65, // 38: cutwater.Request.read_checkpoint:type_name -> cutwater.ShardDescriptor
+	8,  // 39: cutwater.Response.announcement:type_name -> cutwater.LeaderAnnouncement
+	13, // 40: cutwater.Response.failure:type_name -> cutwater.Failure
+	18, // 41: cutwater.Response.read:type_name -> cutwater.ReadResponse
+	21, // 42: cutwater.Response.conditional_write:type_name -> cutwater.ConditionalWriteResponse
+	23, // 43: cutwater.Response.decide:type_name -> cutwater.DecideResponse
+	38, // 44: cutwater.Response.progress:type_name -> cutwater.ProgressResponse
+	26, // 45: cutwater.Response.claim:type_name -> cutwater.ClaimResponse
+	65, // 46: cutwater.Response.shard:type_name -> cutwater.ShardDescriptor
+	40, // 47: cutwater.Response.inspect:type_name -> cutwater.InspectResponse
+	52, // 48: cutwater.Response.backup:type_name -> cutwater.BackupResponse
+	54, // 49: cutwater.Response.occupancy:type_name -> cutwater.OccupancyResponse
+	11, // 50: cutwater.Response.candidates:type_name -> cutwater.CandidatesResponse
+	12, // 51: cutwater.Response.stored_replica:type_name -> cutwater.StoredReplica
+	67, // 52: cutwater.Response.bulk_scan:type_name -> cutwater.BulkScanResponse
+	68, // 53: cutwater.Response.cut_range:type_name -> cutwater.CutRangeResponse
+	32, // 54: cutwater.Response.description:type_name -> cutwater.StoreDescription
+	44, // 55: cutwater.Response.sample:type_name -> cutwater.SampleResponse
+	50, // 56: cutwater.CandidatesResponse.resume:type_name -> cutwater.BackupCursor
+	69, // 57: cutwater.StoredReplica.checkpoint:type_name -> cutwater.Checkpoint
+	70, // 58: cutwater.StoredReplica.runs:type_name -> cutwater.RunList
+	0,  // 59: cutwater.Failure.code:type_name -> cutwater.Failure.Code
+	14, // 60: cutwater.Failure.locations:type_name -> cutwater.ShardLocation
+	15, // 61: cutwater.Failure.conflicts:type_name -> cutwater.Cell
+	65, // 62: cutwater.ShardLocation.shard:type_name -> cutwater.ShardDescriptor
+	15, // 63: cutwater.ReadRequest.keys:type_name -> cutwater.Cell
+	16, // 64: cutwater.ReadRequest.start_column:type_name -> cutwater.ColumnAddress
+	15, // 65: cutwater.ReadResponse.cells:type_name -> cutwater.Cell
+	16, // 66: cutwater.ReadResponse.resume_column:type_name -> cutwater.ColumnAddress
+	15, // 67: cutwater.ReadResponse.sum:type_name -> cutwater.Cell
+	1,  // 68: cutwater.ConditionalWriteResponse.outcomes:type_name -> cutwater.ConditionalWriteResponse.Outcome
+	2,  // 69: cutwater.DecideRequest.action:type_name -> cutwater.DecideRequest.Action
+	3,  // 70: cutwater.DecideResponse.outcome:type_name -> cutwater.DecideResponse.Outcome
+	27, // 71: cutwater.ClaimResponse.rows:type_name -> cutwater.NotifiedRow
+	15, // 72: cutwater.NotifiedRow.cells:type_name -> cutwater.Cell
+	27, // 73: cutwater.FinishClaimRequest.rows:type_name -> cutwater.NotifiedRow
+	31, // 74: cutwater.DescribeRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	71, // 75: cutwater.StoreDescription.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	33, // 76: cutwater.StoreDescription.replicas:type_name -> cutwater.ReplicaDescription
+	31, // 77: cutwater.StoreDescription.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	72, // 78: cutwater.ReplicaDescription.state:type_name -> cutwater.ShardState
+	65, // 79: cutwater.SalvageRequest.source:type_name -> cutwater.ShardDescriptor
+	65, // 80: cutwater.SalvageRequest.shards:type_name -> cutwater.ShardDescriptor
+	55, // 81: cutwater.SalvageRequest.observed_columns:type_name -> cutwater.ObservedColumn
+	59, // 82: cutwater.SalvageRequest.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	29, // 83: cutwater.HandOverClaimsRequest.claims:type_name -> cutwater.FinishClaimRequest
+	42, // 84: cutwater.ProgressResponse.blocked_rows:type_name -> cutwater.BlockedRow
+	4,  // 85: cutwater.InspectRequest.subject:type_name -> cutwater.InspectRequest.Subject
+	41, // 86: cutwater.InspectRequest.first_entry:type_name -> cutwater.InspectedEntry
+	55, // 87: cutwater.InspectResponse.observed_columns:type_name -> cutwater.ObservedColumn
+	41, // 88: cutwater.InspectResponse.entries:type_name -> cutwater.InspectedEntry
+	41, // 89: cutwater.InspectResponse.resume_entry:type_name -> cutwater.InspectedEntry
+	59, // 90: cutwater.InspectResponse.observer_removals:type_name -> cutwater.RemoveObserverCommand
+	65, // 91: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
+	73, // 92: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
+	50, // 93: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
+	60, // 94: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 95: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	74, // 96: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 97: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	75, // 98: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	97, // [97:99] is the sub-list for method output_type
+	95, // [95:97] is the sub-list for method input_type
+	95, // [95:95] is the sub-list for extension type_name
+	95, // [95:95] is the sub-list for extension extendee
+	0,  // [0:95] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }
@@ -5206,7 +5293,7 @@ func file_cutwater_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_store_proto_rawDesc), len(file_cutwater_store_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -35,10 +35,11 @@ type Leader struct {
 
 	set *Set
 	// id is unique within set.
-	id       uint64
-	target   commit.Target
-	isFrozen bool
-	cancel   context.CancelFunc
+	id        uint64
+	target    commit.Target
+	isFrozen  bool
+	startTime time.Time
+	cancel    context.CancelFunc
 	// hasStable is closed once there is a stable timestamp.
 	hasStable chan struct{}
 	// minFirstTimestamp is the greatest timestamp that the shard had applied when the leader began.
@@ -70,6 +71,7 @@ func (s *Set) NewLeader(r *replica.Replica, term uint64, queues *notification.Qu
 	l := &Leader{
 		set: s, id: s.lastLeaderID.Add(1), Replica: r, Term: term, Shard: state.Shard, isFrozen: state.Freeze != nil,
 		minFirstTimestamp:   state.MaxTimestamp,
+		startTime:           time.Now(),
 		hasStable:           make(chan struct{}),
 		splitMergeSemaphore: make(chan struct{}, 1),
 		reads:               readState{rollups: map[counterAddress]struct{}{}, load: newLoadMeter()},
@@ -81,6 +83,7 @@ func (s *Set) NewLeader(r *replica.Replica, term uint64, queues *notification.Qu
 	l.Context, l.cancel = context.WithCancel(s.ctx)
 	// It may have inherited locks and claims.
 	l.RecordRequest()
+	s.watchers.notifyAll(l)
 	return l
 }
 

@@ -47,6 +47,7 @@ type Set struct {
 	stableSignal chan struct{}
 	sums         *mvcc.SumCache
 	lastLeaderID atomic.Uint64
+	watchers     leaderWatchers
 	// leaderList is current while its changeCount is that of Replicas.
 	leaderList atomic.Pointer[leaderList]
 	// activePassesLeft is the greatest of the leaders' counts.

@@ -24,6 +24,7 @@ import (
 type Config struct {
 	StoreName  string
 	ClusterID  uint64
+	NodeID     uint64
 	Router     *routing.Router
 	Relay      *routing.TimestampServer
 	Admission  *admission.Controller

@@ -58,6 +58,7 @@ func (s *Server) Execute(transport grpc.BidiStreamingServer[pb.RequestBatch, pb.
 		stream.isReceiving.Store(true)
 		stream.keepAlive.start()
 	})
+	defer s.Leaders.WatchNewLeaders(stream.announceLeader)()
 	defer stream.budget.Close()
 	defer stream.tasks.Wait()
 	defer cancel()
