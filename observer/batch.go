@@ -49,7 +49,7 @@ type batchRunner struct {
 }
 
 // process reports a result for each row, bisecting until the rows that fail are
-// alone. Rows that a conflict names run after the others. Rows that succeed are
+// alone. Rows that a conflict names run apart from the others. Rows that succeed are
 // reported at once. The first transaction comes from begin.
 func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claimedRow) {
 	startTime := time.Now()
@@ -57,7 +57,7 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 	for retryCount := 0; retryCount < maxConflictRetries && isRetryable(err); retryCount++ {
 		r.repeatedRowCount.Add(uint64(len(rows)))
 		if conflicting, others := r.partitionByConflict(rows, err); len(conflicting) > 0 && len(others) > 0 {
-			defer r.process(ctx, r.client.Begin, conflicting)
+			defer r.startPart(ctx, conflicting)()
 			rows = others
 		} else {
 			// The other transaction needs about as long as this one to release its locks.
@@ -75,8 +75,12 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 	case err == nil:
 	case len(rows) > 1 && (isTooLargeForDisk || !errors.Is(err, client.ErrOverloaded)):
 		r.repeatedRowCount.Add(uint64(len(rows)))
+		if isRetryable(err) {
+			defer r.startPart(ctx, rows[len(rows)/2:])()
+		} else {
+			defer r.process(ctx, r.client.Begin, rows[len(rows)/2:])
+		}
 		r.process(ctx, r.client.Begin, rows[:len(rows)/2])
-		r.process(ctx, r.client.Begin, rows[len(rows)/2:])
 		return
 	default:
 		if !client.IsTransient(err) {
@@ -91,27 +95,6 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 		}
 	}
 	r.reportResults(ctx, rows, results)
-}
-
-// partitionByConflict separates the rows in which err names a conflicting cell. Another
-// worker usually has the same rows, after a claim was lost.
-func (r *batchRunner) partitionByConflict(rows []claimedRow, err error) (conflicting, others []claimedRow) {
-	isConflicting := map[string]bool{}
-	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
-		for _, key := range conflict.Keys {
-			if key.Table == r.observer.Table {
-				isConflicting[key.Row] = true
-			}
-		}
-	}
-	for _, row := range rows {
-		if isConflicting[row.Row] {
-			conflicting = append(conflicting, row)
-		} else {
-			others = append(others, row)
-		}
-	}
-	return conflicting, others
 }
 
 // reportResults reports results[i] to the claim of rows[i], in parallel for all claims.

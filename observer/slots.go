@@ -68,6 +68,15 @@ func (p *slotPool) acquireSlot(ctx context.Context) bool {
 	return queue.AcquireSlot(p.tokens, ctx.Done())
 }
 
+func (p *slotPool) tryAcquireSlot() bool {
+	select {
+	case p.tokens <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
 func (p *slotPool) releaseSlot() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -110,11 +119,7 @@ func (p *slotPool) applyLimit() {
 	for ; p.withheldCount > cap(p.tokens)-p.limit; p.withheldCount-- {
 		<-p.tokens
 	}
-	for ; p.withheldCount < cap(p.tokens)-p.limit; p.withheldCount++ {
-		select {
-		case p.tokens <- struct{}{}:
-		default:
-			return
-		}
+	for p.withheldCount < cap(p.tokens)-p.limit && p.tryAcquireSlot() {
+		p.withheldCount++
 	}
 }
