@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -124,6 +125,8 @@ func registerOnActivation(ctx context.Context, c *client.Client, observer Observ
 // answers, the last assignment stays.
 func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct{}) error {
 	report := workerclient.WorkerReport{WorkerID: g.id, Name: g.name, Observer: g.observer.Name}
+	// Without a name, all workers count as one host.
+	report.HostName, _ = os.Hostname()
 	defer func() {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 		defer cancel()

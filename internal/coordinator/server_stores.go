@@ -54,5 +54,8 @@ func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (
 		IsLeader:  l.stores.IsShardLeader,
 	}
 	nodeIDs, delay := l.workers.Assign(request, stores, time.Now())
-	return &pb.AssignmentResponse{StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), Directory: l.term.State.GetNewerDirectory(request.DirectoryVersion), History: l.term.State.GetHistory()}, nil
+	return &pb.AssignmentResponse{
+		StoreNodeIds: nodeIDs, DelayMilliseconds: uint32(delay.Milliseconds()), IsWarm: l.workers.IsWarm(request.Observer, request.WorkerId),
+		Directory: l.term.State.GetNewerDirectory(request.DirectoryVersion), History: l.term.State.GetHistory(),
+	}, nil
 }

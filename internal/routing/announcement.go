@@ -64,19 +64,8 @@ func (c *storeClient) redirectPending(stream *storeStream) {
 	c.countUnanswered(stream)
 	c.mutex.Unlock()
 	for _, membership := range overdue {
-		c.router.openStreams(membership)
-	}
-}
-
-// openStreams lets each member announce itself.
-func (r *Router) openStreams(membership *pb.Membership) {
-	for _, member := range membership.Members {
-		if store, err := r.getStoreClient(member.NodeId, nil); err == nil {
-			store.mutex.Lock()
-			if store.stream == nil {
-				store.stream = store.startStream()
-			}
-			store.mutex.Unlock()
+		for _, member := range membership.Members {
+			c.router.openStream(member.NodeId)
 		}
 	}
 }

@@ -27,6 +27,8 @@ var ErrClosed = errors.New("client is closed")
 
 // Router is one process's connection to the cluster. It is safe for concurrent use.
 type Router struct {
+	// warmUpTime is when StartWarmUp last started one.
+	warmUpTime       atomic.Pointer[time.Time]
 	ctx              context.Context
 	cancel           context.CancelCauseFunc
 	links            *tunnel.Table

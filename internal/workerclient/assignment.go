@@ -29,6 +29,7 @@ type WorkerReport struct {
 	// WorkerID is random. Name is for status.
 	WorkerID       uint64
 	Name, Observer string
+	HostName       string
 	// Stores has the stores of the last assignment.
 	Stores           []StoreLoad
 	RepeatedRowCount uint64
@@ -47,7 +48,7 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 	request := &pb.AssignmentRequest{
 		WorkerId: report.WorkerID, WorkerName: report.Name, Observer: report.Observer, IsLeaving: report.IsLeaving,
 		DirectoryVersion: c.router.GetDirectory().Version, Usage: rpc.ReadUsage(), RepeatedRowCount: report.RepeatedRowCount,
-		Throughput: report.Throughput, IsBacklogged: report.IsBacklogged,
+		Throughput: report.Throughput, IsBacklogged: report.IsBacklogged, HostName: report.HostName,
 	}
 	for _, store := range report.Stores {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, Backlog: store.Backlog, IsFailing: store.IsFailing})
@@ -59,6 +60,9 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 		return nil, 0, err
 	}
 	c.router.UpdateDirectory(response.Directory)
+	if response.IsWarm {
+		c.router.StartWarmUp()
+	}
 	for _, nodeID := range response.StoreNodeIds {
 		storeIDs = append(storeIDs, StoreID(nodeID))
 	}

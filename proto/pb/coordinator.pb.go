@@ -1659,6 +1659,8 @@ type AssignmentRequest struct {
 	Throughput float64 `protobuf:"fixed64,9,opt,name=throughput,proto3" json:"throughput,omitempty"`
 	// Rows are waiting for the worker, or it has no slot with which to find out.
 	IsBacklogged bool `protobuf:"varint,10,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
+	// The worker's machine, as far as it knows.
+	HostName string `protobuf:"bytes,610,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	// The stores that the worker reaches on no path, or only with a long delay. It probes them until that ends.
 	UnreachableAddresses []string `protobuf:"bytes,70,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -1765,6 +1767,13 @@ func (x *AssignmentRequest) GetIsBacklogged() bool {
 	return false
 }
 
+func (x *AssignmentRequest) GetHostName() string {
+	if x != nil {
+		return x.HostName
+	}
+	return ""
+}
+
 func (x *AssignmentRequest) GetUnreachableAddresses() []string {
 	if x != nil {
 		return x.UnreachableAddresses
@@ -1847,6 +1856,8 @@ type AssignmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty for a worker that stands by.
 	StoreNodeIds []uint64 `protobuf:"fixed64,1,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
+	// The worker stands by, and is among the next to be activated. It connects to the stores.
+	IsWarm bool `protobuf:"varint,610,opt,name=is_warm,json=isWarm,proto3" json:"is_warm,omitempty"`
 	// When to ask again.
 	DelayMilliseconds uint32 `protobuf:"varint,2,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
 	// Set if the caller's version is not current.
@@ -1891,6 +1902,13 @@ func (x *AssignmentResponse) GetStoreNodeIds() []uint64 {
 		return x.StoreNodeIds
 	}
 	return nil
+}
+
+func (x *AssignmentResponse) GetIsWarm() bool {
+	if x != nil {
+		return x.IsWarm
+	}
+	return false
 }
 
 func (x *AssignmentResponse) GetDelayMilliseconds() uint32 {
@@ -4126,7 +4144,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12(\n" +
-	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersionJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xc4\x03\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersionJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xe2\x03\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -4142,16 +4160,18 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"throughput\x18\t \x01(\x01R\n" +
 	"throughput\x12#\n" +
 	"\ris_backlogged\x18\n" +
-	" \x01(\bR\fisBacklogged\x123\n" +
+	" \x01(\bR\fisBacklogged\x12\x1c\n" +
+	"\thost_name\x18\xe2\x04 \x01(\tR\bhostName\x123\n" +
 	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddressesJ\x06\b\xbe\x01\x10\xbf\x01\"q\n" +
 	"\tStoreLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +
 	"\n" +
 	"is_failing\x18\x03 \x01(\bR\tisFailing\x12\x18\n" +
-	"\abacklog\x18\x04 \x01(\x01R\abacklog\"\xc9\x01\n" +
+	"\abacklog\x18\x04 \x01(\x01R\abacklog\"\xe3\x01\n" +
 	"\x12AssignmentResponse\x12$\n" +
-	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12-\n" +
+	"\x0estore_node_ids\x18\x01 \x03(\x06R\fstoreNodeIds\x12\x18\n" +
+	"\ais_warm\x18\xe2\x04 \x01(\bR\x06isWarm\x12-\n" +
 	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
 	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"Y\n" +

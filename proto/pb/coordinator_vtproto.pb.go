@@ -494,6 +494,7 @@ func (m *AssignmentRequest) CloneVT() *AssignmentRequest {
 	r.RepeatedRowCount = m.RepeatedRowCount
 	r.Throughput = m.Throughput
 	r.IsBacklogged = m.IsBacklogged
+	r.HostName = m.HostName
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreLoad, len(rhs))
 		for k, v := range rhs {
@@ -542,6 +543,7 @@ func (m *AssignmentResponse) CloneVT() *AssignmentResponse {
 		return (*AssignmentResponse)(nil)
 	}
 	r := new(AssignmentResponse)
+	r.IsWarm = m.IsWarm
 	r.DelayMilliseconds = m.DelayMilliseconds
 	r.Directory = m.Directory.CloneVT()
 	r.History = m.History.CloneVT()
@@ -2100,6 +2102,9 @@ func (this *AssignmentRequest) EqualVT(that *AssignmentRequest) bool {
 			return false
 		}
 	}
+	if this.HostName != that.HostName {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2160,6 +2165,9 @@ func (this *AssignmentResponse) EqualVT(that *AssignmentResponse) bool {
 		return false
 	}
 	if !this.History.EqualVT(that.History) {
+		return false
+	}
+	if this.IsWarm != that.IsWarm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4848,6 +4856,15 @@ func (m *AssignmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HostName) > 0 {
+		i -= len(m.HostName)
+		copy(dAtA[i:], m.HostName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HostName)))
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.UnreachableAddresses) > 0 {
 		for iNdEx := len(m.UnreachableAddresses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnreachableAddresses[iNdEx])
@@ -5030,6 +5047,18 @@ func (m *AssignmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsWarm {
+		i--
+		if m.IsWarm {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.History != nil {
 		size, err := m.History.MarshalToSizedBufferVT(dAtA[:i])
@@ -7703,6 +7732,10 @@ func (m *AssignmentRequest) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.HostName)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7748,6 +7781,9 @@ func (m *AssignmentResponse) SizeVT() (n int) {
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsWarm {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12812,6 +12848,38 @@ func (m *AssignmentRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 610:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HostName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13109,6 +13177,26 @@ func (m *AssignmentResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWarm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWarm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22450,6 +22538,42 @@ func (m *AssignmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnreachableAddresses = append(m.UnreachableAddresses, stringValue)
 			iNdEx = postIndex
+		case 610:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HostName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.HostName = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22747,6 +22871,26 @@ func (m *AssignmentResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWarm", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWarm = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

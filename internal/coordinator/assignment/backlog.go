@@ -42,13 +42,17 @@ func (b *mergeBackoff) recordActivation(now time.Time) {
 	b.backlogTime, b.mergeTime = now, time.Time{}
 }
 
+func getInitialWorkerLimit(storeCount int) int {
+	return min(storeCount/storesPerWorker, maxInitialWorkerLimit)
+}
+
 // countAvailableForBacklog returns how many more workers a backlog may activate.
 func (p *pool) countAvailableForBacklog(storeCount int) int {
 	var throughput float64
 	for _, w := range p.active {
 		throughput += w.throughput
 	}
-	limit := max(baseWorkerLimit+int(workersPerThroughput*throughput), min(storeCount/storesPerWorker, maxInitialWorkerLimit))
+	limit := max(baseWorkerLimit+int(workersPerThroughput*throughput), getInitialWorkerLimit(storeCount))
 	return min(max(limit-len(p.active), 0), p.countStandby())
 }
 

@@ -68,7 +68,7 @@ func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 		p.takeUnservedStores(caller, stores)
 	}
 	availableCount := p.countAvailableForBacklog(len(stores.Directory.GetStores()))
-	if isStandby = len(caller.loads) == 0; isStandby && p.warm[caller.id] == nil && len(p.warm) >= max(min(p.countMissingWorkers(), availableCount), 1) {
+	if isStandby = len(caller.loads) == 0; isStandby && p.countWarmerWorkers(caller) >= max(min(p.countMissingWorkers(), availableCount), 1) {
 		return
 	}
 	switch {

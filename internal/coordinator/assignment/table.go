@@ -2,8 +2,8 @@
 //
 // A transaction costs messages in every store that it touches, so the rows of all
 // stores go to as few workers as can fill their batches. The other workers stand
-// by: they talk to no store, and ask for work often enough that one of them
-// arrives every few milliseconds.
+// by, and ask for work often enough that one of them arrives every few milliseconds.
+// Only the next ones to be activated connect to the stores.
 //
 // A caller learns of its new stores before their previous worker learns of the loss.
 // So a change leaves no store unserved, unless its worker could not commit. All
@@ -54,8 +54,8 @@ type pool struct {
 	workers map[uint64]*worker
 	// active has the workers with stores.
 	active map[uint64]*worker
-	// warm has the standby workers that have been active. They have connections to the
-	// stores and a shard map, so they are activated before any other.
+	// warm has the standby workers that have been active, and spare ones. They have connections
+	// to the stores and a shard map, so they are activated before any other.
 	warm map[uint64]*worker
 	// orphanLoads has the last load of the stores whose worker is gone.
 	orphanLoads map[uint64]load
@@ -65,8 +65,10 @@ type pool struct {
 }
 
 type worker struct {
-	id     uint64
-	status *pb.WorkerStatus
+	id            uint64
+	status        *pb.WorkerStatus
+	hostName      string
+	hasBeenActive bool
 	// expiry is when the worker counts as gone.
 	expiry time.Time
 	// loads has the load of each assigned store, and failing those that the worker cannot serve.
@@ -112,6 +114,9 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 		delete(p.warm, caller.id)
 	}
 	p.removeExpired(p.workers, now)
+	if !caller.isExcluded(now) && p.needsSpare(caller, len(stores.Directory.GetStores())) {
+		p.warm[caller.id] = caller
+	}
 	peerCount := p.countStandby()
 	if p.warm[caller.id] != nil {
 		peerCount = len(p.warm)
@@ -119,6 +124,13 @@ func (t *Table) Assign(request *pb.AssignmentRequest, stores Stores, now time.Ti
 	delay = min(max(time.Duration(peerCount)*standbyCallInterval, renewalInterval), maxStandbyDelay)
 	caller.expiry = now.Add(delay + leaseTimeout)
 	return nil, delay
+}
+
+// IsWarm reports whether a standby worker is among the next to be activated.
+func (t *Table) IsWarm(observer string, workerID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pools[observer] != nil && t.pools[observer].warm[workerID] != nil
 }
 
 // ListWorkers returns the workers that are not overdue, by name and observer.
@@ -173,7 +185,7 @@ func (p *pool) removeWorker(w *worker) {
 
 func (p *pool) deactivateWorker(w *worker) {
 	delete(p.active, w.id)
-	p.warm[w.id] = w
+	p.warm[w.id], w.hasBeenActive = w, true
 }
 
 // recordReport returns the calling worker, which is in p.workers but not always in p.active.
@@ -192,6 +204,7 @@ func (p *pool) recordReport(request *pb.AssignmentRequest, now time.Time) *worke
 		}
 	}
 	w.status = &pb.WorkerStatus{Name: request.WorkerName, Observer: request.Observer, Usage: request.Usage, RepeatedRowCount: request.RepeatedRowCount}
+	w.hostName = strings.Clone(request.HostName)
 	w.throughput, w.isBacklogged = request.Throughput, request.IsBacklogged && len(w.loads) > 0
 	if w.isBacklogged {
 		p.backoff.backlogTime = now

@@ -24,6 +24,7 @@ type simulatedWorker struct {
 	failingNodeID        uint64
 	unreachableAddresses []string
 	isBacklogged         bool
+	hostName             string
 }
 
 // simulation runs workers that call the table when it tells them to.
@@ -40,12 +41,14 @@ type simulation struct {
 	queues *queueModel
 	// activatedIDs has the workers that have ever had a store.
 	activatedIDs map[uint64]bool
+	// activatedWarmIDs has those that were warm at an activation.
+	activatedWarmIDs map[uint64]bool
 }
 
 func newSimulation(storeCount, workerCount int) *simulation {
 	s := &simulation{
 		table: &assignment.Table{}, directory: &pb.Directory{}, random: rand.New(rand.NewPCG(1, 2)),
-		now: time.Unix(1_000_000, 0), workers: map[uint64]*simulatedWorker{}, loads: map[uint64]float64{}, activatedIDs: map[uint64]bool{},
+		now: time.Unix(1_000_000, 0), workers: map[uint64]*simulatedWorker{}, loads: map[uint64]float64{}, activatedIDs: map[uint64]bool{}, activatedWarmIDs: map[uint64]bool{},
 	}
 	for index := range storeCount {
 		s.directory.Stores = append(s.directory.Stores, &pb.StoreRecord{NodeId: uint64(index + 1), Address: strconv.Itoa(index + 1)})
@@ -79,7 +82,7 @@ func (s *simulation) listActiveWorkers() []uint64 {
 
 func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint64]int) {
 	worker := s.workers[id]
-	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses, IsBacklogged: worker.isBacklogged}
+	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses, IsBacklogged: worker.isBacklogged, HostName: worker.hostName}
 	for _, nodeID := range worker.nodeIDs {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: nodeID, Load: s.loads[nodeID] / float64(workerCounts[nodeID]), IsFailing: nodeID == worker.failingNodeID})
 	}
@@ -87,10 +90,11 @@ func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint6
 		s.queues.completeReport(request)
 	}
 	var delay time.Duration
+	wasWarm := s.table.IsWarm(request.Observer, id)
 	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, IsLive: func(uint64) bool { return true }, IsLeader: func(nodeID uint64) bool { return nodeID > 1 }}, s.now)
 	worker.nextCall = s.now.Add(delay - time.Duration(s.random.Int64N(int64(delay/2+1))))
 	if s.callCount++; len(worker.nodeIDs) > 0 {
-		s.activatedIDs[id] = true
+		s.activatedIDs[id], s.activatedWarmIDs[id] = true, s.activatedWarmIDs[id] || wasWarm
 	}
 }
 
