@@ -16,7 +16,8 @@ type WriteOptions struct {
 	// that has waited a second for that fails with ErrOverloaded.
 	IsBulk bool
 	// IsPaced lets a store hold the write until its next tick, so that it shares a log entry and
-	// an fsync with others. It trades latency for CPU.
+	// an fsync with others. It trades latency for CPU. On a cluster of more than eight stores, a
+	// write to 64 or more shards is always paced.
 	IsPaced bool
 }
 

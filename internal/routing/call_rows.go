@@ -45,6 +45,9 @@ type RowsCall struct {
 	// HandleError, if set, is told at once that err has ended the requests for
 	// Rows[low:high], while those for other rows go on. It may be called concurrently.
 	HandleError func(low, high int, err error)
+
+	// isWide is set from minPacedRequestCount requests on.
+	isWide bool
 }
 
 // rowRange is Rows[low:high] of a RowsCall, which route is expected to hold.
@@ -55,6 +58,7 @@ type rowRange struct {
 
 func (c *RowsCall) buildRequest(low, high int) *pb.Request {
 	request := c.Build(low, high)
+	request.IsPaced = request.IsPaced || c.isWide
 	request.Start, request.End = bytes.Clone(c.Rows.GetRow(low)), rowcodec.GetSuccessor(c.Rows.GetRow(high-1))
 	return request
 }
@@ -76,6 +80,7 @@ func (r *Router) CallRows(ctx context.Context, call RowsCall) error {
 	if err != nil {
 		return err
 	}
+	call.isWide = len(subranges) >= minPacedRequestCount && len(r.GetDirectory().Stores) >= minHoldingStoreCount
 	var retries *retryGroup
 	done := make(chan *exchange, min(len(subranges), maxParallelCalls))
 	for sentCount, doneCount := 0, 0; doneCount < len(subranges); doneCount++ {
