@@ -68,8 +68,10 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	}
 	routes, pageTable := workerclient.New(cluster), index.Observer().Table
 	newConfig := func() ingest.Config {
+		expansion := ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress)
+		expansion.CountStores = cluster.CountStores
 		return ingest.Config{
-			Limits: limits.Limits, SubmitPages: index.SubmitPagesWithOptions, Expansion: ingest.NewExpansionWindow(ctx, getProcessed, getRowProgress),
+			Limits: limits.Limits, SubmitPages: index.SubmitPagesWithOptions, Expansion: expansion,
 			GetSchedule: routes.GetSchedule, GetTimeoutExtension: cluster.GetTimeoutExtension,
 			FindShardID: func(row string) uint64 { return routes.FindCachedShardID(pageTable, row) },
 		}

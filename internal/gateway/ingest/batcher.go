@@ -176,7 +176,10 @@ func (b *Batcher) sendIfDue() {
 	}
 	next := &batch{batcher: b, pages: b.unsent, startTime: now, backlogBytes: b.queuedBytes + b.blockedBytes}
 	b.unsent, b.unsentBytes, b.pacer.schedule = nil, 0, b.config.GetSchedule()
-	isPaced = isPaced && !isEarly
+	if isEarly {
+		// A tick limits the throughput only of full batches that are less than a tick apart.
+		isPaced = now.Sub(b.pacer.lastSend) >= b.pacer.schedule.GetTick()
+	}
 	if b.pacer.recordSend(now, len(next.pages), isPaced); cause == nil {
 		b.batches.Go(func() { next.writePages(isPaced) })
 		return

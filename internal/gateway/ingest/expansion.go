@@ -28,6 +28,8 @@ const (
 	minPollPause    = 50 * time.Millisecond
 	maxPollPause    = targetIndexingDelay / 4
 	pollPauseFactor = 4
+	// While the window is mostly free, the pause is freePollPausePerStore for each store, and at least maxPollPause.
+	freePollPausePerStore = 4 * time.Millisecond
 
 	// rowPollTimeout is how long a shard may fail to answer before its pages stop counting.
 	// It covers a failover.
@@ -45,6 +47,8 @@ type ExpansionWindow struct {
 	ctx            context.Context
 	getProcessed   func(context.Context) (client.Timestamp, error)
 	getRowProgress func(ctx context.Context, row string) (client.Progress, error)
+	// CountStores may be set before the first page. It spaces the polls of a large cluster.
+	CountStores func() int
 
 	mutex                  sync.Mutex
 	windowBytes, usedBytes int64
@@ -76,7 +80,7 @@ type expandedPage struct {
 func NewExpansionWindow(
 	ctx context.Context, getProcessed func(context.Context) (client.Timestamp, error), getRowProgress func(context.Context, string) (client.Progress, error),
 ) *ExpansionWindow {
-	return &ExpansionWindow{ctx: ctx, getProcessed: getProcessed, getRowProgress: getRowProgress, windowBytes: minWindowBytes}
+	return &ExpansionWindow{ctx: ctx, getProcessed: getProcessed, getRowProgress: getRowProgress, CountStores: func() int { return 0 }, windowBytes: minWindowBytes}
 }
 
 // admitPage waits for room in the window. The caller passes the result, which is nil for
@@ -157,11 +161,14 @@ func (w *ExpansionWindow) finishPage(finished *expandedPage, commitTimestamp cli
 
 // pollWatermark returns once no page is unindexed.
 func (w *ExpansionWindow) pollWatermark() {
-	var lastPollTime, rowPollTime time.Time
+	lastPollTime, rowPollTime := time.Now().Add(-maxPollPause), time.Time{}
 	for pause := minPollPause; rpc.Sleep(w.ctx, pause) == nil; {
-		if w.isMostlyFree() && time.Since(lastPollTime) < maxPollPause {
+		freePause := max(maxPollPause, time.Duration(w.CountStores())*freePollPausePerStore)
+		if w.isMostlyFree() && time.Since(lastPollTime) < freePause {
 			continue
 		}
+		// The wait for a rare poll is no delay of the pages.
+		extraPause := max(min(time.Since(lastPollTime), freePause)-maxPollPause, 0)
 		lastPollTime = time.Now()
 		ctx, cancel := context.WithTimeout(w.ctx, targetIndexingDelay)
 		processed, err := w.getProcessed(ctx)
@@ -173,7 +180,7 @@ func (w *ExpansionWindow) pollWatermark() {
 			rowPollTime = time.Now()
 			w.pollRows(w.selectOverduePages(processed))
 		}
-		if !w.releaseIndexed(processed) {
+		if !w.releaseIndexed(processed, extraPause) {
 			return
 		}
 	}
@@ -218,8 +225,8 @@ func (w *ExpansionWindow) pollRows(pages []*expandedPage) {
 }
 
 // releaseIndexed releases the pages committed at or below processed and the releasable ones,
-// adapts the window to their delays, and reports whether any page remains unindexed.
-func (w *ExpansionWindow) releaseIndexed(processed client.Timestamp) bool {
+// adapts the window to their delays less extraPause, and reports whether any page remains unindexed.
+func (w *ExpansionWindow) releaseIndexed(processed client.Timestamp, extraPause time.Duration) bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.unindexed = slices.DeleteFunc(w.unindexed, func(committed *expandedPage) bool {
@@ -229,7 +236,7 @@ func (w *ExpansionWindow) releaseIndexed(processed client.Timestamp) bool {
 		w.usedBytes -= committed.byteCount
 		// Over one window of pages, the window at most doubles or halves. It grows
 		// only while it is the limit, or a later burst would find it too wide.
-		gain := max(1-float64(time.Since(committed.admissionTime))/float64(targetIndexingDelay), -0.5)
+		gain := max(1-float64(max(time.Since(committed.admissionTime)-extraPause, 0))/float64(targetIndexingDelay), -0.5)
 		if gain < 0 || len(w.waiting) > 0 {
 			w.windowBytes = max(w.windowBytes+int64(gain*float64(committed.byteCount)), minWindowBytes)
 		}

@@ -130,3 +130,27 @@ func TestExpansionsInProgressAreBounded(t *testing.T) {
 		require.EqualValues(t, 4*slotCount, startedCount.Load())
 	})
 }
+
+func TestMostlyFreeWindowPollsLargeClusterRarelyAndKeepsItsSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const storeCount, duration, windowBytes = 400, time.Minute, 100 * minWindowBytes
+		index, pollCount := &simulatedIndex{}, 0
+		window := NewExpansionWindow(t.Context(), func(ctx context.Context) (client.Timestamp, error) {
+			pollCount++
+			return index.getProcessed(ctx)
+		}, index.getRowProgress)
+		window.CountStores, window.windowBytes = func() int { return storeCount }, windowBytes
+		for range duration / minPollPause {
+			admitted, err := window.admitPage(t.Context(), "", 2*ordinaryExpandedBytes)
+			require.NoError(t, err)
+			window.finishPage(admitted, index.commitPage())
+			time.Sleep(minPollPause)
+		}
+		time.Sleep(duration)
+		window.mutex.Lock()
+		defer window.mutex.Unlock()
+		require.LessOrEqual(t, pollCount, int(duration/(storeCount*freePollPausePerStore))+2)
+		require.Zero(t, window.usedBytes)
+		require.EqualValues(t, windowBytes, window.windowBytes)
+	})
+}
