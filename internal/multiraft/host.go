@@ -146,6 +146,7 @@ type Host struct {
 	groups             map[uint64]*Group
 	readyGroups        []*Group
 	pendingWrites      []logWrite
+	writeHold          *writeHold
 	prober             *probe.Prober
 	isProbeRoundQueued bool
 	// ignoreTimes has, by node ID, when ForceElections last began to ignore that node.
@@ -163,6 +164,7 @@ func NewHost(config Config) *Host {
 		config:         config,
 		events:         queue.New[func()](),
 		writes:         queue.New[logWrite](),
+		writeHold:      newWriteHold(),
 		closing:        make(chan struct{}),
 		syncDurations:  newSyncDurationHistogram(),
 		groups:         map[uint64]*Group{},
@@ -214,6 +216,8 @@ func (h *Host) runEventLoop() {
 			if isRoundDue {
 				h.runProbeRound()
 			}
+		case <-h.writeHold.timer.C:
+			h.writeHold.release()
 		case <-h.events.Ready():
 			for _, event := range h.events.Take() {
 				event()
@@ -226,7 +230,9 @@ func (h *Host) runEventLoop() {
 		}
 		clear(h.readyGroups)
 		h.readyGroups = h.readyGroups[:0]
-		h.flushWrites(isTick)
+		if h.writeHold.isStarting = false; !h.writeHold.isHolding() {
+			h.flushWrites(isTick)
+		}
 		h.transport.Flush()
 	}
 }

@@ -12,6 +12,9 @@ func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	if space := h.config.LogSpace; space != nil && len(message.Entries) > 0 && !space.HasLogSpace(int64(transport.EstimateMessageBytes(message))) {
 		return
 	}
+	if len(message.Entries) > 0 {
+		h.writeHold.recordReceivedEntries(fromNodeID)
+	}
 	if message.Probe.GetIsReply() {
 		h.receiveProbeReply(fromNodeID, message.Probe)
 	} else if message.Probe != nil {

@@ -56,6 +56,8 @@ type Proposal struct {
 	Attachment any
 	// IsUrgent selects the behavior of Group.Propose instead.
 	IsUrgent bool
+	// IsPaced is set if the other nodes propose at the same instant. The log write then waits briefly for their entries.
+	IsPaced bool
 	// Done gets the result. With nil it runs on the group's apply goroutine. With an
 	// error it may run on the event loop, and must not block.
 	Done func(error)
@@ -66,6 +68,7 @@ type Proposal struct {
 func (h *Host) ProposeAll(proposals []Proposal) {
 	h.events.Push(func() {
 		for _, p := range proposals {
+			h.writeHold.isStarting = h.writeHold.isStarting || p.IsPaced
 			p.Group.enqueueProposal(p.Term, &replica.Proposal{Entry: &raftpb.Entry{Data: p.Command}, Attachment: p.Attachment, Done: p.Done, IsLazy: !p.IsUrgent})
 		}
 	})

@@ -12,7 +12,9 @@ func (g *Group) handleReady() {
 	defer g.replica.Advance()
 	g.handleRecoveryResults(ready)
 	for _, message := range ready.Messages {
-		h.transport.Enqueue(message.NodeID, message.Body)
+		if h.transport.Enqueue(message.NodeID, message.Body); len(message.Body.Entries) > 0 {
+			h.writeHold.recordSentEntries(message.NodeID)
+		}
 	}
 	for _, write := range ready.Writes {
 		g.writeLog(write)

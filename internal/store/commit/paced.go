@@ -32,6 +32,9 @@ func (p *Pipeline) proposePacedChanges() {
 	var reports chan func()
 	proposals := p.background.moveTo(changes).buildProposals(func(report func()) { reports <- report })
 	reports = make(chan func(), len(proposals))
+	for index := range proposals {
+		proposals[index].IsPaced = true
+	}
 	p.ProposeAll(proposals)
 	var held []func()
 	var timeout <-chan time.Time
