@@ -26,6 +26,8 @@ const (
 	// leave late, and freshness still counts from their scheduled time.
 	openLoopSenderCount   = 256
 	saturatingSenderCount = 64
+	// An open loop generates a body preparedRequestCount requests before it is due.
+	preparedRequestCount = openLoopSenderCount / 4
 	// importingSenderCount has as many bytes in flight as ingest --initial-load.
 	importingSenderCount = 160
 	// maxSendDelay is how long after its end an open loop that is behind schedule
@@ -150,6 +152,13 @@ func (l *load) classifyRetriedChanges(writtenCount int64) {
 }
 
 func (l *load) sendRequest(ctx context.Context, start, end int64) error {
+	if l.rate > 0 {
+		// A whole batch of requests is acknowledged at once. If their senders then generated their next
+		// bodies together, they would take the cores that the queries need.
+		if err := sleepUntil(ctx, getScheduledTime(l.startTime, start-l.firstIndex-preparedRequestCount*l.getRequestSize()*l.partition.getCount(), l.rate)); err != nil {
+			return err
+		}
+	}
 	var samples []probe
 	isSampled := map[int64]bool{}
 	for range probesPerRequest {
