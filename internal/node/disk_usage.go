@@ -20,6 +20,7 @@ func (n *Node) GetLogBytes() int64 { return n.Disk.GetFileTotals(logDirectoryNam
 type countingFS struct {
 	vfs.FS
 	readTimer *readTimer
+	reads     *readScheduler
 }
 
 func (f countingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -38,17 +39,18 @@ func (f countingFS) newCountingFile(file vfs.File, err error) (vfs.File, error) 
 	if err != nil {
 		return nil, err
 	}
-	return countingFile{file, f.readTimer}, nil
+	return countingFile{file, f.readTimer, f.reads}, nil
 }
 
 type countingFile struct {
 	vfs.File
 	readTimer *readTimer
+	reads     *readScheduler
 }
 
 func (f countingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	rpc.RecordFileRead()
-	return f.readTimer.timeRead(func() (int, error) { return f.File.ReadAt(buffer, offset) })
+	return f.readTimer.timeRead(func() (int, error) { return f.reads.readAt(systemFile{f.File}, buffer, offset) })
 }
 
 func (f countingFile) Write(data []byte) (int, error) {

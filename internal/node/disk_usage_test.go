@@ -10,7 +10,7 @@ import (
 )
 
 func TestUsageCountsWrittenBytesAndSyncs(t *testing.T) {
-	filesystem, firstBytes := countingFS{vfs.NewMem(), newReadTimer()}, rpc.ReadUsage().DiskBytesWritten
+	filesystem, firstBytes := countingFS{vfs.NewMem(), newReadTimer(), new(readScheduler)}, rpc.ReadUsage().DiskBytesWritten
 	created, err := filesystem.Create("run", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = created.Write(make([]byte, 100_000))
@@ -25,7 +25,7 @@ func TestUsageCountsWrittenBytesAndSyncs(t *testing.T) {
 }
 
 func TestUsageCountsPositionedReads(t *testing.T) {
-	filesystem, firstCount := countingFS{vfs.NewMem(), newReadTimer()}, rpc.ReadUsage().FileReadCount
+	filesystem, firstCount := countingFS{vfs.NewMem(), newReadTimer(), new(readScheduler)}, rpc.ReadUsage().FileReadCount
 	created, err := filesystem.Create("run", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = created.Write(make([]byte, 100))

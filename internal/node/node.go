@@ -112,7 +112,7 @@ func Run(ctx context.Context, config Config, role string, runRole func(context.C
 	if n.FS == nil {
 		n.FS = vfs.Default
 	}
-	n.FS = countingFS{n.FS, n.readTimer}
+	n.FS = countingFS{n.FS, n.readTimer, new(readScheduler)}
 	if n.Listener == nil {
 		if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", n.ListenAddress); err != nil {
 			return err

@@ -15,10 +15,11 @@ import (
 
 const (
 	// An item that takes minDiskReadTime has probably waited for the disk, unless the CPU is
-	// saturated. Its reader then starts addedReaderCount more, so three slow reads in a row
-	// give a queue depth of 64.
-	minDiskReadTime  = 250 * time.Microsecond
-	addedReaderCount = 3
+	// saturated. So have consecutive ones that together exceed maxCachedReadTime each by as much.
+	// Their reader then starts addedReaderCount more, so three such steps give a queue depth of 64.
+	minDiskReadTime   = 250 * time.Microsecond
+	maxCachedReadTime = 50 * time.Microsecond
+	addedReaderCount  = 3
 )
 
 // sharedRead reads independent items. It uses one goroutine while they are in memory, and more
@@ -43,14 +44,20 @@ func (r *sharedRead) run() error {
 
 func (r *sharedRead) runReader() error {
 	var lastClaimTime time.Time
+	var excessTime time.Duration
 	task := r.task
 	return r.readItems(func(index int) bool {
 		if r.nextIndex.Load() != int64(index) || !r.nextIndex.CompareAndSwap(int64(index), int64(index+1)) {
 			return false
 		}
 		if remainingCount := r.itemCount - index - 1; remainingCount > 0 {
-			if !lastClaimTime.IsZero() && time.Since(lastClaimTime) >= minDiskReadTime && !task.Scheduler.IsSaturated() {
-				r.addReaders(min(addedReaderCount, remainingCount))
+			if !lastClaimTime.IsZero() {
+				excessTime = max(excessTime+time.Since(lastClaimTime)-maxCachedReadTime, 0)
+			}
+			if excessTime >= minDiskReadTime-maxCachedReadTime {
+				if excessTime = 0; !task.Scheduler.IsSaturated() {
+					r.addReaders(min(addedReaderCount, remainingCount))
+				}
 			}
 			task.Yield()
 			lastClaimTime = time.Now()

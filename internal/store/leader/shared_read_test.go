@@ -23,6 +23,7 @@ func TestSharedReadAddsReadersOnlyForSlowItems(t *testing.T) {
 	}{
 		"fast items":    {time.Microsecond, itemCount * time.Microsecond, itemCount * time.Microsecond, 19, 0},
 		"slow items":    {time.Millisecond, 20 * time.Millisecond, 24 * time.Millisecond, 19, 0},
+		"fast disk":     {100 * time.Microsecond, 2 * time.Millisecond, 4 * time.Millisecond, 19, 0},
 		"no free slots": {time.Millisecond, itemCount * time.Millisecond, itemCount * time.Millisecond, 0, 0},
 		"saturated CPU": {time.Millisecond, itemCount * time.Millisecond, itemCount * time.Millisecond, 19, 10_000},
 	} {

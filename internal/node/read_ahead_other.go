@@ -1,0 +1,5 @@
+//go:build !linux
+
+package node
+
+func (systemFile) isUncached(int64) bool { return false }
