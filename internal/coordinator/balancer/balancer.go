@@ -156,7 +156,7 @@ func newPlacementShard(status *pb.ShardStatus) placement.Shard {
 		ID: report.Shard.Id, Epoch: report.Shard.Epoch, Start: report.Shard.Start, End: report.Shard.End, Leader: status.LeaderNodeId,
 		SizeBytes: report.ByteCount, DiskBytes: report.DiskBytes, Load: report.Load, IsLoadUnknown: report.IsLoadUnknown,
 		// A restore splits its shards before it fills them, and none can merge until it ends.
-		IsStartPinned: report.Shard.IsStartPinned || report.IsRestoring,
+		IsStartPinned: report.Shard.IsStartPinned || report.IsRestoring, IsRestoring: report.IsRestoring,
 	}
 	for _, member := range report.Shard.Membership.Members {
 		shard.Replicas = append(shard.Replicas, placement.Replica{Store: member.NodeId, Learner: member.IsLearner})

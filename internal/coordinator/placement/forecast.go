@@ -11,6 +11,42 @@ import (
 // forecastShardLoad stands for the unknown load of each shard of a forecast. Only its distribution matters.
 const forecastShardLoad = 10 * minShardLoad
 
+// The layout of a forecast is kept until a load reaches shards with minLoadedByteFraction of the bytes,
+// or a narrower one has lasted for maxPartialLoadDuration. After an initial load, the fill of a view
+// writes only small tables, and a layout for that would merge the shards of the large ones.
+const (
+	minLoadedByteFraction  = 0.25
+	maxPartialLoadDuration = 15 * time.Minute
+)
+
+// omitPartialLoad returns shards, or a copy without their load.
+func (p *Planner) omitPartialLoad(now time.Time, shards []Shard) []Shard {
+	if p.forecastDeadline.IsZero() {
+		return shards
+	}
+	var totalBytes, loadedBytes, maxLoad float64
+	for i := range shards {
+		if totalBytes, maxLoad = totalBytes+float64(shards[i].SizeBytes), max(maxLoad, shards[i].Load); shards[i].Load >= minLoadTolerance {
+			loadedBytes += float64(shards[i].SizeBytes)
+		}
+	}
+	isEmptyOrIdle := totalBytes < minBytesTolerance || maxLoad < minLoadTolerance
+	if isEmptyOrIdle || shards[0].IsRestoring {
+		p.forecastDeadline = now.Add(maxPartialLoadDuration)
+	}
+	switch {
+	case isEmptyOrIdle:
+	case loadedBytes >= minLoadedByteFraction*totalBytes || now.After(p.forecastDeadline):
+		p.forecastDeadline = time.Time{}
+	default:
+		shards = slices.Clone(shards)
+		for i := range shards {
+			shards[i].Load = 0
+		}
+	}
+	return shards
+}
+
 // HasLayout reports whether Plan is working toward a layout.
 func (p *Planner) HasLayout() bool { return p.target != nil }
 
@@ -38,6 +74,7 @@ func (p *Planner) SetForecast(now time.Time, stores []Store, shards []Shard, run
 	s := newSurvey(r, p.config, false)
 	s.tolerance = vector{dimensionLoad: s.total[dimensionLoad], dimensionBytes: s.total[dimensionBytes], dimensionPins: math.Inf(1)}
 	p.memberIDs, p.activeTime, p.operationLimit = memberIDs, now, math.MaxInt
+	p.forecastDeadline = now.Add(maxPartialLoadDuration)
 	p.target, p.targetLoad = s.stripeLeaders(s.listSegments(samples)), totalLoad
 	return len(p.target)
 }

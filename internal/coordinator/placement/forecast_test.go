@@ -23,10 +23,50 @@ func (s *simulator) applyForecast() {
 	}
 }
 
+// newForecastSimulator returns an empty cluster that has reached the layout of a forecast.
+func newForecastSimulator(t *testing.T, storeCount int) *simulator {
+	t.Helper()
+	s := newEmptySimulator(t, 1, storeCount, 0)
+	s.createShards(1, s.chooseInitialStores)
+	s.workload.setLoad(1e6, firstLoadWeights)
+	s.workload.setBytes(1e12)
+	s.workload.measureShard(&s.shards[0])
+	forecast := s.workload.sampleShard(s.random, &s.shards[0], 100*storeCount)
+	s.workload.setLoad(0, firstLoadWeights)
+	s.workload.setBytes(0)
+
+	require.Positive(t, s.planner.SetForecast(time.Unix(0, 0).Add(time.Duration(s.roundCount)*roundInterval), s.stores, s.shards, nil, forecast))
+	for s.planner.HasLayout() {
+		s.runRound()
+	}
+	return s
+}
+
+func TestForecastLayoutOutlastsLoadOfSmallTables(t *testing.T) {
+	const storeCount, load = 30, 1e6
+	smallTableWeights := tableWeights{1, 1, 1}
+	for name, endHold := range map[string]func(*simulator){
+		"timeout": func(s *simulator) { s.runFor(maxPartialLoadDuration) },
+		"expected load": func(s *simulator) {
+			s.workload.setLoad(load/10, firstLoadWeights)
+			s.runFor(time.Second)
+			s.workload.setLoad(load, smallTableWeights)
+		},
+	} {
+		s := newForecastSimulator(t, storeCount)
+		s.workload.setBytes(storeCount << 30)
+		s.workload.setLoad(load, smallTableWeights)
+		s.runFor(3 * time.Minute)
+		require.Zero(t, s.layoutCount, name)
+		endHold(s)
+		s.runFor(2 * time.Minute)
+		require.Positive(t, s.layoutCount, name)
+	}
+}
+
 func TestForecastSpreadsEachLargeTableBeforeItsLoad(t *testing.T) {
 	runForStoreCounts(t, []int{4, 5, 6, 30, 400}, func(t *testing.T, storeCount int) {
-		s := newEmptySimulator(t, 1, storeCount, 0)
-		s.applyForecast()
+		s := newForecastSimulator(t, storeCount)
 		require.LessOrEqual(t, s.measureQuality().shardsPerStore, maxShardFactor*shardsPerStore)
 		for _, weights := range []tableWeights{{3: 1}, {4: 1}, firstLoadWeights} {
 			s.workload.setLoad(10_000*float64(storeCount), weights)

@@ -69,6 +69,8 @@ type Planner struct {
 	activeTime, balancedTime, compactTime time.Time
 	// attemptCount counts the surveys since the stores were last balanced.
 	attemptCount int
+	// forecastDeadline is zero unless the layout of a forecast awaits its load.
+	forecastDeadline time.Time
 }
 
 // NewPlanner returns a Planner that has seen no load yet.
@@ -83,7 +85,7 @@ func NewPlanner(config Config) *Planner { return &Planner{config: config} }
 // by running or lacks a quorum. It never gives a replica or a leader to a store that is not
 // live. It does not modify its arguments.
 func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []Operation) (operations []Operation, survey *Survey) {
-	shards, isPaused, isNewLoad := p.loads.update(shards)
+	shards, isPaused, isNewLoad := p.loads.update(p.omitPartialLoad(now, shards))
 	// While a layout is in progress, shards have no load or are new, so the averages understate it.
 	isNewLoad = isNewLoad && (p.target == nil || sumLoads(shards) > newLoadFactor*newLoadFactor*p.targetLoad)
 	if isNewLoad {

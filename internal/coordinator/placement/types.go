@@ -53,7 +53,9 @@ type Shard struct {
 	Start, End []byte
 	// IsStartPinned forbids a merge with the preceding shard.
 	IsStartPinned bool
-	Replicas      []Replica
+	// IsRestoring is set during a restore or an initial load.
+	IsRestoring bool
+	Replicas    []Replica
 	// Leader is the ID of the leader's store, or 0 if it is unknown.
 	Leader uint64
 	// SizeBytes is before compression, and DiskBytes is what one replica takes on disk.
