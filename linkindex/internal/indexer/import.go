@@ -4,6 +4,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/linkindex/internal/ranking"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
 // Deriver writes the views of pages that have no indexed version, for one batch of an initial load.
@@ -13,7 +14,7 @@ type Deriver struct{ differ *Differ }
 // NewDeriver returns a deriver that reads nothing from writer.
 func NewDeriver(writer client.ReadWriter, domains *domain.Resolver, hasRankingViews bool) Deriver {
 	differ := NewDiffer(writer, domains)
-	if hasRankingViews {
+	if differ.inlinks = schema.NewGroupingInlinkWriter(writer); hasRankingViews {
 		differ.updates = ranking.NewImportedUpdates(writer)
 	}
 	return Deriver{differ}
@@ -30,8 +31,9 @@ func (d Deriver) AddPage(source client.Cell) error {
 // CountBytes estimates the size of the writes for the links so far.
 func (d Deriver) CountBytes() int { return d.differ.writtenBytes + d.differ.updates.CountBytes() }
 
-// Flush writes the totals of the pages.
+// Flush writes the links and the totals of the pages.
 func (d Deriver) Flush() {
+	d.differ.inlinks.FlushGroups()
 	if d.differ.FlushDomainDeltas(); d.differ.updates != nil {
 		d.differ.updates.Flush()
 	}

@@ -119,6 +119,8 @@ type InlinkWriter struct {
 	Transaction client.ReadWriter
 	// row and value are reused, since the transaction copies them.
 	row, value []byte
+	// groups is nil except in a result of NewGroupingInlinkWriter.
+	groups *inlinkGroups
 }
 
 // TargetKey is the URL key of a target in two parts: the key of its origin, and the rest of the URL.
@@ -130,7 +132,12 @@ var increment, decrement = []int64{1}, []int64{-1}
 // AddLink records a link that did not exist. sourceKey is a URL key.
 func (w *InlinkWriter) AddLink(sourceKey string, target TargetKey, anchor []byte, rel crawl.Rel) {
 	w.value = appendLinkValue(w.value[:0], anchor, rel)
-	w.writeLink(sourceKey, target, increment, w.value)
+	if w.groups == nil {
+		w.writeLink(sourceKey, target, increment, w.value)
+		return
+	}
+	w.row = append(append(w.row[:0], target.OriginKey...), target.Path...)
+	w.groups.addLink(sourceKey, w.row, w.value)
 }
 
 // UpdateLink replaces the anchor and flags of an existing link.
