@@ -68,10 +68,11 @@ func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any
 }
 
 func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, error) {
-	load, err := s.openInitialLoad(incoming)
+	partition, err := incoming.getPartition()
 	if err != nil {
 		return nil, err
 	}
+	load := s.index.NewInitialLoad(partition)
 	// The versions, their write buffer and its encoding each take about half of the lines.
 	memoryBytes := int64(3 * maxPageBatchBytes)
 	if incoming.ContentLength >= 0 {
@@ -83,7 +84,9 @@ func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, 
 	}
 	defer release()
 	return s.ingestWithCheckpoint(ctx, incoming, func(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
-		response, err := s.readPageBatches(ctx, incoming, load.ImportPages)
+		response, err := s.readPageBatches(ctx, incoming, func(ctx context.Context, versions []linkindex.Version) error {
+			return s.loadBatcher.importVersions(ctx, partition.GetCount(), versions, load.ImportPages)
+		})
 		return response, convertLoadError(err)
 	})
 }

@@ -30,6 +30,7 @@ type service struct {
 	limits              ingestLimits
 	liveBatcher         *ingest.Batcher
 	bulkBatcher         *ingest.Batcher
+	loadBatcher         loadBatcher
 	bulkBodyBytes       *semaphore.Weighted
 	ingestSlots         *semaphore.Weighted
 	parserSlots         chan struct{}
