@@ -31,6 +31,8 @@ const (
 	minGroupDelay     = 250 * time.Millisecond
 	delayPerPartition = 25 * time.Millisecond
 	maxGroupDelay     = time.Second
+	// After minSmallGroupDelay, a group that grows too slowly to become a file waits no longer.
+	minSmallGroupDelay = 75 * time.Millisecond
 	// While a partition has maxRunCount runs, a group waits for merges, but for mergeTimeout at
 	// most. With a few more runs, the followers would repeat those merges.
 	maxRunCount       = storage.MaxImportedRunCount - 8
@@ -99,8 +101,12 @@ func (s *shardImporter) commitRequest(added request) error {
 func (s *shardImporter) collectRequests(g *group, previousDone <-chan struct{}) {
 	tree := s.leader.Replica.Storage.Tree
 	delay := min(minGroupDelay+delayPerPartition*time.Duration(tree.GetStatus().PartitionCount), maxGroupDelay)
-	for requestCount := 0; delay > 0 && requestCount < s.countRequests(g); delay -= idleTimeout {
-		requestCount = s.countRequests(g)
+	for requestCount, elapsed := 0, time.Duration(0); elapsed < delay; elapsed += idleTimeout {
+		previousCount, byteCount := requestCount, int64(0)
+		requestCount, byteCount = s.measureGroup(g)
+		if requestCount == previousCount || (elapsed >= minSmallGroupDelay && byteCount*int64(delay)/int64(elapsed) < minFileBytes/2) {
+			break
+		}
 		select {
 		case <-time.After(idleTimeout):
 		case <-g.full:
@@ -124,10 +130,10 @@ func (s *shardImporter) collectRequests(g *group, previousDone <-chan struct{}) 
 	}
 }
 
-func (s *shardImporter) countRequests(g *group) int {
+func (s *shardImporter) measureGroup(g *group) (requestCount int, byteCount int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(g.requests)
+	return len(g.requests), g.byteCount
 }
 
 func (s *shardImporter) commitGroup(g *group) error {
