@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/crawl/synthetic"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 const (
@@ -139,7 +140,12 @@ func (s *session) prepareIndex(ctx context.Context) (changeCount int64, err erro
 			err = s.preloadIndex(ctx, changeCount)
 		}
 	}
-	if err == nil && s.Partition.isFirst() {
+	switch {
+	case err != nil || !s.Partition.isFirst():
+	case s.Endpoint != "" && s.PreloadMethod == PreloadInitialLoad && s.StartIndex == 0:
+		// Only the ranking views leave garbage. Its collection counts against the measurement.
+		_, err = s.waitUntilQuiet(ctx, func(*api.StatusResponse) {})
+	default:
 		_, err = s.waitUntilSettled(ctx)
 	}
 	if err != nil {
