@@ -67,6 +67,9 @@ const (
 	RenewalInterval = 500 * time.Millisecond
 	// LockTTL is how long a primary lock lives after its last KEEP_ALIVE.
 	LockTTL = 4 * RenewalInterval
+	// DisconnectedLockTTL replaces LockTTL once the stream of any of the transaction's prewrites has
+	// ended, or its shard has another leader. The owner has then probably failed too.
+	DisconnectedLockTTL = 2 * RenewalInterval
 	// ClaimTTL is how long a claim lives after its last renewal.
 	ClaimTTL = 4 * RenewalInterval
 	// PinTTL is how long a snapshot pin lives after its last renewal.

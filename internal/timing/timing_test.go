@@ -29,6 +29,7 @@ func TestDurationsAreOrdered(t *testing.T) {
 		"a stream outlasts two late keep-alives":                      {3 * StreamKeepAliveInterval, StreamIdleTimeout},
 		"a move is admitted while one coordinator does not respond":   {CoordinatorCallTimeout, MoveAdmissionTimeout},
 		"a lock and a claim outlast two lost renewals":                {3 * RenewalInterval, min(LockTTL, ClaimTTL)},
+		"a lock outlasts the stream of an owner that renews it":       {RenewalInterval, DisconnectedLockTTL},
 		"a snapshot pin outlasts a failover of the coordinator group": {CoordinatorCallTimeout + failoverDuration, PinTTL},
 	} {
 		assert.Less(t, durations.shorter, durations.longer, relation)

@@ -2433,8 +2433,10 @@ type DecideRequest struct {
 	Action          DecideRequest_Action   `protobuf:"varint,1,opt,name=action,proto3,enum=cutwater.DecideRequest_Action" json:"action,omitempty"`
 	StartTimestamp  uint64                 `protobuf:"varint,2,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
 	CommitTimestamp uint64                 `protobuf:"varint,3,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a check: the stream that brought the lock has ended, so a shorter TTL applies.
+	IsDisconnected bool `protobuf:"varint,610,opt,name=is_disconnected,json=isDisconnected,proto3" json:"is_disconnected,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DecideRequest) Reset() {
@@ -2488,6 +2490,13 @@ func (x *DecideRequest) GetCommitTimestamp() uint64 {
 	return 0
 }
 
+func (x *DecideRequest) GetIsDisconnected() bool {
+	if x != nil {
+		return x.IsDisconnected
+	}
+	return false
+}
+
 type DecideResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Outcome         DecideResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=cutwater.DecideResponse_Outcome" json:"outcome,omitempty"`
@@ -2497,7 +2506,7 @@ type DecideResponse struct {
 	CallTimestamp uint64 `protobuf:"fixed64,3,opt,name=call_timestamp,json=callTimestamp,proto3" json:"call_timestamp,omitempty"`
 	// Set with UNKNOWN. A request to commit above it would have found the record of that commit.
 	SafePoint uint64 `protobuf:"varint,160,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	// Set with UNDECIDED, if the primary row is locked. No check rolls it back before this time has passed.
+	// Set with UNDECIDED, if the primary row is locked. No such check rolls it back before this time has passed.
 	RemainingTtlMs int64 `protobuf:"varint,4,opt,name=remaining_ttl_ms,json=remainingTtlMs,proto3" json:"remaining_ttl_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -4845,11 +4854,12 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x02\x12\r\n" +
 	"\tIDENTICAL\x10\x03\x12\r\n" +
-	"\tUNORDERED\x10\x04\"\xee\x01\n" +
+	"\tUNORDERED\x10\x04\"\x98\x02\n" +
 	"\rDecideRequest\x126\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1e.cutwater.DecideRequest.ActionR\x06action\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12)\n" +
-	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\"Q\n" +
+	"\x10commit_timestamp\x18\x03 \x01(\x04R\x0fcommitTimestamp\x12(\n" +
+	"\x0fis_disconnected\x18\xe2\x04 \x01(\bR\x0eisDisconnected\"Q\n" +
 	"\x06Action\x12\t\n" +
 	"\x05CHECK\x10\x00\x12\x11\n" +
 	"\rCHECK_OVERDUE\x10\x01\x12\x0e\n" +

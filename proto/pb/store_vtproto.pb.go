@@ -887,6 +887,7 @@ func (m *DecideRequest) CloneVT() *DecideRequest {
 	r.Action = m.Action
 	r.StartTimestamp = m.StartTimestamp
 	r.CommitTimestamp = m.CommitTimestamp
+	r.IsDisconnected = m.IsDisconnected
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3336,6 +3337,9 @@ func (this *DecideRequest) EqualVT(that *DecideRequest) bool {
 		return false
 	}
 	if this.CommitTimestamp != that.CommitTimestamp {
+		return false
+	}
+	if this.IsDisconnected != that.IsDisconnected {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6633,6 +6637,18 @@ func (m *DecideRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDisconnected {
+		i--
+		if m.IsDisconnected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x26
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.CommitTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitTimestamp))
 		i--
@@ -9595,6 +9611,9 @@ func (m *DecideRequest) SizeVT() (n int) {
 	}
 	if m.CommitTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitTimestamp))
+	}
+	if m.IsDisconnected {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15649,6 +15668,26 @@ func (m *DecideRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisconnected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25443,6 +25482,26 @@ func (m *DecideRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 610:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDisconnected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDisconnected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,7 +53,7 @@ func (d *decide) evaluate(m *Manager, inputs Inputs) Step {
 		// On a slow link, the primary lock may arrive long after the first secondary one.
 		m.earlyExpiries[d.startTimestamp] = inputs.Now.Add(timing.LockTTL)
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
-	case action == pb.DecideRequest_CHECK_OVERDUE && inputs.Now.Before(m.earlyExpiries[d.startTimestamp]):
+	case action == pb.DecideRequest_CHECK_OVERDUE && inputs.Now.Before(adjustExpiry(m.earlyExpiries[d.startTimestamp], d.request.IsDisconnected)):
 		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{}}
 	case action == pb.DecideRequest_COMMIT || action == pb.DecideRequest_ROLL_BACK || action == pb.DecideRequest_CHECK_OVERDUE:
 		// A rollback is recorded even without a lock, to reject one that is on its way.
@@ -75,8 +75,8 @@ func (d *decide) evaluateLocked(m *Manager, primary *Lock, now time.Time) Step {
 	case pb.DecideRequest_KEEP_ALIVE:
 		primary.expiry = now.Add(timing.LockTTL)
 	}
-	if now.Before(primary.expiry) {
-		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{RemainingTtlMs: primary.expiry.Sub(now).Milliseconds()}}
+	if expiry := adjustExpiry(primary.expiry, d.request.IsDisconnected); now.Before(expiry) {
+		return Step{Action: ActionReply, Outcome: &pb.DecideResponse{RemainingTtlMs: expiry.Sub(now).Milliseconds()}}
 	}
 	return d.proposeOutcome(m, 0, now)
 }

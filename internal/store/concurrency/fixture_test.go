@@ -19,6 +19,8 @@ const testColumn = "c"
 // fixture is a shard whose log applies a change only when the test says so. It is its
 // own engine.
 type fixture struct {
+	// streamDone is that of the next prewrites.
+	streamDone chan struct{}
 	*Manager
 	Inputs
 	t             *testing.T
@@ -120,7 +122,7 @@ func (f *fixture) prewrite(startTimestamp uint64, primaryRow string, rows ...str
 
 func (f *fixture) prewriteBatch(startTimestamp uint64, primaryRow string, batch rowcodec.Batch) *request {
 	lock := mvcc.NewLock(&pb.LockRecord{StartTimestamp: startTimestamp, PrimaryRow: []byte(primaryRow), Rows: batch})
-	return &request{fixture: f, operation: NewPrewrite(lock, CellHasher{hashLockedCells(lock)}, 0)}
+	return &request{fixture: f, operation: NewPrewrite(lock, CellHasher{hashLockedCells(lock)}, 0, f.streamDone)}
 }
 
 func (f *fixture) decide(startTimestamp uint64, primaryRow string, action pb.DecideRequest_Action) *request {

@@ -25,6 +25,10 @@ type Lock struct {
 	isDecided bool
 	// isBeingChecked is set from TakeOldLocks to FinishCheck.
 	isBeingChecked bool
+	// streamDone, unless nil, is closed once the stream of the prewrite has ended. isDisconnected is
+	// set once TakeOldLocks has seen that, and in a lock of an earlier leader.
+	streamDone     <-chan struct{}
+	isDisconnected bool
 	// expiry is renewed only for a primary lock.
 	expiry, nextCheck time.Time
 }

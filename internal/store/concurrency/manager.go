@@ -61,7 +61,9 @@ func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Mana
 	}
 	for _, records := range locks {
 		for _, record := range records {
-			m.addAppliedLock(newLock(record), now)
+			lock := newLock(record)
+			m.addAppliedLock(lock, now)
+			lock.markDisconnected(now)
 		}
 	}
 	return m

@@ -23,6 +23,7 @@ type prewrite struct {
 	requested *Lock
 	// firstStartTimestamp is the start timestamp of the transaction's first attempt.
 	firstStartTimestamp uint64
+	streamDone          <-chan struct{}
 	// admitted has the rows of requested that the transaction did not hold. Once it is
 	// set, it is in the index.
 	admitted *Lock
@@ -35,11 +36,12 @@ type prewrite struct {
 // NewPrewrite returns the operation that locks the rows of record, which are either the
 // primary row alone or secondary rows. Rows that the transaction holds already stay as
 // they are, so the request can be repeated, whole or in parts. hasher must have all
-// those rows. firstStartTimestamp is zero unless the transaction is a retry.
-func NewPrewrite(record *mvcc.Lock, hasher CellHasher, firstStartTimestamp uint64) Operation {
+// those rows. firstStartTimestamp is zero unless the transaction is a retry. streamDone
+// is closed when the request's stream ends.
+func NewPrewrite(record *mvcc.Lock, hasher CellHasher, firstStartTimestamp uint64, streamDone <-chan struct{}) Operation {
 	return &prewrite{
 		primaryAccess: primaryAccess{primaryRow: record.PrimaryRow, startTimestamp: record.StartTimestamp},
-		requested:     newLockOfCells(record, hasher.cells), firstStartTimestamp: cmp.Or(firstStartTimestamp, record.StartTimestamp),
+		requested:     newLockOfCells(record, hasher.cells), firstStartTimestamp: cmp.Or(firstStartTimestamp, record.StartTimestamp), streamDone: streamDone,
 	}
 }
 
@@ -122,6 +124,7 @@ func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 	// every timestamp so far. The stable timestamp alone would pass the lag of older
 	// locks on to this one.
 	lock.Bound = max(p.startTimestamp, m.timestamps.Confirmed, inputs.LastTimestamp)
+	lock.streamDone = p.streamDone
 	m.locks.add(lock)
 	if p.admitted = lock; !m.recentCommits.isComplete(p.startTimestamp) {
 		return p.newConflictRead(mayMeetReadLocks)

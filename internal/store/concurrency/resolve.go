@@ -51,6 +51,9 @@ func (m *Manager) markDecided(command *pb.ReleaseCommand, now time.Time) (hasLoc
 func (m *Manager) TakeOldLocks(now time.Time) (oldLocks []*Lock) {
 	for _, locks := range m.locks.byTransaction {
 		for _, lock := range locks {
+			if lock.isApplied && lock.hasNewlyDisconnected() {
+				lock.markDisconnected(now)
+			}
 			if !lock.isApplied || now.Before(lock.nextCheck) {
 				continue
 			}
@@ -80,8 +83,8 @@ func (m *Manager) FinishCheck(lock *Lock) { lock.isBeingChecked = false }
 // BuildCheck returns the question for the primary row of lock. A primary lock that has
 // not arrived may still be on its way, so it is given up only once lock has expired.
 func (m *Manager) BuildCheck(lock *Lock, now time.Time) *pb.DecideRequest {
-	request := &pb.DecideRequest{Action: pb.DecideRequest_CHECK, StartTimestamp: lock.StartTimestamp}
-	if lock.isApplied && now.After(lock.expiry) {
+	request := &pb.DecideRequest{Action: pb.DecideRequest_CHECK, StartTimestamp: lock.StartTimestamp, IsDisconnected: lock.isDisconnected}
+	if lock.isApplied && now.After(adjustExpiry(lock.expiry, lock.isDisconnected)) {
 		request.Action = pb.DecideRequest_CHECK_OVERDUE
 	}
 	return request

@@ -30,7 +30,7 @@ func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.Clai
 	}
 	defer func() { <-waiters.turn }()
 	for ctx.Err() == nil {
-		if response := d.takeBatch(request); response != nil {
+		if response := d.takeBatch(c, request); response != nil {
 			return response
 		}
 		select {
@@ -43,13 +43,14 @@ func (d *Dispatcher) ClaimRows(c leader.Call, request *pb.ClaimRequest) *pb.Clai
 }
 
 // takeBatch leases the rows that have waited longest, or returns nil if there are none.
-func (d *Dispatcher) takeBatch(request *pb.ClaimRequest) *pb.ClaimResponse {
+func (d *Dispatcher) takeBatch(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	type source struct {
 		*leader.Leader
 		oldest time.Time
 	}
 	var sources []source
 	claim := notification.NewClaim(rand.Uint64(), request.Observer, max(int(request.MaxRowCount), 1), time.Now())
+	claim.StreamDone = c.Context.Done()
 	for _, l := range d.Leaders.ListLeaders() {
 		if replica.IsRestoring(l.Replica.GetState()) {
 			continue

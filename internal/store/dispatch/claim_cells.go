@@ -32,7 +32,7 @@ const (
 func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest) *pb.ClaimResponse {
 	confirmed := d.Leaders.AdvanceStableTimestampsTo(request.Timestamp)
 	d.waitForConditionalWrites(request)
-	response := d.takeBatch(request)
+	response := d.takeBatch(c, request)
 	if response == nil || len(request.Columns) == 0 {
 		return response
 	}

@@ -30,5 +30,5 @@ func (l *Leader) newPrewrite(c *Call, request *pb.PrewriteRequest) (concurrency.
 	}
 	l.reads.recordWrite(&sampler)
 	lock.SummarizeVersions()
-	return concurrency.NewPrewrite(lock, hasher, request.FirstStartTimestamp), nil
+	return concurrency.NewPrewrite(lock, hasher, request.FirstStartTimestamp, c.Context.Done()), nil
 }

@@ -25,9 +25,11 @@ const (
 // Claim is a worker's lease on rows of one or more shards. It is soft state that avoids
 // redundant runs; the ack cell is what makes a run count once.
 type Claim struct {
-	id       uint64
-	observer string
-	expiry   atomic.Pointer[time.Time]
+	// StreamDone, unless nil, ends the lease when it is closed. It must be set before the claim has rows.
+	StreamDone <-chan struct{}
+	id         uint64
+	observer   string
+	expiry     atomic.Pointer[time.Time]
 	// These do not change once the claim is in a ClaimTable.
 	rows                           []*pb.NotifiedRow
 	maxRowCount, remainingRowCount int
@@ -55,7 +57,14 @@ func (c *Claim) GetResponse() *pb.ClaimResponse {
 
 func (c *Claim) renew(now time.Time) { c.expiry.Store(new(now.Add(timing.ClaimTTL))) }
 
-func (c *Claim) isExpired(now time.Time) bool { return now.After(*c.expiry.Load()) }
+func (c *Claim) isExpired(now time.Time) bool {
+	select {
+	case <-c.StreamDone:
+		return true
+	default:
+		return now.After(*c.expiry.Load())
+	}
+}
 
 // TakeRetries adds the blocked rows that are due to c, if that has no rows yet.
 func (s *Queues) TakeRetries(c *Claim) {
