@@ -59,7 +59,7 @@ func TestForecastLayoutOutlastsLoadOfSmallTables(t *testing.T) {
 		s.runFor(3 * time.Minute)
 		require.Zero(t, s.layoutCount, name)
 		endHold(s)
-		s.runFor(2 * time.Minute)
+		s.runFor(3 * time.Minute)
 		require.Positive(t, s.layoutCount, name)
 	}
 }

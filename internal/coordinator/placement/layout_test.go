@@ -146,6 +146,21 @@ func TestBurstMovesNoData(t *testing.T) {
 	require.Zero(t, s.movedBytes)
 }
 
+func TestBacklogAfterOutageCausesNoLayout(t *testing.T) {
+	s := newCrawlingSimulator(t, 1, 12, 3)
+	setZoneState := func(state StoreState) {
+		for index := 0; index < len(s.stores); index += 3 {
+			s.stores[index].State = state
+		}
+	}
+	setZoneState(StoreSuspect)
+	s.runFor(4 * time.Minute)
+	setZoneState(StoreLive)
+	s.workload.addLoad(4*testStoreLoad, len(s.workload.rows)-100, 100)
+	s.runFor(time.Minute)
+	require.Zero(t, s.layoutCount)
+}
+
 func TestLastingHotRangeMovesInSmallPieces(t *testing.T) {
 	s := newCrawlingSimulator(t, 1, 12, 0)
 	s.workload.addLoad(3*testStoreLoad, len(s.workload.rows)-100, 100)

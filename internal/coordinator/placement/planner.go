@@ -17,6 +17,9 @@ const (
 	// correctionBytesPerSecond, within these bounds: the more a correction costs, the less
 	// a burst may cause it. Even a small one doubles the p99 freshness for seconds, so the
 	// longest delay applies from 300 MiB on. A greater imbalance divides it by its square.
+	// Between used stores with data it divides by at most maxDelayDivisor, since the backlog
+	// after an outage, or an export, loads the stores very unevenly for a minute.
+	maxDelayDivisor          = 4
 	correctionBytesPerSecond = 512 << 10
 	minCorrectionDelay       = 20 * time.Second
 	maxCorrectionDelay       = 10 * time.Minute
@@ -114,6 +117,9 @@ func (p *Planner) Plan(now time.Time, stores []Store, shards []Shard, running []
 		}
 	case !isActive && r.isSettled():
 		survey = p.checkBalance(now, r, isPaused)
+	case slices.ContainsFunc(r.stores, func(store storeView) bool { return store.state == StoreSuspect && store.replicaCount > 0 }):
+		// An outage is no part of the time for which an imbalance has lasted.
+		p.balancedTime, p.compactTime = now, now
 	}
 	return r.operations, survey
 }
@@ -141,7 +147,8 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	s := newSurvey(r, p.config, isPaused)
 	replicaImbalance, leaderImbalance := s.computeReplicaImbalance(), s.computeLeaderImbalance()
 	imbalance := max(replicaImbalance, leaderImbalance)
-	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused {
+	isCostly := !s.hasUnusedStore && len(r.liveStores) > r.replicaCount && s.computeStoreMean(dimensionBytes) >= minBytesTolerance
+	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused && !isCostly {
 		p.severeTime = now
 	}
 	if replicaImbalance > 1 && p.attemptCount == 0 && s.hasLargeStores && !s.hasSurplusShards() {
@@ -157,7 +164,11 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 		p.compactTime = now
 	}
 	correctionSeconds := min(max(s.computeStoreMean(dimensionBytes)/correctionBytesPerSecond, minCorrectionDelay.Seconds()), maxCorrectionDelay.Seconds())
-	delay := max(minImbalanceDuration<<min(p.attemptCount, maxBackoffExponent), time.Duration(correctionSeconds/math.Pow(max(imbalance, 1), 2)*float64(time.Second)))
+	divisor := math.Pow(max(imbalance, 1), 2)
+	if isCostly {
+		divisor = min(divisor, maxDelayDivisor)
+	}
+	delay := max(minImbalanceDuration<<min(p.attemptCount, maxBackoffExponent), time.Duration(correctionSeconds/divisor*float64(time.Second)))
 	if weights := s.normalize(s.total); weights[dimensionLoad] > weights.computeSum()/2 {
 		delay = max(delay, time.Duration(minSampledStoreLoad*float64(len(r.liveStores))/s.total[dimensionLoad]*float64(time.Second)))
 	}
