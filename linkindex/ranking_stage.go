@@ -28,7 +28,7 @@ const (
 )
 
 const (
-	// rankingStateInterval separates a worker's calls of GetRankingState.
+	// rankingStateInterval separates a worker's calls of GetRankingState, until it knows whether to run the second stage.
 	rankingStateInterval = 100 * time.Millisecond
 	// The runs of the second stage have this share of a worker's memory.
 	rankingRunDivisor = 4
@@ -64,18 +64,25 @@ func (x *Index) RunWorker(ctx context.Context, options observer.Options) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { x.FollowBlockList(ctx); return nil })
 	group.Go(func() error { return observer.Run(ctx, x.cluster, options, x.Observer()) })
-	hasStarted := false
 	// The polls continue, so that the first stage has the state of a new timeline before it needs it.
-	_ = indexwait.PollUntil(ctx, rankingStateInterval, func() (bool, error) {
-		if state, _ := x.ranking.GetState(ctx); state.Phase.IsEnabled() && !hasStarted {
+	for hasStarted := false; ctx.Err() == nil; {
+		state, _ := x.ranking.GetState(ctx)
+		if state.Phase.IsEnabled() && !hasStarted {
 			hasStarted = true
 			rankingOptions := options
 			rankingOptions.Concurrency = cmp.Or(options.Concurrency, ranking.CountConcurrentRuns(options.MemoryBytes/rankingRunDivisor))
 			x.ranking.SetCacheBytes(cmp.Or(max(options.MemoryBytes/rankingCacheDivisor, (options.MemoryBytes-runMemoryBytes)/spareMemoryDivisor), defaultRankingCacheBytes))
 			group.Go(func() error { return observer.Run(ctx, x.cluster, rankingOptions, x.RankingObserver()) })
 		}
-		return false, nil
-	})
+		interval := rankingStateInterval
+		if hasStarted || state.Phase.IsFinal() {
+			interval = indexwait.GetWorkerPollInterval(x.cluster)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(interval):
+		}
+	}
 	return group.Wait()
 }
 

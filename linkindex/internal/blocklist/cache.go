@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
@@ -71,11 +72,14 @@ func (c *Cache) readCurrentBlockList(ctx context.Context) (*blockList, error) {
 
 // FollowBlockList refreshes the cache until ctx ends.
 func (c *Cache) FollowBlockList(ctx context.Context) {
-	_ = indexwait.PollUntil(ctx, blockRefreshInterval, func() (bool, error) {
+	for ctx.Err() == nil {
 		// A run that needs the list reports the same error.
 		_ = c.RefreshBlockList(ctx)
-		return false, nil
-	})
+		select {
+		case <-ctx.Done():
+		case <-time.After(indexwait.GetWorkerPollInterval(c.cluster)):
+		}
+	}
 }
 
 // IsBlocked reports whether the cached list matches url, a normalized URL.

@@ -45,6 +45,13 @@ func PollUntil(ctx context.Context, interval time.Duration, isComplete func() (b
 	}
 }
 
+// GetWorkerPollInterval returns the delay between the reads with which every worker, even one that stands
+// by, keeps a cache current. They all go to one shard, and a larger cluster has more workers.
+func GetWorkerPollInterval(cluster *client.Client) time.Duration {
+	const intervalPerStore = 10 * time.Millisecond
+	return max(time.Second, time.Duration(cluster.CountStores())*intervalPerStore)
+}
+
 // IsBlockedByFullDisk reports whether the last run for row failed with client.ErrDiskFull.
 func IsBlockedByFullDisk(row client.BlockedRow) bool {
 	return strings.Contains(row.Cause, client.ErrDiskFull.Error())
