@@ -62,7 +62,7 @@ func (g *cellGet) readInParallel(ctx context.Context, indexes []int, maxValueByt
 	}
 	call.Build = func(low, high int) *pb.Request {
 		request := g.clock.newRequest(g.family == rowcodec.FamilyCounter)
-		request.Keys, request.MaxValueBytes = sorted[low:high], maxValueBytes
+		request.Keys, request.MaxValueBytes, request.IsIndexing = sorted[low:high], maxValueBytes, routing.HasIndexingPriority(ctx)
 		return &pb.Request{Body: &pb.Request_Read{Read: request}}
 	}
 	call.Handle = func(low, _ int, response *pb.Response) (int, error) {

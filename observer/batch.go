@@ -148,6 +148,9 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 	}()
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
+	if r.observer.ThrottlesWrites {
+		ctx = routing.WithIndexingPriority(ctx)
+	}
 	transaction, err := begin(ctx)
 	if err != nil {
 		return nil, classifyClusterError(err)

@@ -14,10 +14,16 @@ import (
 
 const (
 	// gatherTimeout is how long a round waits for a store that had rows in the last
-	// one. Rows that arrive later join the next round, and their cells are read again.
+	// one. Rows that arrive later run with the next round.
 	gatherTimeout = 500 * time.Millisecond
 	// maxRoundBatchCount bounds the rows and cells that one round claims.
 	maxRoundBatchCount = 6
+	// The cells of a late claim are of its own round's snapshot. With 1/lateClaimDivisor of a batch or more
+	// they get a transaction of their own, since reading them again would slow an overloaded store further.
+	lateClaimDivisor = 8
+	// maxPolledRowCount bounds the rows of an idle store's claim, which come without cells. The round that
+	// follows it immediately claims the others.
+	maxPolledRowCount = 16
 	// claimRetryDelay separates the claims from a store that does not answer.
 	claimRetryDelay = 100 * time.Millisecond
 )
@@ -53,6 +59,8 @@ type gatherer struct {
 type storeClaim struct {
 	*workerclient.Claim
 	source *source
+	// round has the claim's cells, unless it is nil.
+	round *workerclient.Round
 }
 
 func newGatherer(w *worker, observer Observer) *gatherer {
@@ -133,8 +141,8 @@ func (g *gatherer) pollIdleSources(ctx context.Context) (hasWork bool) {
 		case s.claimedCount > 0:
 			hasWork = true
 		default:
-			maxRowCount := (g.maxBatchRows-1)/len(g.sources) + 1
-			g.startClaim(ctx, s, func() (*workerclient.Claim, error) {
+			maxRowCount := min((g.maxBatchRows-1)/len(g.sources)+1, maxPolledRowCount)
+			g.startClaim(ctx, s, nil, func() (*workerclient.Claim, error) {
 				return g.client.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount)
 			})
 		}
@@ -208,14 +216,14 @@ func (g *gatherer) startRoundClaims(ctx context.Context, round *workerclient.Rou
 			maxRowCount = g.maxBatchRows * max(g.slots.countFree(), 1)
 		}
 		g.awaited[s] = struct{}{}
-		g.startClaim(ctx, s, func() (*workerclient.Claim, error) {
+		g.startClaim(ctx, s, round, func() (*workerclient.Claim, error) {
 			return round.ClaimRows(ctx, s.storeID, g.observer.getSubscription(), maxRowCount, g.observer.listClaimedColumns())
 		})
 	}
 }
 
 // startClaim runs claimRows in the background. The caller holds the mutex.
-func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (*workerclient.Claim, error)) {
+func (g *gatherer) startClaim(ctx context.Context, s *source, round *workerclient.Round, claimRows func() (*workerclient.Claim, error)) {
 	s.isPolling = true
 	g.pollCount++
 	g.tasks.Go(func() {
@@ -234,7 +242,7 @@ func (g *gatherer) startClaim(ctx context.Context, s *source, claimRows func() (
 		if claim != nil {
 			s.recordClaim(claim, time.Now())
 			g.logClaim(ctx, s, startTime)
-			g.claims = append(g.claims, &storeClaim{claim, s})
+			g.claims = append(g.claims, &storeClaim{claim, s, round})
 		}
 		queue.Signal(g.signal)
 	})
@@ -247,14 +255,17 @@ func (g *gatherer) stopAwaiting(s *source) {
 	queue.Signal(g.signal)
 }
 
-// startRound runs each claim of rows that have failed before apart from the others. round
-// may be nil.
+// startRound runs each claim of rows that have failed before, and each large late one, apart from
+// the others. round may be nil.
 func (g *gatherer) startRound(ctx context.Context, round *workerclient.Round, claims []*storeClaim) {
 	var freshClaims []*storeClaim
 	for _, claim := range claims {
-		if claim.IsRetry {
+		switch {
+		case claim.IsRetry:
 			g.startBatches(ctx, nil, []*storeClaim{claim})
-		} else {
+		case claim.round != nil && claim.round != round && len(claim.Rows)*lateClaimDivisor >= g.maxBatchRows && g.observer.GetRoundInterval == nil:
+			g.startBatches(ctx, claim.round, []*storeClaim{claim})
+		default:
 			freshClaims = append(freshClaims, claim)
 		}
 	}

@@ -1886,6 +1886,8 @@ func (x *ColumnAddress) GetColumn() []byte {
 
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The get is of an observer that writers wait for, and has the priority of a claim.
+	IsIndexing bool `protobuf:"varint,610,opt,name=is_indexing,json=isIndexing,proto3" json:"is_indexing,omitempty"`
 	// Zero selects the shard's stable timestamp, raised to min_timestamp.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// If not zero, a read that meets a lock does not wait when a timestamp at or
@@ -1947,6 +1949,13 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
 	return file_cutwater_store_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReadRequest) GetIsIndexing() bool {
+	if x != nil {
+		return x.IsIndexing
+	}
+	return false
 }
 
 func (x *ReadRequest) GetTimestamp() uint64 {
@@ -4794,8 +4803,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\rColumnAddress\x12\x1d\n" +
 	"\n" +
 	"is_counter\x18\x01 \x01(\bR\tisCounter\x12\x16\n" +
-	"\x06column\x18\x02 \x01(\fR\x06column\"\x9d\x04\n" +
-	"\vReadRequest\x12\x1c\n" +
+	"\x06column\x18\x02 \x01(\fR\x06column\"\xbf\x04\n" +
+	"\vReadRequest\x12 \n" +
+	"\vis_indexing\x18\xe2\x04 \x01(\bR\n" +
+	"isIndexing\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x04R\fminTimestamp\x12/\n" +
 	"\x13preferred_timestamp\x18\t \x01(\x04R\x12preferredTimestamp\x12\x1d\n" +

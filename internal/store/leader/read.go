@@ -92,8 +92,9 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		}
 	}
 	var valueBytes atomic.Int64
-	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots, task: timeslice.Task{Scheduler: l.set.Admission.Scheduler, IsBackground: !c.IsClaim}}
-	if c.IsClaim {
+	isIndexing := c.IsClaim || request.IsIndexing
+	read := sharedRead{itemCount: len(request.Keys), slots: l.set.Admission.QueryReadSlots, task: timeslice.Task{Scheduler: l.set.Admission.Scheduler, IsBackground: !isIndexing}}
+	if isIndexing {
 		read.slots = l.set.Admission.IndexingReadSlots
 	} else if request.IsCounter && len(request.Keys) > 0 {
 		read.slots = l.set.Admission.SumReadSlots
