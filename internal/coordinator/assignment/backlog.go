@@ -1,7 +1,5 @@
 package assignment
 
-import "time"
-
 // A backlog does not show whether the workers or the stores are the limit. In the second case each
 // further worker only adds connections and queued transactions. So throughput bounds the workers
 // that a backlog activates: their number keeps growing only while their throughput does.
@@ -12,35 +10,6 @@ const (
 	// always allowed, up to maxInitialWorkerLimit.
 	storesPerWorker, maxInitialWorkerLimit = 3, 16
 )
-
-// No workers merge for a time after a backlog or an activation. An overload soon after a merge
-// suggests that the merge caused it, so that time then grows.
-const (
-	minMergeDelay, maxMergeDelay = 5 * time.Second, 320 * time.Second
-	mergeDelayFactor             = 4
-	failedMergeWindow            = 10 * time.Second
-)
-
-// mergeBackoff decides when workers may merge.
-type mergeBackoff struct {
-	delay time.Duration
-	// mergeTime is zero if an overload has activated a worker since the last merge.
-	backlogTime, mergeTime time.Time
-}
-
-func (b *mergeBackoff) allowsMerge(now time.Time) bool {
-	return now.Sub(b.backlogTime) >= max(b.delay, minMergeDelay)
-}
-
-// recordActivation is called as an overload activates a worker.
-func (b *mergeBackoff) recordActivation(now time.Time) {
-	if now.Sub(b.mergeTime) < failedMergeWindow {
-		b.delay = min(max(b.delay, minMergeDelay)*mergeDelayFactor, maxMergeDelay)
-	} else if !b.mergeTime.IsZero() {
-		b.delay = minMergeDelay
-	}
-	b.backlogTime, b.mergeTime = now, time.Time{}
-}
 
 func getInitialWorkerLimit(storeCount int) int {
 	return min(storeCount/storesPerWorker, maxInitialWorkerLimit)
@@ -54,6 +23,12 @@ func (p *pool) countAvailableForBacklog(storeCount int) int {
 	}
 	limit := max(baseWorkerLimit+int(workersPerThroughput*throughput), getInitialWorkerLimit(storeCount))
 	return min(max(limit-len(p.active), 0), p.countStandby())
+}
+
+// mayActivateFor applies the bound by throughput to a single worker. Otherwise the throughput of all
+// others would activate workers for one saturated store.
+func (p *pool) mayActivateFor(w *worker, storeCount int) bool {
+	return w.throughput*workersPerThroughput >= 1 || len(p.active) < max(baseWorkerLimit, getInitialWorkerLimit(storeCount))
 }
 
 // countWorkers returns how many active workers claim from a store, and at least 1.

@@ -42,7 +42,7 @@ func (q *queueModel) completeReport(request *pb.AssignmentRequest) {
 		request.Throughput += store.Load
 		totalBacklog += store.Backlog
 	}
-	request.IsBacklogged = totalBacklog >= batchBacklog
+	request.IsBacklogged = request.IsBacklogged || totalBacklog >= batchBacklog
 }
 
 func (s *simulation) advanceQueues(workerIDs []uint64) {
@@ -149,4 +149,17 @@ func TestMergesThatCauseBacklogBackOff(t *testing.T) {
 	s.runFor(50 * time.Second)
 	trace := s.recordTrace(50)
 	require.Len(t, slices.Compact(trace.activeCounts), 1)
+}
+
+func TestWorkersOfDrainMergeSoonWhileOneKeepsBacklog(t *testing.T) {
+	t.Parallel()
+	const totalLoad = 5
+	s := newQueueSimulation(1, 15)
+	s.setTotalLoad(3 * totalLoad)
+	peakCount := s.recordTrace(8).activeCounts[7]
+	s.setTotalLoad(totalLoad)
+	s.workers[s.listActiveWorkers()[0]].isBacklogged = true
+	trace := s.recordTrace(8)
+	require.Less(t, trace.activeCounts[7], peakCount*2/3)
+	require.Less(t, slices.Max(trace.backlogs[4:]), 1.0)
 }

@@ -10,9 +10,7 @@ import (
 
 const (
 	// A worker with a load above 1 is relieved by workers that take targetLoad each.
-	// Two workers become one if their loads together are below mergeLoad.
 	targetLoad = 0.7
-	mergeLoad  = 0.8
 	// Each report moves a load by these fractions of the difference. It rises within a
 	// second and halves in about 9 s, so that a pause of the input keeps the workers.
 	loadRiseWeight, loadFallWeight = 0.3, 0.02
@@ -67,19 +65,29 @@ func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 	if !isStandby || len(p.active) < maxFailingWorkers {
 		p.takeUnservedStores(caller, stores)
 	}
-	availableCount := p.countAvailableForBacklog(len(stores.Directory.GetStores()))
+	storeCount := len(stores.Directory.GetStores())
+	availableCount := p.countAvailableForBacklog(storeCount)
 	if isStandby = len(caller.loads) == 0; isStandby && p.countWarmerWorkers(caller) >= max(min(p.countMissingWorkers(), availableCount), 1) {
 		return
 	}
-	switch {
+	var relieved *worker
 	// Stores would move back and forth between workers that both have a backlog.
-	case !caller.isBacklogged && p.relieveHeaviest(caller, load.getTotal, availableCount),
-		p.relieveHeaviest(caller, func(l load) float64 { return l.sustained }, p.countStandby()):
-		if isStandby {
-			p.backoff.recordActivation(now)
-		}
-	case !isStandby && p.backoff.allowsMerge(now) && p.mergeLightest(caller, stores):
-		p.backoff.mergeTime = now
+	if !caller.isBacklogged {
+		relieved = p.relieveHeaviest(caller, load.getTotal, func(w *worker) int {
+			if p.mayActivateFor(w, storeCount) {
+				return availableCount
+			}
+			return 0
+		})
+	}
+	if relieved == nil {
+		relieved = p.relieveHeaviest(caller, func(l load) float64 { return l.sustained }, func(*worker) int { return p.countStandby() })
+	}
+	switch {
+	case relieved != nil && isStandby:
+		p.recordActivation(relieved, now)
+	case relieved == nil && !isStandby:
+		p.mergeLightest(caller, stores, now)
 	}
 }
 
@@ -93,54 +101,22 @@ func (p *pool) countMissingWorkers() (workerCount int) {
 	return workerCount
 }
 
-// relieveHeaviest reports whether caller is to relieve the worker with the highest load by measure, and
-// moves a part of that load. An active caller does so only if availableCount, the number of workers that may
-// be activated, is zero.
-func (p *pool) relieveHeaviest(caller *worker, measure func(load) float64, availableCount int) bool {
-	if isStandby := len(caller.loads) == 0; isStandby != (availableCount > 0) {
-		return false
-	}
-	var heaviest *worker
-	callerLoad := measure(caller.sumLoads())
+// relieveHeaviest moves to caller a part of the highest load by measure, and returns its worker or nil.
+// countAvailable returns how many workers may be activated for one. An active caller relieves only
+// those for which that is zero.
+func (p *pool) relieveHeaviest(caller *worker, measure func(load) float64, countAvailable func(*worker) int) (heaviest *worker) {
+	isStandby, callerLoad := len(caller.loads) == 0, measure(caller.sumLoads())
 	heaviestLoad := max(1, 2*callerLoad)
 	for _, other := range p.active {
-		if otherLoad := measure(other.sumLoads()); otherLoad > heaviestLoad {
+		if otherLoad := measure(other.sumLoads()); otherLoad > heaviestLoad && isStandby == (countAvailable(other) > 0) {
 			heaviest, heaviestLoad = other, otherLoad
 		}
 	}
-	if heaviest == nil {
-		return false
+	if heaviest != nil {
+		partCount := min(math.Ceil(heaviestLoad/targetLoad), float64(max(countAvailable(heaviest), 1)+1))
+		p.relieveWorker(caller, heaviest, measure, (heaviestLoad-callerLoad)/partCount)
 	}
-	partCount := min(math.Ceil(heaviestLoad/targetLoad), float64(max(availableCount, 1)+1))
-	p.relieveWorker(caller, heaviest, measure, (heaviestLoad-callerLoad)/partCount)
-	return true
-}
-
-// mergeLightest reports whether it has given caller all stores of another worker.
-func (p *pool) mergeLightest(caller *worker, stores Stores) bool {
-	var lightest *worker
-	lightestLoad := mergeLoad - caller.sumLoads().getTotal()
-	for _, other := range p.active {
-		if otherLoad := other.sumLoads().getTotal(); other != caller && otherLoad < lightestLoad && !other.hasLiveFailure(stores) {
-			lightest, lightestLoad = other, otherLoad
-		}
-	}
-	if lightest == nil || caller.hasLiveFailure(stores) {
-		return false
-	}
-	for nodeID := range lightest.loads {
-		p.takeStore(caller, lightest, nodeID)
-	}
-	return true
-}
-
-func (w *worker) hasLiveFailure(stores Stores) bool {
-	for nodeID := range w.failing {
-		if stores.IsLive(nodeID) {
-			return true
-		}
-	}
-	return false
+	return heaviest
 }
 
 // takeUnservedStores gives caller the stores without a worker, and those that are
@@ -171,6 +147,8 @@ func (p *pool) takeUnservedStores(caller *worker, stores Stores) {
 // shares source's busiest store if the others are too few.
 func (p *pool) relieveWorker(taker, source *worker, measure func(load) float64, amount float64) {
 	isStandby := len(taker.loads) == 0
+	// It takes a few reports to measure the new stores.
+	taker.recentLoad += amount
 	nodeIDs := slices.SortedFunc(maps.Keys(source.loads), func(first, second uint64) int {
 		return cmp.Or(cmp.Compare(measure(source.loads[second]), measure(source.loads[first])), cmp.Compare(first, second))
 	})

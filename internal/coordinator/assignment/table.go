@@ -77,6 +77,10 @@ type worker struct {
 	// throughput and isBacklogged are from its last report.
 	throughput   float64
 	isBacklogged bool
+	// recentLoad is a short moving mean of its reported loads.
+	recentLoad float64
+	// backlogTime is when it last reported a backlog, and mergeTime when it last took another's stores in a merge.
+	backlogTime, mergeTime time.Time
 	// cutOffTime is zero unless the worker has been cut off since then. It is given no
 	// store before exclusionEnd, if another worker can serve.
 	cutOffTime, exclusionEnd time.Time
@@ -159,7 +163,7 @@ func (t *Table) getPool(observer string, now time.Time) *pool {
 		t.pools[strings.Clone(observer)] = &pool{
 			workers: map[uint64]*worker{}, active: map[uint64]*worker{}, warm: map[uint64]*worker{}, orphanLoads: map[uint64]load{}, expiredCutOff: map[uint64]*worker{},
 			// No worker could claim rows during the election, so the first reports show too little load.
-			backoff: mergeBackoff{backlogTime: now},
+			backoff: mergeBackoff{activationTime: now},
 		}
 	}
 	return t.pools[observer]
@@ -207,11 +211,13 @@ func (p *pool) recordReport(request *pb.AssignmentRequest, now time.Time) *worke
 	w.hostName = strings.Clone(request.HostName)
 	w.throughput, w.isBacklogged = request.Throughput, request.IsBacklogged && len(w.loads) > 0
 	if w.isBacklogged {
-		p.backoff.backlogTime = now
+		p.backoff.backlogTime, w.backlogTime = now, now
 	}
 	clear(w.failing)
+	w.recentLoad *= 1 - recentLoadWeight
 	for _, store := range request.Stores {
 		if previous, isAssigned := w.loads[store.NodeId]; isAssigned {
+			w.recentLoad += recentLoadWeight * (store.Load + store.Backlog)
 			// Each worker of a store reports all of its backlog.
 			w.loads[store.NodeId] = load{smoothLoad(previous.sustained, store.Load), store.Backlog / float64(p.countWorkers(store.NodeId))}
 			if store.IsFailing {
