@@ -1,11 +1,9 @@
 package table
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/minio/minlz"
 )
@@ -65,12 +63,6 @@ func (b *paddedBuffer) readColumn(payload []byte) (rest []byte, isValid bool) {
 	return rest, err == nil
 }
 
-// literalReader consumes the bytes [offset, end) of a buffer.
-type literalReader struct {
-	buffer      *paddedBuffer
-	offset, end int
-}
-
 // noVersion is the storedVersion of a tail that no version follows.
 const noVersion = math.MaxUint16
 
@@ -84,17 +76,19 @@ type decodedTail struct {
 // blockDecoder decodes columnar blocks.
 type blockDecoder struct {
 	// text has the text column of the open block, which has textLength, and then the decoded keys.
-	control, text, versionText paddedBuffer
-	textLength                 int
+	control, text paddedBuffer
+	textLength    int
 
 	// numberOffset is in control. After an invalid number, hasFailed is set and zeros are used.
-	numberOffset              int
-	literals, versionLiterals literalReader
+	numberOffset int
+	// literals has the unread bytes of the text column, and versionLiterals those of the version text in control.
+	literals, versionLiterals extent
 	hasFailed                 bool
 	// These have the distinct strings. Index zero is an empty one.
-	tails            []decodedTail
-	versions, values []extent
-	selectedGroup    []byte
+	tails    []decodedTail
+	versions []packedVersion
+	values   []extent
+	search   groupSearch
 }
 
 // openColumns decompresses the payload of a block.
@@ -128,16 +122,15 @@ func (d *blockDecoder) checkIndex(index, count int) int {
 
 // rewind returns the flags of all entries.
 func (d *blockDecoder) rewind() (flags []byte) {
-	d.numberOffset, d.text.length, d.versionText.length = 0, d.textLength, 0
-	d.versionText.extend(0)
+	d.numberOffset, d.text.length = 0, d.textLength
 	entryCount, versionTextLength := d.readNumber(), d.readNumber()
 	flagsStart := d.numberOffset
 	d.numberOffset += entryCount + versionTextLength
 	if d.hasFailed = entryCount > maxBlockEntryCount || d.numberOffset > d.control.length || d.control.data[flagsStart]&flagNewGroup == 0; d.hasFailed {
 		return nil
 	}
-	d.literals, d.versionLiterals = literalReader{&d.text, 0, d.textLength}, literalReader{&d.control, flagsStart + entryCount, d.numberOffset}
-	d.tails, d.versions, d.values = append(d.tails[:0], decodedTail{}), append(d.versions[:0], extent{}), append(d.values[:0], extent{})
+	d.literals, d.versionLiterals = newExtent(0, d.textLength), newExtent(flagsStart+entryCount, d.numberOffset)
+	d.tails, d.versions, d.values = append(d.tails[:0], decodedTail{}), append(d.versions[:0], packedVersion{}), append(d.values[:0], extent{})
 	return d.control.data[flagsStart:][:entryCount]
 }
 
@@ -147,17 +140,27 @@ func (d *blockDecoder) decodeEntries(block *decodedBlock, selectedGroup []byte) 
 	groups, entries, isSelected := block.groups[:0], block.entries[:0], true
 	var group extent
 	var tailIndex, versionIndex int
+	if selectedGroup != nil {
+		d.search.startSearch(selectedGroup)
+	}
 	for _, flags := range d.rewind() {
-		if d.numberOffset > d.control.length || max(d.text.length-d.textLength, d.versionText.length) >= maxBlockEntryBytes {
+		if d.numberOffset > d.control.length || d.text.length-d.textLength >= maxBlockEntryBytes {
 			return errInvalidColumns
 		}
 		sharedLength, isNewGroup := group.getLength(), flags&flagNewGroup != 0
 		if isNewGroup {
-			if group, sharedLength = d.appendDifference(&d.text, group, &d.literals); selectedGroup != nil {
-				order := bytes.Compare(d.text.data[group.start:group.end], selectedGroup)
-				if isSelected, sharedLength = order == 0, 0; order > 0 {
-					break
-				}
+			var order int
+			switch {
+			case selectedGroup == nil:
+				group, sharedLength = d.appendDifference(group)
+			case len(groups) > 0:
+				order = 1
+			default:
+				group, order = d.findSelectedGroup()
+				isSelected, sharedLength = order == 0, 0
+			}
+			if order > 0 {
+				break
 			}
 			if isSelected {
 				groups = append(groups, decodedGroup{group, uint32(len(entries))})
@@ -184,8 +187,7 @@ func (d *blockDecoder) decodeEntries(block *decodedBlock, selectedGroup []byte) 
 		}
 	}
 	if *block = (decodedBlock{data: d.text.data[:d.text.length], groups: groups, entries: entries}); selectedGroup != nil {
-		d.selectedGroup = append(slices.Grow(d.selectedGroup[:0], 1), selectedGroup...)
-		block.selectedGroup = d.selectedGroup
+		block.selectedGroup = d.search.target
 	}
 	if d.hasFailed || d.numberOffset > d.control.length {
 		return errInvalidColumns
@@ -194,42 +196,58 @@ func (d *blockDecoder) decodeEntries(block *decodedBlock, selectedGroup []byte) 
 }
 
 // appendSuffix moves tail to the end of the text, unless isAtEnd is set, and appends its version.
-func (d *blockDecoder) appendSuffix(tail *decodedTail, version extent, isAtEnd bool) {
+func (d *blockDecoder) appendSuffix(tail *decodedTail, version packedVersion, isAtEnd bool) {
 	if !isAtEnd {
 		start := d.text.extend(tail.getLength())
 		copyPadded(d.text.data[start:], d.text.data[tail.start:], tail.getLength())
 		tail.extent = newExtent(start, d.text.length)
 	}
 	start := d.text.extend(version.getLength())
-	copyPadded(d.text.data[start:], d.versionText.data[version.start:], version.getLength())
+	version.unpackInto((*[maxVersionLength]byte)(d.text.data[start:]))
 	tail.storedVersion = tail.version
 }
 
-// appendDifference inverts blockEncoder.appendDifference. base is in buffer.
-func (d *blockDecoder) appendDifference(buffer *paddedBuffer, base extent, literals *literalReader) (appended extent, prefixLength int) {
-	var suffixLength, literalLength int
+// readDifference inverts blockEncoder.appendDifference. It consumes the start of literals.
+func (d *blockDecoder) readDifference(baseLength int, literals *extent) difference {
+	var prefixLength, suffixLength, literalLength int
 	if word := binary.LittleEndian.Uint32(d.control.data[d.numberOffset:]); word&0x808080 == 0 {
 		prefixLength, suffixLength, literalLength = int(byte(word)), int(byte(word>>8)), int(byte(word>>16))
 		d.numberOffset += 3
 	} else {
 		prefixLength, suffixLength, literalLength = d.readNumber(), d.readNumber(), d.readNumber()
 	}
-	if prefixLength+suffixLength > base.getLength() || literalLength > literals.end-literals.offset {
+	if prefixLength+suffixLength > baseLength || literalLength > literals.getLength() {
 		prefixLength, suffixLength, literalLength, d.hasFailed = 0, 0, 0, true
 	}
-	start := buffer.extend(prefixLength + literalLength + suffixLength)
-	data := buffer.data
-	copyPadded(data[start:], data[base.start:], prefixLength)
-	copyPadded(data[start+prefixLength:], literals.buffer.data[literals.offset:], literalLength)
-	copyPadded(data[start+prefixLength+literalLength:], data[int(base.end)-suffixLength:], suffixLength)
-	literals.offset += literalLength
-	return newExtent(start, buffer.length), prefixLength
+	start := literals.start
+	literals.start += uint32(literalLength)
+	return difference{prefixLength, suffixLength, extent{start, literals.start}}
+}
+
+// appendDifference appends the next new group or tail to the text, which has base.
+func (d *blockDecoder) appendDifference(base extent) (appended extent, prefixLength int) {
+	next := d.readDifference(base.getLength(), &d.literals)
+	start := d.text.extend(next.getLength())
+	data, literalStart := d.text.data, start+next.prefixLength
+	copyPadded(data[start:], data[base.start:], next.prefixLength)
+	copyPadded(data[literalStart:], data[next.literal.start:], next.literal.getLength())
+	copyPadded(data[literalStart+next.literal.getLength():], data[int(base.end)-next.suffixLength:], next.suffixLength)
+	return newExtent(start, d.text.length), next.prefixLength
+}
+
+// findSelectedGroup compares the next new group with the selected one, and appends it to the text if they are equal.
+func (d *blockDecoder) findSelectedGroup() (group extent, order int) {
+	if order = d.search.compareNextGroup(d.text.data, d.readDifference(d.search.getLastLength(), &d.literals)); order == 0 {
+		start := d.text.extend(len(d.search.target))
+		group = newExtent(start, start+copy(d.text.data[start:], d.search.target))
+	}
+	return group, order
 }
 
 // decodeTail returns the index of a tail that is not the predicted one.
 func (d *blockDecoder) decodeTail(previousIndex int, isNew bool) (index int) {
 	if index = len(d.tails); isNew {
-		tail, _ := d.appendDifference(&d.text, d.tails[previousIndex].extent, &d.literals)
+		tail, _ := d.appendDifference(d.tails[previousIndex].extent)
 		d.tails = append(d.tails, decodedTail{extent: tail, storedVersion: noVersion})
 	} else {
 		index = d.checkIndex(d.readNumber(), len(d.tails))
@@ -242,17 +260,37 @@ func (d *blockDecoder) decodeVersion(previousIndex int) uint16 {
 	if index := d.checkIndex(d.readNumber(), len(d.versions)); index != 0 {
 		return uint16(index)
 	}
-	version, _ := d.appendDifference(&d.versionText, d.versions[previousIndex], &d.versionLiterals)
-	d.versions = append(d.versions, version)
+	base := d.versions[previousIndex]
+	next := d.readDifference(base.getLength(), &d.versionLiterals)
+	if next.getLength() > maxVersionLength {
+		next, d.hasFailed = difference{}, true
+	}
+	d.versions = append(d.versions, base.applyDifference(next, d.control.data))
 	return uint16(len(d.versions) - 1)
+}
+
+// applyDifference returns the version that next describes, whose literal is in the padded buffer text.
+func (v packedVersion) applyDifference(next difference, text []byte) packedVersion {
+	literal := text[next.literal.start:next.literal.end]
+	if v.getLength() != maxVersionLength || next.getLength() != maxVersionLength {
+		var baseBuffer, buffer [maxVersionLength]byte
+		base := v.unpackInto(&baseBuffer)
+		return packVersion(append(append(append(buffer[:0], base[:next.prefixLength]...), literal...), base[len(base)-next.suffixLength:]...))
+	}
+	shift := 8 * uint(next.prefixLength)
+	mask := (uint64(1)<<(8*uint(len(literal))) - 1) << shift
+	if v.low = v.low&^mask | binary.LittleEndian.Uint64(text[next.literal.start:])<<shift&mask; next.suffixLength == 0 && len(literal) > 0 {
+		v.high = maxVersionLength<<8 | uint64(literal[len(literal)-1])
+	}
+	return v
 }
 
 func (d *blockDecoder) decodeValue(mode int) extent {
 	switch mode {
 	case valueNew:
-		start := d.literals.offset
-		d.literals.offset += d.checkIndex(d.readNumber(), d.literals.end-start+1)
-		value := newExtent(start, d.literals.offset)
+		start := d.literals.start
+		d.literals.start += uint32(d.checkIndex(d.readNumber(), d.literals.getLength()+1))
+		value := extent{start, d.literals.start}
 		d.values = append(d.values, value)
 		return value
 	case valueIndexed:

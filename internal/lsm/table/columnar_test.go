@@ -141,3 +141,26 @@ func FuzzColumnarBlock(f *testing.F) {
 		}
 	})
 }
+
+// The groups share prefixes and suffixes in many ways, and the versions have the length of the real schema.
+func TestEachGroupOfABlockDecodesByItself(t *testing.T) {
+	t.Parallel()
+	anyGroup := rapid.StringMatching(`[ab]{0,7}/`)
+	rapid.Check(t, func(t *rapid.T) {
+		var encoder blockEncoder
+		var entries []testEntry
+		for _, group := range slices.Sorted(slices.Values(rapid.SliceOfNDistinct(anyGroup, 1, 100, rapid.ID).Draw(t, "groups"))) {
+			entry := testEntry{key: group + rapid.StringMatching(`[01]{7,10}`).Draw(t, "version")}
+			encoder.addEntry([]byte(entry.key), nil, len(group), maxVersionLength, true)
+			entries = append(entries, entry)
+		}
+		block := encoder.appendBlock(nil)
+		payloads := [][]byte{block[:len(block)-blockTrailerBytes]}
+		for _, selected := range append(slices.Clone(entries), testEntry{key: anyGroup.Draw(t, "other group")}) {
+			actual, err := decodeTestBlocks(payloads, []byte(selected.getGroup()))
+			require.NoError(t, err)
+			expected := slices.DeleteFunc(slices.Clone(entries), func(entry testEntry) bool { return entry.getGroup() != selected.getGroup() })
+			require.Equal(t, expected, append([]testEntry{}, actual...))
+		}
+	})
+}

@@ -58,10 +58,12 @@ func packVersion(version []byte) packedVersion {
 	return packedVersion{binary.LittleEndian.Uint64(padded[:]), uint64(len(version)) << 8}
 }
 
+func (v packedVersion) getLength() int { return int(v.high >> 8) }
+
 func (v packedVersion) unpackInto(buffer *[maxVersionLength]byte) []byte {
 	binary.LittleEndian.PutUint64(buffer[:], v.low)
 	buffer[8] = byte(v.high)
-	return buffer[:v.high>>8]
+	return buffer[:v.getLength()]
 }
 
 // versionDictionary is a stringDictionary that compares integers.
