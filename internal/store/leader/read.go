@@ -99,6 +99,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	} else if request.IsCounter && len(request.Keys) > 0 {
 		read.slots = l.set.Admission.SumReadSlots
 	}
+	read.reservedSlotCount = cap(read.slots) / reservedSlotDivisor
 	read.slots.Acquire()
 	defer read.slots.Release()
 	gapGeneration := l.Replica.Gaps.GetGeneration()

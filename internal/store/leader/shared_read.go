@@ -20,14 +20,17 @@ const (
 	minDiskReadTime   = 250 * time.Microsecond
 	maxCachedReadTime = 50 * time.Microsecond
 	addedReaderCount  = 3
+	// A reader keeps its slot until its request has been read, so one large get would delay all small ones.
+	reservedSlotDivisor = 4
 )
 
 // sharedRead reads independent items. It uses one goroutine while they are in memory, and more
 // while they wait for the disk.
 type sharedRead struct {
 	itemCount int
-	// slots bounds the added readers.
-	slots admission.ReadSlots
+	// slots bounds the added readers, which leave reservedSlotCount of them for other requests.
+	slots             admission.ReadSlots
+	reservedSlotCount int
 	// task is copied by each reader.
 	task timeslice.Task
 	// readItems is called once by each reader.
@@ -67,7 +70,7 @@ func (r *sharedRead) runReader() error {
 }
 
 func (r *sharedRead) addReaders(count int) {
-	for ; count > 0 && r.slots.TryAcquire(); count-- {
+	for ; count > 0 && len(r.slots) < cap(r.slots)-r.reservedSlotCount && r.slots.TryAcquire(); count-- {
 		r.addedReaders.Go(func() error {
 			defer r.slots.Release()
 			return r.runReader()
@@ -81,7 +84,7 @@ func (l *Leader) readForStep(step concurrency.Step, timestamp uint64) error {
 	read := sharedRead{itemCount: step.ItemCount, slots: l.set.Admission.IndexingReadSlots, readItems: func(claim concurrency.ClaimItem) error {
 		return l.ReadEngine(step.Start, step.End, timestamp, func(reader *mvcc.Reader) { step.Read(reader, claim) })
 	}}
-	read.task.Scheduler = l.set.Admission.Scheduler
+	read.task.Scheduler, read.reservedSlotCount = l.set.Admission.Scheduler, cap(read.slots)/reservedSlotDivisor
 	err := read.run()
 	if err == nil && step.FinishRead != nil {
 		step.FinishRead()

@@ -62,3 +62,22 @@ func TestSharedReadReturnsErrorOfAddedReader(t *testing.T) {
 		require.ErrorIs(t, read.run(), expected)
 	})
 }
+
+func TestSharedReadLeavesReservedSlotsFree(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		read := sharedRead{itemCount: 1000, slots: make(admission.ReadSlots, 8), reservedSlotCount: 2}
+		read.readItems = func(claim concurrency.ClaimItem) error {
+			for index := range read.itemCount {
+				if claim(index) {
+					time.Sleep(time.Millisecond + time.Duration(index)*time.Microsecond)
+				}
+			}
+			return nil
+		}
+		result := make(chan error)
+		go func() { result <- read.run() }()
+		time.Sleep(50 * time.Millisecond)
+		require.Len(t, read.slots, 6)
+		require.NoError(t, <-result)
+	})
+}
