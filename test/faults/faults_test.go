@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/test/environment"
@@ -44,4 +45,9 @@ func TestScheduleDependsOnlyOnSeedAndHasFiveFaults(t *testing.T) {
 		schedules[plan.String()] = true
 	}
 	require.Len(t, schedules, 1000)
+}
+
+// A coordinator keeps a restart record only on the real file system, and restart_while_down needs that record.
+func TestChildDiskUnwrapsToRealFileSystem(t *testing.T) {
+	require.Equal(t, vfs.Default, vfs.Root(newLimitedDisk(t.TempDir()).getFS()))
 }

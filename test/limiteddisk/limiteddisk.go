@@ -84,6 +84,9 @@ type limitedFS struct {
 	disk *Disk
 }
 
+// Unwrap lets a node find that it runs on the real file system, and so keep a restart record.
+func (f limitedFS) Unwrap() vfs.FS { return f.FS }
+
 func (f limitedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: uint64(f.disk.GetFreeBytes()), TotalBytes: 1 << 50}, nil
 }
