@@ -71,5 +71,7 @@ func (x *Index) ForecastPages(ctx context.Context, forecast *admin.Forecast, ver
 		}
 		return nil
 	}
-	return forecast.AddWrites(func(writer client.ReadWriter) error { return x.ranking.ForecastWrites(ctx, writer, deriveViews) })
+	return forecast.AddWrites(func(writer client.ReadWriter) error {
+		return x.ranking.ForecastWrites(ctx, forecast, writer, deriveViews)
+	})
 }

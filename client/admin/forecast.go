@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -16,9 +17,11 @@ const (
 	maxForecastBytes = 4 << 20
 	// rowLoadBytes is how many written bytes load a store as much as one row.
 	rowLoadBytes = 512
+	// A get loads a store as much as getLoad written rows. A sum searches every run.
+	getLoad, sumLoad = 5, 25
 )
 
-// Forecast collects a sample of the writes that an empty cluster is about to get.
+// Forecast collects a sample of the writes and reads that an empty cluster is about to get.
 type Forecast struct {
 	client             *Client
 	loadRows, byteRows rowSampler
@@ -43,6 +46,40 @@ func (f *Forecast) AddWrites(write func(client.ReadWriter) error) error {
 			f.byteRows.addRow(row, len(row)+len(mutations))
 		}
 	})
+}
+
+// NewReader returns a reader that samples the keys of BatchGet and BatchSum, and answers as an empty
+// cluster would. Its other methods are those of fallback. It must not be used concurrently with f.
+func (f *Forecast) NewReader(fallback client.Reader) client.Reader {
+	return &forecastReader{Reader: fallback, forecast: f}
+}
+
+// forecastReader sends no batch, since the coordinators ignore the forecast of a cluster that has a load.
+type forecastReader struct {
+	client.Reader
+	mutex    sync.Mutex
+	forecast *Forecast
+}
+
+func (r *forecastReader) addKey(key client.Key, load int) client.Key {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.forecast.loadRows.addRow(rowcodec.EncodeRowKey(key.Table, key.Row), load*rowLoadBytes)
+	return key
+}
+
+func (r *forecastReader) BatchGet(_ context.Context, keys []client.Key) (cells []client.Cell, _ error) {
+	for _, key := range keys {
+		cells = append(cells, client.Cell{Key: r.addKey(key, getLoad)})
+	}
+	return cells, nil
+}
+
+func (r *forecastReader) BatchSum(_ context.Context, keys []client.Key) (counters []client.Counter, _ error) {
+	for _, key := range keys {
+		counters = append(counters, client.Counter{Key: r.addKey(key, sumLoad)})
+	}
+	return counters, nil
 }
 
 // Send has the coordinators split and place the shards for the sampled rows, unless the cluster is in

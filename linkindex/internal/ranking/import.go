@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -38,27 +39,9 @@ func (r *queueRecorder) Copy(source client.Cell, column string) {
 	}
 }
 
-// emptyReader answers batches of point reads as an empty index would. Sending them would give the
-// cluster a load, and the coordinators ignore the forecast of a cluster that has one.
-type emptyReader struct{ client.Reader }
-
-func (emptyReader) BatchGet(_ context.Context, keys []client.Key) (cells []client.Cell, _ error) {
-	for _, key := range keys {
-		cells = append(cells, client.Cell{Key: key})
-	}
-	return cells, nil
-}
-
-func (emptyReader) BatchSum(_ context.Context, keys []client.Key) (counters []client.Counter, _ error) {
-	for _, key := range keys {
-		counters = append(counters, client.Counter{Key: key})
-	}
-	return counters, nil
-}
-
 // ForecastWrites passes to writer what runFirstStage writes, and then what the second stage would
-// write for its updates. It changes nothing in the cluster.
-func (v *Views) ForecastWrites(ctx context.Context, writer client.ReadWriter, runFirstStage func(client.ReadWriter) error) error {
+// write for its updates. The reads of that stage go to forecast. It changes nothing in the cluster.
+func (v *Views) ForecastWrites(ctx context.Context, forecast *admin.Forecast, writer client.ReadWriter, runFirstStage func(client.ReadWriter) error) error {
 	recorder := &queueRecorder{ReadWriter: writer}
 	if err := runFirstStage(recorder); err != nil || len(recorder.cells) == 0 {
 		return err
@@ -67,7 +50,7 @@ func (v *Views) ForecastWrites(ctx context.Context, writer client.ReadWriter, ru
 	if err != nil {
 		return err
 	}
-	changes := newBatch(emptyReader{snapshot}, v.metadata.GetDomains())
+	changes := newBatch(forecast.NewReader(snapshot), v.metadata.GetDomains())
 	for _, cell := range recorder.cells {
 		if err := decodeUpdates(cell, changes); err != nil {
 			return err
