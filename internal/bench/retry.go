@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -24,7 +25,9 @@ func retryRequest[Response any](ctx context.Context, attempt func(context.Contex
 	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	for retryCount := int64(0); ; retryCount++ {
 		response, err := attempt(ctx)
-		if err == nil || !api.IsRetryable(err) {
+		// A shard that is unavailable for longer than the gateway's timeout must not end a long run.
+		failure, isFailure := errors.AsType[*api.Error](err)
+		if isTimeout := isFailure && failure.Code == api.CodeTimeout; !isTimeout && !api.IsRetryable(err) {
 			return response, retryCount, err
 		}
 		if cause := rpc.Sleep(ctx, api.GetRetryAfter(err)/2+backoff.TakeDelay()); cause != nil {
