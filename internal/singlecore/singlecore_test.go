@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -79,4 +80,21 @@ func TestYieldingGoroutinesLetAReadyReaderRun(t *testing.T) {
 	require.NoError(t, writer.Close())
 	readers.Wait()
 	require.Greater(t, readCount.Load(), int64(writeCount/2))
+}
+
+func TestBurstsAddCoresUntilTheLastEnds(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) {
+		AllowBurst(time.Second)
+		require.Equal(t, 1, runtime.GOMAXPROCS(0), "FollowLoad has not limited the process")
+
+		activePoller.Store(new(pollerPipe))
+		defer activePoller.Store(nil)
+		AllowBurst(time.Second)
+		AllowBurst(3 * time.Second)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, min(burstCoreCount, coreCount), runtime.GOMAXPROCS(0))
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 1, runtime.GOMAXPROCS(0))
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/singlecore"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -19,6 +20,10 @@ const blockedPageAge = time.Second
 // minUploadBytesPerSecond extends the timeout of a batch by the transfer of its largest page,
 // and bounds its wait behind earlier pages.
 const minUploadBytesPerSecond = 512 << 10
+
+// Sorting, encoding and sending a batch of minBurstBytes would delay the queries of a gateway on one
+// core by milliseconds. That work takes less time than burstBytesPerSecond allows.
+const minBurstBytes, burstBytesPerSecond = 1 << 20, 400 << 20
 
 // batch is the pages of one SubmitPages call. The batcher's mutex guards it.
 type batch struct {
@@ -37,10 +42,14 @@ func (b *batch) writePages(isPaced bool) {
 	ctx, cancel := context.WithCancelCause(b.batcher.ctx)
 	defer cancel(nil)
 	versions := make([]linkindex.Version, len(b.pages))
-	timeout := config.WriteTimeout
+	timeout, byteCount := config.WriteTimeout, int64(0)
 	for index, page := range b.pages {
 		versions[index], page.firstAttempt = page.version, cmp.Or(page.firstAttempt, b.startTime)
 		timeout = max(timeout, config.WriteTimeout+time.Duration(page.byteCount/minUploadBytesPerSecond)*time.Second)
+		byteCount += page.byteCount
+	}
+	if byteCount >= minBurstBytes {
+		singlecore.AllowBurst(time.Duration(byteCount) * time.Second / burstBytesPerSecond)
 	}
 	defer time.AfterFunc(timeout, func() {
 		if config.GetTimeoutExtension != nil {
