@@ -104,6 +104,7 @@ func (f *File) readGroup(address blockAddress, length int, group []byte) (*decod
 	if err := f.readAt(*stored, address.offset); err != nil {
 		return nil, err
 	}
+	f.hasPointRead.Store(true)
 	cache, reader := f.directory.groups, acquireBlockReader()
 	defer reader.release()
 	if f.directory.blocks.admitBlock(address) {

@@ -191,7 +191,10 @@ func (d *Directory) releaseFile(f *File) {
 		d.unindexFile(f)
 		d.removals.Go(func() {
 			d.cache.removeFile(f)
-			d.blocks.removeFile(f)
+			// That visits every slot, and the files of followers are in none.
+			if f.hasPointRead.Load() {
+				d.blocks.removeFile(f)
+			}
 			_ = f.handle.Close()
 			d.removeFile(f.Number)
 			d.fileBytes.Add(-f.DiskBytes)

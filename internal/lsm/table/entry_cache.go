@@ -42,6 +42,8 @@ type entrySlot struct {
 	mutex    sync.Mutex
 	address  blockAddress
 	hitCount int
+	// byteCount is that of block, which is rarely in the processor's caches when it is evicted.
+	byteCount int
 	// Cursors share block, so it is immutable. It is nil in a free slot.
 	block *decodedBlock
 }
@@ -103,8 +105,8 @@ func (c *entryCache) replaceSlot(slot *entrySlot, address blockAddress, added *d
 
 // setSlot must be called with the slot's mutex held.
 func (c *entryCache) setSlot(slot *entrySlot, address blockAddress, block *decodedBlock) {
-	c.byteCount.Add(int64(block.countBytes() - slot.block.countBytes()))
-	slot.address, slot.block, slot.hitCount = address, block, 0
+	c.byteCount.Add(int64(block.countBytes() - slot.byteCount))
+	slot.address, slot.block, slot.hitCount, slot.byteCount = address, block, 0, block.countBytes()
 }
 
 func (c *entryCache) removeFile(f *File) {

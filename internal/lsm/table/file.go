@@ -35,6 +35,7 @@ type File struct {
 	handle    vfs.File
 	// The file is deleted when referenceCount reaches zero.
 	referenceCount atomic.Int64
+	hasPointRead   atomic.Bool
 	sections       []Section
 	content        Content
 }
