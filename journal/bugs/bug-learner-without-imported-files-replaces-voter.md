@@ -17,3 +17,9 @@
 **Cost.** One request to the learner for each move of such a shard. During the import, also one empty entry, and a pause of the shard's imports until the learner has caught up, for at most 2 s an attempt.
 
 **Test.** `TestLearnerWithoutImportedFilesReplacesNoVoter`, during and after the import. Both cases fail without the fix.
+
+## A search for further cases
+
+`TestAcknowledgedWriteIsAlwaysOnTwoDisks` runs imports and transactions under seeded moves, splits, merges, transfers, power losses, and stores that get no files or entries. After each step it searches the synced logs and runs of all stores for every acknowledged value. Without this fix 4 of 30 seeds fail, and with it none of 200. It has no full disks.
+
+A first version only killed one store at the end, and passed 350 seeds without the fix. Random faults also missed the bug until they preferred the store of a new learner.

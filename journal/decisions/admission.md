@@ -60,6 +60,8 @@ Three stores as real processes, each on a tmpfs, with a retention of 10 s. One r
 
 One run on real processes showed the first and the third: queries got 503, and after `expire` had left 3 MiB of runs on its peers, the follower still held 163 MiB and lagged. A full follower spends its headroom on ordinary writes, which the other two stores' quorum still admits, so none is left for the deletions.
 
+Both need a cluster without a spare store, or a second fault within one move. With a fourth store, the coordinators replaced that follower in 1.4 s of virtual time (`TestFollowerWithoutHeadroomIsReplacedIfAnotherStoreHasSpace`).
+
 `external-writer-shrinks-headroom` is the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
 
 This gap in the tests is open:

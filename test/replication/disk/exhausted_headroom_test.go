@@ -222,3 +222,15 @@ func TestAcceptedBacklogIsProcessedIfObserverWritesManyTimesItsSize(t *testing.T
 		knownbug.ExpectFailure(t, "observer-output-exceeds-disk-reserve", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
+
+func TestFollowerWithoutHeadroomIsReplacedIfAnotherStoreHasSpace(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		exhaustFollowerHeadroom(f)
+		added := f.AddStore()
+		f.EnableBalancer()
+		f.WaitForVoters(f.StoreNodes[0], f.StoreNodes[2], added)
+		f.StoreNodes[2].Stop()
+		require.NoError(t, commitSafePoint(f))
+	})
+}

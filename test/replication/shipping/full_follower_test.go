@@ -21,7 +21,7 @@ func runFullFollowerTest(t *testing.T, test func(t *testing.T, f *importFixture,
 		f.admin = admin.New(f.Client)
 		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
 		require.NoError(t, f.admin.BeginRestore(f.Ctx, admin.RestoreOptions{BackupID: importID, MetadataTable: "metadata"}))
-		resumeFiles := f.withholdFiles(f.StoreNodes[1])
+		resumeFiles := withholdFiles(f.Fixture, f.StoreNodes[1])
 		require.NoError(t, f.importBatches(1))
 		require.NoError(t, f.admin.FinishRestore(f.Ctx, importID, nil))
 		f.StopWithOutdatedFiles(f.StoreNodes[2])
@@ -38,7 +38,7 @@ func TestFullFollowerKeepsImportedFilesThatOtherFollowerLacks(t *testing.T) {
 				if isOtherStopped {
 					other.Stop()
 				}
-				resumeSnapshot := f.withholdFiles(full)
+				resumeSnapshot := withholdFiles(f.Fixture, full)
 				f.StartWithSpaceForOneCopy(full)
 				leader.Kill()
 				resumeSnapshot()

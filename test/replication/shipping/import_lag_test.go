@@ -13,7 +13,7 @@ import (
 )
 
 // withholdFiles lets node neither stage nor fetch any file.
-func (f *importFixture) withholdFiles(node *clustertest.Node) (resumeFiles func()) {
+func withholdFiles(f *fixture.Fixture, node *clustertest.Node) (resumeFiles func()) {
 	return f.AddFilter(func(m fixture.Message) bool {
 		return m.To == node.Name && m.Request.GetStageImport() != nil || m.From == node.Name && m.FileRequest != nil
 	})
@@ -21,7 +21,7 @@ func (f *importFixture) withholdFiles(node *clustertest.Node) (resumeFiles func(
 
 // importWithoutNode commits imports whose entries node has and cannot apply, and whose files its peers have merged.
 func (f *importFixture) importWithoutNode(node *clustertest.Node) (resumeFiles func()) {
-	resumeFiles = f.withholdFiles(node)
+	resumeFiles = withholdFiles(f.Fixture, node)
 	require.NoError(f.T, f.importBatches(mergedBatchCount))
 	time.Sleep(5 * time.Second)
 	return resumeFiles
@@ -89,7 +89,7 @@ func TestLearnerWithoutImportedFilesReplacesNoVoter(t *testing.T) {
 				resumeEntries()
 				f.WaitUntil("the learner has a replica", func() bool { return f.GetLocalShard(learner, fixture.LeftRow) != nil })
 				stopped.Stop()
-				resumeFiles := f.withholdFiles(learner)
+				resumeFiles := withholdFiles(f.Fixture, learner)
 				require.NoError(t, f.importBatches(1))
 				if isFinished {
 					require.NoError(t, f.admin.FinishRestore(f.Ctx, importID, nil))
