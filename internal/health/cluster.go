@@ -40,6 +40,9 @@ type StoreSample struct {
 	Delay time.Duration
 	// MeanSyncDuration and MeanLoopDelay are the means since the last heartbeat, or zero without a sample.
 	MeanSyncDuration, MeanLoopDelay time.Duration
+	// AddedHeartbeatDelay is how much longer the heartbeat was on its way than the previous one. It shows
+	// a queue on the link a round trip before Delay does, and lasts only if the next heartbeat is late too.
+	AddedHeartbeatDelay time.Duration
 	// AppendDelaysMicroseconds has the mean delay of the appends to each peer, by node ID.
 	AppendDelaysMicroseconds map[uint64]int64
 	IsCatchingUp             bool
@@ -61,7 +64,7 @@ type StoreStatus struct {
 
 // ClusterMonitor compares the stores of a cluster. It is not safe for concurrent use.
 type ClusterMonitor struct {
-	ownDelays, linkDelays, slowSyncs, lastingSyncs outlierTracker
+	ownDelays, linkDelays, heartbeatDelays, slowSyncs, lastingSyncs outlierTracker
 	// These are keyed by node ID. slowCauses has the slow stores, which are all active in slowStores.
 	slowStores, slowTransfers backoffTable
 	slowCauses                map[uint64]string
@@ -70,13 +73,14 @@ type ClusterMonitor struct {
 // NewClusterMonitor returns a ClusterMonitor for which all stores are healthy.
 func NewClusterMonitor() *ClusterMonitor {
 	return &ClusterMonitor{
-		ownDelays:     outlierTracker{minDelay: minSlowDelay, maxScore: slowDuration, subject: "its disk, CPU or link to the coordinators"},
-		linkDelays:    outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its network link"},
-		slowSyncs:     outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its disk", omitsZeros: true},
-		lastingSyncs:  outlierTracker{minDelay: minLastingSyncDuration, maxScore: slowDuration, subject: "its disk", omitsZeros: true},
-		slowStores:    newBackoffTable(minSlowBackoff, maxStoreBackoff),
-		slowTransfers: newBackoffTable(minTransferBackoff, maxStoreBackoff),
-		slowCauses:    map[uint64]string{},
+		ownDelays:       outlierTracker{minDelay: minSlowDelay, maxScore: slowDuration, subject: "its disk, CPU or link to the coordinators"},
+		linkDelays:      outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its network link"},
+		heartbeatDelays: outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its link to the coordinators"},
+		slowSyncs:       outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its disk", omitsZeros: true},
+		lastingSyncs:    outlierTracker{minDelay: minLastingSyncDuration, maxScore: slowDuration, subject: "its disk", omitsZeros: true},
+		slowStores:      newBackoffTable(minSlowBackoff, maxStoreBackoff),
+		slowTransfers:   newBackoffTable(minTransferBackoff, maxStoreBackoff),
+		slowCauses:      map[uint64]string{},
 	}
 }
 
@@ -85,10 +89,11 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 	m.slowStores.removeExpired(now)
 	m.slowTransfers.removeExpired(now)
 	maps.DeleteFunc(m.slowCauses, func(nodeID uint64, _ string) bool { return !m.slowStores.isActive(now, nodeID) })
-	ownDelays, syncDurations, statuses := map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]StoreStatus{}
+	ownDelays, syncDurations, heartbeatDelays := map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]time.Duration{}
+	statuses := map[uint64]StoreStatus{}
 	for nodeID, sample := range samples {
 		if !sample.IsOverdue {
-			ownDelays[nodeID], syncDurations[nodeID] = sample.Delay, sample.MeanSyncDuration
+			ownDelays[nodeID], syncDurations[nodeID], heartbeatDelays[nodeID] = sample.Delay, sample.MeanSyncDuration, sample.AddedHeartbeatDelay
 		}
 		statuses[nodeID] = StoreStatus{IsBalancingSuspended: sample.IsCatchingUp || m.slowTransfers.isActive(now, nodeID)}
 	}
@@ -99,6 +104,7 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 		}
 	}
 	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples))
+	m.markOutliers(now, &m.heartbeatDelays, heartbeatDelays)
 	m.markOutliers(now, &m.slowSyncs, syncDurations)
 	m.markOutliers(now, &m.ownDelays, ownDelays)
 	m.markOutliers(now, &m.lastingSyncs, syncDurations)

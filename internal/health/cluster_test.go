@@ -165,3 +165,18 @@ func TestMeanSyncDurationMakesStoreSlow(t *testing.T) {
 		require.Equal(t, test.expectedDelay, delay, name)
 	}
 }
+
+func TestLateHeartbeatMakesStoreSlowOnlyIfNextIsLateToo(t *testing.T) {
+	t.Parallel()
+	monitor, now := NewClusterMonitor(), time.Unix(1, 0)
+	listSlowAfterPasses := func(passCount int, addedDelay time.Duration) (nodeIDs []uint64) {
+		for range passCount {
+			now = now.Add(timing.PlacementInterval)
+			nodeIDs = listSlowStores(monitor, now, map[uint64]StoreSample{1: {}, 2: {}, 3: {AddedHeartbeatDelay: addedDelay}})
+		}
+		return nodeIDs
+	}
+	require.Empty(t, listSlowAfterPasses(2, time.Second))
+	require.Empty(t, listSlowAfterPasses(4, 0))
+	require.Equal(t, []uint64{3}, listSlowAfterPasses(3, 300*time.Millisecond))
+}

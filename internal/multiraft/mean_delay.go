@@ -18,7 +18,8 @@ type durationMean struct {
 func (m *durationMean) addSample(duration time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.sum, m.sampleCount = m.sum+duration, m.sampleCount+1
+	// A mean of zero microseconds stands for no sample.
+	m.sum, m.sampleCount = m.sum+max(duration, time.Microsecond), m.sampleCount+1
 }
 
 // takeMean returns zero if there has been no sample since the last call.

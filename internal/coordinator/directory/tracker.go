@@ -47,9 +47,15 @@ func NewTracker(term *leadership.Term, deadStoreTimeout time.Duration) *Tracker 
 	return &Tracker{term: term, deadStoreTimeout: deadStoreTimeout, heartbeats: map[uint64]Heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
 }
 
-func newHealthSample(request *pb.HeartbeatRequest) health.StoreSample {
+// newHealthSample takes the previous heartbeat of the same store, or the zero value.
+func newHealthSample(request *pb.HeartbeatRequest, previous Heartbeat) health.StoreSample {
+	var addedDelay time.Duration
+	if sendInterval := time.Duration(request.UptimeMs-previous.UptimeMilliseconds) * time.Millisecond; !previous.Time.IsZero() && sendInterval > 0 && !request.IsCatchingUp {
+		addedDelay = max(time.Since(previous.Time)-sendInterval, 0)
+	}
 	return health.StoreSample{
-		Delay: time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs,
+		AddedHeartbeatDelay: addedDelay,
+		Delay:               time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs,
 		MeanSyncDuration: time.Duration(request.MeanSyncUs) * time.Microsecond, MeanLoopDelay: time.Duration(request.MeanLoopDelayUs) * time.Microsecond,
 		IsCatchingUp: request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause,
 	}
@@ -61,7 +67,7 @@ func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) e
 	t.mutex.Lock()
 	t.heartbeats[nodeID] = Heartbeat{
 		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
-		Health: newHealthSample(request), Disk: request.Disk,
+		Health: newHealthSample(request, t.heartbeats[nodeID]), Disk: request.Disk,
 		Generation: request.Generation, TimestampLimit: request.Barriers.GetTimestampLimit(),
 	}
 	t.lastStoreTimestamp = max(t.lastStoreTimestamp, request.LastTimestamp)
