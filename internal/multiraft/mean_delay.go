@@ -3,7 +3,12 @@ package multiraft
 import (
 	"sync"
 	"time"
+
+	"github.com/cutwater/cutwater/internal/timing"
 )
+
+// minMeanInterval keeps a heartbeat that closely follows another from reporting no sample.
+const minMeanInterval = timing.StoreHeartbeatInterval / 2
 
 // meanDelays has the samples since the last Host.TakeMeanDelays.
 type meanDelays struct{ sync, loop durationMean }
@@ -13,6 +18,9 @@ type durationMean struct {
 	mutex       sync.Mutex
 	sum         time.Duration
 	sampleCount int
+	// lastMean was taken at lastTime.
+	lastMean time.Duration
+	lastTime time.Time
 }
 
 func (m *durationMean) addSample(duration time.Duration) {
@@ -22,12 +30,16 @@ func (m *durationMean) addSample(duration time.Duration) {
 	m.sum, m.sampleCount = m.sum+max(duration, time.Microsecond), m.sampleCount+1
 }
 
-// takeMean returns zero if there has been no sample since the last call.
-func (m *durationMean) takeMean() (mean time.Duration) {
+// takeMean returns zero if there has been no sample since the last call. Within minMeanInterval it
+// repeats its result.
+func (m *durationMean) takeMean() time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	mean, m.sum, m.sampleCount = m.sum/time.Duration(max(m.sampleCount, 1)), 0, 0
-	return mean
+	if now := time.Now(); now.Sub(m.lastTime) >= minMeanInterval {
+		m.lastMean, m.lastTime = m.sum/time.Duration(max(m.sampleCount, 1)), now
+		m.sum, m.sampleCount = 0, 0
+	}
+	return m.lastMean
 }
 
 func (h *Host) recordLoopDelay(delay time.Duration) {

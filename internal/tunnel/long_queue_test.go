@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // The test outlasts several periods for which a store counts as slow.
@@ -66,9 +65,7 @@ func TestClusterIsFreshSoonAfterLeaderGetsSecondsOfQueue(t *testing.T) {
 				lastTimeoutOffset = time.Duration(step)*stepDelay + maxFreshness
 			}
 		}
-		knownbug.ExpectFailure(t, "queued-link-delays-takeover", func(t require.TestingT) {
-			require.LessOrEqual(t, lastTimeoutOffset, recoveryDuration, "time from the start of the delay to the last timeout of a change")
-		})
+		require.LessOrEqual(t, lastTimeoutOffset, recoveryDuration, "time from the start of the delay to the last timeout of a change")
 	})
 }
 

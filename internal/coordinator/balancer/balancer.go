@@ -76,7 +76,7 @@ func (b *Balancer) planOperations() {
 	var running []placement.Operation
 	isBusy := map[uint64]bool{}
 	for _, operation := range b.running {
-		if slices.ContainsFunc(operation.ListTargets(), func(nodeID uint64) bool { return states[nodeID] != placement.StoreLive }) {
+		if slices.ContainsFunc(operation.ListTargets(), func(nodeID uint64) bool { return states[nodeID] != placement.StoreLive }) || b.isTransferToSlowStore(operation) {
 			operation.cancel()
 		}
 		running = append(running, operation.Operation)

@@ -59,3 +59,8 @@ func (b *Balancer) AddSlowStores(response *pb.HeartbeatResponse, nodeID uint64) 
 func (b *Balancer) GetSlowCause(nodeID uint64) string {
 	return (*b.slowCauses.Load())[nodeID]
 }
+
+// isTransferToSlowStore selects a transfer that would be repeated until its timeout, and block its shard in each attempt.
+func (b *Balancer) isTransferToSlowStore(operation *runningOperation) bool {
+	return operation.Kind == placement.TransferLeader && b.GetSlowCause(operation.To) != ""
+}

@@ -27,3 +27,12 @@ func adjustExpiry(expiry time.Time, isDisconnected bool) time.Time {
 	}
 	return expiry
 }
+
+// DisconnectInheritedLocks is called when a new leader begins to admit prewrites, before which no owner could
+// finish. Their renewals may still be on the way to its predecessor, so they get one more interval.
+func (m *Manager) DisconnectInheritedLocks(now time.Time) {
+	for lock := range m.locks.listAll() {
+		lock.expiry = now.Add(timing.LockTTL + timing.RenewalInterval)
+		lock.markDisconnected(now)
+	}
+}

@@ -12,8 +12,11 @@ import (
 
 func TestLockOfDisconnectedClientExpiresSoonerUnlessRenewed(t *testing.T) {
 	for name, disconnect := range map[string]func(*fixture){
-		"stream ends":    func(f *fixture) { close(f.streamDone) },
-		"leader changes": (*fixture).changeLeader,
+		"stream ends": func(f *fixture) { close(f.streamDone) },
+		"leader changes": func(f *fixture) {
+			f.changeLeader()
+			f.DisconnectInheritedLocks(f.Now)
+		},
 	} {
 		f := newFixture(t)
 		f.streamDone = make(chan struct{})

@@ -61,9 +61,7 @@ func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Mana
 	}
 	for _, records := range locks {
 		for _, record := range records {
-			lock := newLock(record)
-			m.addAppliedLock(lock, now)
-			lock.markDisconnected(now)
+			m.addAppliedLock(newLock(record), now)
 		}
 	}
 	return m

@@ -98,6 +98,7 @@ func (l *Leader) AdvanceStableTimestamp(timestamp uint64, isConfirmed bool) {
 			})
 			return
 		}
+		l.indexes.Locks.DisconnectInheritedLocks(time.Now())
 		defer close(l.hasStable)
 	}
 	l.indexes.Locks.AdvanceStableTimestamp(timestamp)

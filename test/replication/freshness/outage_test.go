@@ -20,7 +20,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -158,9 +157,7 @@ func TestStoreGetsSlowDisk(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t)
 		freshness := c.measureFreshness(10*time.Second, func() { c.syncDelays[0].Store(int64(500 * time.Millisecond)) })
-		knownbug.ExpectFailure(t, "slow-disk-delays-takeover", func(t require.TestingT) {
-			require.LessOrEqual(t, getRecoveryTime(freshness), 5*time.Second)
-		})
+		require.LessOrEqual(t, getRecoveryTime(freshness), 5*time.Second)
 	})
 }
 
@@ -171,8 +168,6 @@ func TestStoreGetsSlowLink(t *testing.T) {
 			c.network.AddDelay(hostNames, []string{"store-1"}, 500*time.Millisecond)
 			c.network.AddDelay([]string{"store-1"}, hostNames, 500*time.Millisecond)
 		})
-		knownbug.ExpectFailure(t, "queued-link-delays-takeover", func(t require.TestingT) {
-			require.LessOrEqual(t, getRecoveryTime(freshness), 5*time.Second)
-		})
+		require.LessOrEqual(t, getRecoveryTime(freshness), 5*time.Second)
 	})
 }
