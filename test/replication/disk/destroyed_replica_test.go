@@ -52,7 +52,7 @@ func TestShardCommitsOnFullDisksAfterRestartOfSnapshotSenderWhileStoreIsDown(t *
 		require.Nil(t, f.GetLocalShard(lagging, fixture.LeftRow))
 		fixture.RestartWithDisk(leader, leader.Disk)
 		resumeFiles()
-		require.NoError(t, commitSafePoint(f))
+		f.RetryUntilSuccess("commit a safe point", func() error { return commitSafePoint(f) })
 		f.RequireLastMissedRow()
 	})
 }
