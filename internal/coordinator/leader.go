@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
 	"github.com/cutwater/cutwater/internal/coordinator/balancer"
@@ -20,6 +21,7 @@ import (
 // leader has the subsystems of one term of leadership.
 type leader struct {
 	term       *leadership.Term
+	startTime  time.Time
 	cancel     context.CancelFunc
 	stores     *directory.Tracker
 	directory  *directory.Manager
@@ -42,7 +44,7 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 	term := leadership.NewTerm(ctx, termNumber, leadership.Config{
 		ClusterID: c.node.GetClusterID(), Group: r.Group, State: r.State, Router: c.router, Logger: c.node.Logger, Clock: c.config.Clock, Fail: c.node.Fail,
 	})
-	l := &leader{term: term, cancel: cancel, stores: directory.NewTracker(term, c.config.DeadStoreTimeout)}
+	l := &leader{term: term, startTime: time.Now(), cancel: cancel, stores: directory.NewTracker(term, c.config.DeadStoreTimeout)}
 	l.directory = directory.NewManager(term, l.stores, c.config.ReplicaCount)
 	l.generation = rebuild.NewGenerationCheck(term, l.stores, func(group *pb.CoordinatorGroup, position *pb.CoordinatorPosition) error {
 		if err := membership.CheckReportedGroup(term, group); err != nil {

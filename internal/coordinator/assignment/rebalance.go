@@ -62,7 +62,7 @@ func (p *pool) takeStore(taker, source *worker, nodeID uint64) {
 func (p *pool) rebalance(caller *worker, stores Stores, now time.Time) {
 	isStandby := len(caller.loads) == 0
 	// Failures must not activate workers, whose new connections would cause more.
-	if !isStandby || len(p.active) < maxFailingWorkers {
+	if (!isStandby || len(p.active) < maxFailingWorkers) && now.Sub(stores.TermStart) >= registrationPeriod {
 		p.takeUnservedStores(caller, stores)
 	}
 	storeCount := len(stores.Directory.GetStores())
@@ -124,7 +124,9 @@ func (p *pool) relieveHeaviest(caller *worker, measure func(load) float64, count
 func (p *pool) takeUnservedStores(caller *worker, stores Stores) {
 	records := stores.Directory.GetStores()
 	workerCounts, isServed := make(map[uint64]int, len(records)), make(map[uint64]bool, len(records))
+	var servedLoad float64
 	for _, w := range p.active {
+		servedLoad += w.sumLoads().sustained
 		for nodeID := range w.loads {
 			workerCounts[nodeID]++
 			isServed[nodeID] = isServed[nodeID] || !w.failing[nodeID]
@@ -137,7 +139,12 @@ func (p *pool) takeUnservedStores(caller *worker, stores Stores) {
 			delete(caller.loads, store.NodeId)
 		case isAssigned || isServed[store.NodeId]:
 		case count == 0 || count < maxFailingWorkers && stores.IsLive(store.NodeId):
-			caller.loads[store.NodeId] = p.orphanLoads[store.NodeId]
+			storeLoad, isKnown := p.orphanLoads[store.NodeId]
+			if !isKnown && count == 0 {
+				// Its worker may have failed together with the previous leader.
+				storeLoad.sustained = servedLoad / float64(max(len(workerCounts), 1))
+			}
+			caller.loads[store.NodeId] = storeLoad
 		}
 	}
 	clear(p.orphanLoads)

@@ -51,3 +51,26 @@ func TestNewTableMergesNoWorkersAtFirst(t *testing.T) {
 	s.runFor(2 * time.Second)
 	require.GreaterOrEqual(t, len(s.listActiveWorkers()), activeCount)
 }
+
+func TestNewLeaderKeepsAssignmentsAndReplacesWorkersThatFailedWithItsPredecessor(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(30, 40)
+	s.setTotalLoad(5)
+	s.runFor(10 * time.Second)
+	activeIDs, expected := s.listActiveWorkers(), map[uint64][]uint64{}
+	for index, id := range activeIDs {
+		if index%3 == 0 {
+			delete(s.workers, id)
+		} else {
+			expected[id] = s.workers[id].nodeIDs
+		}
+	}
+	s.table, s.termStart = &assignment.Table{}, s.now
+	s.runFor(300 * time.Millisecond)
+	for id, worker := range s.workers {
+		require.Equal(t, expected[id], worker.nodeIDs)
+	}
+	s.runFor(400 * time.Millisecond)
+	require.Len(t, s.countWorkersByStore(), 30)
+	require.Greater(t, len(s.listActiveWorkers()), len(expected))
+}

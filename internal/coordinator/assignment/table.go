@@ -27,6 +27,9 @@ const (
 	// others after leaseTimeout without one.
 	renewalInterval = 250 * time.Millisecond
 	leaseTimeout    = 5 * renewalInterval
+	// registrationPeriod is how long after an election the active workers need to report their stores.
+	// A worker that took those meanwhile would claim more rows than it can process.
+	registrationPeriod = renewalInterval + 100*time.Millisecond
 	// standbyCallInterval separates the calls of all standby workers together, unless
 	// that leaves one silent for more than maxStandbyDelay.
 	standbyCallInterval = 10 * time.Millisecond
@@ -40,6 +43,8 @@ type Stores struct {
 	IsLive func(nodeID uint64) bool
 	// IsLeader reports whether it leads any shard.
 	IsLeader func(nodeID uint64) bool
+	// TermStart is when the coordinator became the leader.
+	TermStart time.Time
 }
 
 // Table holds the assignments of all observers. The zero value is empty. It is

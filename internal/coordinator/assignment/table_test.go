@@ -29,11 +29,11 @@ type simulatedWorker struct {
 
 // simulation runs workers that call the table when it tells them to.
 type simulation struct {
-	table     *assignment.Table
-	directory *pb.Directory
-	random    *rand.Rand
-	now       time.Time
-	workers   map[uint64]*simulatedWorker
+	table          *assignment.Table
+	directory      *pb.Directory
+	random         *rand.Rand
+	now, termStart time.Time
+	workers        map[uint64]*simulatedWorker
 	// loads has the true load of each store, which its workers share equally.
 	loads     map[uint64]float64
 	callCount int
@@ -91,7 +91,7 @@ func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint6
 	}
 	var delay time.Duration
 	wasWarm := s.table.IsWarm(request.Observer, id)
-	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, IsLive: func(uint64) bool { return true }, IsLeader: func(nodeID uint64) bool { return nodeID > 1 }}, s.now)
+	worker.nodeIDs, delay = s.table.Assign(request, assignment.Stores{Directory: s.directory, TermStart: s.termStart, IsLive: func(uint64) bool { return true }, IsLeader: func(nodeID uint64) bool { return nodeID > 1 }}, s.now)
 	worker.nextCall = s.now.Add(delay - time.Duration(s.random.Int64N(int64(delay/2+1))))
 	if s.callCount++; len(worker.nodeIDs) > 0 {
 		s.activatedIDs[id], s.activatedWarmIDs[id] = true, s.activatedWarmIDs[id] || wasWarm
