@@ -88,6 +88,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, and v0.3.0 
 - [row-costs](decisions/row-costs.md): CPU and bytes per row
 - [transaction-path](decisions/transaction-path.md): Removing repeated work from claims and commits
 - [engine-cpu](decisions/engine-cpu.md): File builds and point reads
+- [cold-reads](decisions/cold-reads.md): Reading a fast disk without holding processors
 - [gateway-and-worker](decisions/gateway-and-worker.md): Ingest in the gateway, and indexing in the workers
 - [ingest-cpu](decisions/ingest-cpu.md): The WARC and WAT readers
 - [cost-of-a-round](decisions/cost-of-a-round.md): The fixed cost of each batch interval

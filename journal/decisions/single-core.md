@@ -37,3 +37,16 @@ On a quiet machine, 0bcd7d55 had a gateway of 51 µs a change, against 69 before
 
 - The first controller left the core after 75 ms with six waiting goroutines. Bursts after a stalled store did that, and it spent under a second of a run there.
 - An idle period counted as a failed attempt, which delayed the next by up to 32 s.
+
+## The tail of a round
+
+Sorting the queries of a run by their time in the round of 240 ms shows stalls even on a noisy host. Two runs at 10,000 changes a second on 16 cores had two:
+
+| Time in the round | Cause | Change | p50; p90 before, ms | After |
+|---|---|---|---|---|
+| 4 to 20 ms | The gateway sorts, encodes and sends 6 MB of pages in steps of up to 3 ms | It has three cores for that long (7f136524). Rounds with and without alternated in each run. | 3.9 to 5.7; 7.5 to 10.6 | 2.0 to 3.2; 3.4 to 7.4 |
+| 60 to 80 ms | A dozen senders of the load generator got their acknowledgements at once, and each generated its next request | They generate on the schedule (866bf75d) | 2.6 to 3.7; 7.6 to 11.3 | 1.8 to 2.6; 3.5 to 5.7 |
+
+The second changes the measurement and not the product. The benchmark of e3957db still has that stall. The changes of `GOMAXPROCS` cost 0.05 µs a change in a profile.
+
+The p99 of those runs stayed at 13 ms, so this host could not show a gain there.
