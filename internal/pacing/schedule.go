@@ -74,9 +74,14 @@ func (s Schedule) GetPeriod() time.Duration { return ticksPerRound * s.tick }
 func (s Schedule) GetTickDelay(now time.Time) time.Duration { return GetAlignedDelay(now, s.tick) }
 
 // GetSendDelay returns the time from now until a client sends the paced writes that it has gathered: half
-// a tick before the next one or, for those that are later, a quarter of a tick.
+// a tick before the next one or, for those that are later, a quarter of a tick. It is zero in the
+// last quarter, in which a write may still be in time.
 func (s Schedule) GetSendDelay(now time.Time) time.Duration {
-	return min(s.GetTickDelay(now.Add(s.tick/2)), s.GetTickDelay(now.Add(s.tick/4)))
+	delay := s.GetTickDelay(now)
+	if delay > s.tick/2 {
+		return delay - s.tick/2
+	}
+	return max(delay-s.tick/4, 0)
 }
 
 // GetPhaseDelay returns the time from now to the next instant of phase, which is positive.
