@@ -18,8 +18,8 @@ const (
 // cachedFile is a file that the operating system's page cache may hold.
 type cachedFile interface {
 	ReadAt(buffer []byte, offset int64) (int, error)
-	// Prefetch starts to read a range into the cache, and does not wait.
-	Prefetch(offset, length int64) error
+	// startReadAhead reports whether it has started to read a range into the cache. It does not wait.
+	startReadAhead(offset, length int64) bool
 	// isUncached reports whether a read of the byte at offset would wait for the disk.
 	isUncached(offset int64) bool
 }
@@ -35,8 +35,7 @@ type readScheduler struct{ blockingCount atomic.Int64 }
 // readAt blocks its processor unless a quarter of them are in other reads. It then sleeps until the range is cached.
 func (s *readScheduler) readAt(file cachedFile, buffer []byte, offset int64) (int, error) {
 	length := int64(len(buffer))
-	if s.blockingCount.Load() >= int64(runtime.GOMAXPROCS(0)/4) && length > 0 && length <= maxReadAheadBytes {
-		_ = file.Prefetch(offset, length) // On Linux, vfs returns errno 0 as an error.
+	if s.blockingCount.Load() >= int64(runtime.GOMAXPROCS(0)/4) && length > 0 && length <= maxReadAheadBytes && file.startReadAhead(offset, length) {
 		for delay := minPollDelay; delay <= maxPollDelay && file.isUncached(offset+length-1); delay *= 2 {
 			time.Sleep(delay)
 		}

@@ -19,11 +19,11 @@ type coldFile struct {
 	blockedCount *atomic.Int64
 }
 
-func (f *coldFile) Prefetch(_, _ int64) error {
+func (f *coldFile) startReadAhead(_, _ int64) bool {
 	if f.cachedTime.IsZero() {
 		f.cachedTime = time.Now().Add(f.latency)
 	}
-	return nil
+	return true
 }
 
 func (f *coldFile) isUncached(int64) bool {
@@ -31,7 +31,7 @@ func (f *coldFile) isUncached(int64) bool {
 }
 
 func (f *coldFile) ReadAt(buffer []byte, offset int64) (int, error) {
-	if _ = f.Prefetch(offset, 0); f.isUncached(offset) {
+	if f.startReadAhead(offset, 0); f.isUncached(offset) {
 		f.blockedCount.Add(1)
 		time.Sleep(time.Until(f.cachedTime))
 	}

@@ -41,7 +41,7 @@ The first version gained nothing. Pebble's `File.Prefetch` returns errno 0 as an
 
 ## Decoding
 
-Point reads were 42% of the CPU of those stores with a warm page cache, against 19% on three small ones, whose block cache holds most of their data. Of a read that misses that cache:
+Point reads were 39% of the CPU of those stores with a warm page cache, against 17% on three small ones, whose block cache holds most of their data. Their seeks in files consisted of:
 
 | Decompression | Entries | `pread` | Filters and indexes | Copies into the cache, and lookups |
 |---|---|---|---|---|
