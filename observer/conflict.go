@@ -7,25 +7,23 @@ import (
 	"github.com/cutwater/cutwater/client"
 )
 
-// A shard's new leader offers the claimed rows again, so two workers run them. A conflict names only
-// the first cells of each shard. From minDuplicateRowCount named rows on, all of that shard's rows
-// count as conflicting, since each further attempt would find only the next few.
-const minDuplicateRowCount = 8
+// minConcurrentRowCount keeps a few conflicting rows from running beside the rest of their own batch,
+// with which they may conflict too.
+const minConcurrentRowCount = 8
 
-// partitionByConflict separates the rows in which err names a conflicting cell.
+// partitionByConflict separates the rows of the shards in which err names a conflicting cell, or if those
+// are all, the named rows. A shard's new leader offers its claimed rows again, so two workers run them.
+// It may name only one of those, and each further attempt would find only the next.
 func (r *batchRunner) partitionByConflict(rows []claimedRow, err error) (conflicting, others []claimedRow) {
-	isConflicting, countByShard := map[string]bool{}, map[uint64]int{}
+	isConflicting, hasConflict := map[string]bool{}, map[uint64]bool{}
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict {
 		for _, key := range conflict.Keys {
-			if key.Table == r.observer.Table && !isConflicting[key.Row] {
-				isConflicting[key.Row] = true
-				countByShard[r.client.FindCachedShardID(key.Table, key.Row)]++
+			if key.Table == r.observer.Table {
+				isConflicting[key.Row], hasConflict[r.client.FindCachedShardID(key.Table, key.Row)] = true, true
 			}
 		}
 	}
-	conflicting, others = partitionRows(rows, func(row string) bool {
-		return isConflicting[row] || countByShard[r.client.FindCachedShardID(r.observer.Table, row)] >= minDuplicateRowCount
-	})
+	conflicting, others = partitionRows(rows, func(row string) bool { return hasConflict[r.client.FindCachedShardID(r.observer.Table, row)] })
 	if len(others) > 0 {
 		return conflicting, others
 	}
@@ -44,9 +42,9 @@ func partitionRows(rows []claimedRow, matches func(row string) bool) (matching, 
 }
 
 // startPart processes a part of a batch that has had a conflict: immediately if it is large and a slot is
-// free, and otherwise in finish. A few rows are likely to conflict with the rest of their own batch.
+// free, and otherwise in finish.
 func (r *batchRunner) startPart(ctx context.Context, rows []claimedRow) (finish func()) {
-	if len(rows) < minDuplicateRowCount || !r.slots.tryAcquireSlot() {
+	if len(rows) < minConcurrentRowCount || !r.slots.tryAcquireSlot() {
 		return func() { r.process(ctx, r.client.Begin, rows) }
 	}
 	done := make(chan struct{})
