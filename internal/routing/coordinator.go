@@ -27,6 +27,8 @@ type coordinators struct {
 	leaderIndex atomic.Int64
 	// answeringLeader is the connection at leaderIndex, once that has given a final answer.
 	answeringLeader atomic.Pointer[grpc.ClientConn]
+	// isSilent is indexed like connections. See markSilent.
+	isSilent []atomic.Bool
 	// lastRefusal is the latest ErrIncompatibleCluster.
 	lastRefusal atomic.Pointer[error]
 }
@@ -35,7 +37,7 @@ func dialCoordinators(addresses []string, options []grpc.DialOption) (*coordinat
 	if len(addresses) == 0 {
 		return nil, errors.New("no coordinator address is configured")
 	}
-	c := &coordinators{listHash: hashAddresses(addresses)}
+	c := &coordinators{listHash: hashAddresses(addresses), isSilent: make([]atomic.Bool, len(addresses))}
 	for _, address := range addresses {
 		connection, err := rpc.Dial(address, options)
 		if err != nil {
@@ -61,7 +63,11 @@ func (c *coordinators) tryEach(attempt func(*grpc.ClientConn) error) (isFinal bo
 	var lastReason string
 	for range c.connections {
 		index := c.leaderIndex.Load()
-		err = attempt(c.connections[index])
+		if c.isSilent[index].Load() {
+			err = errCoordinatorSilent
+		} else {
+			err = attempt(c.connections[index])
+		}
 		if code := status.Code(err); err == nil || code == codes.FailedPrecondition || code == codes.NotFound {
 			if c.leaderIndex.Load() == index {
 				c.answeringLeader.Store(c.connections[index])
@@ -114,6 +120,7 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 		})
 		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
 			r.links.ReportStall(rpc.GetAddress(connection))
+			r.markSilent(connection)
 		}
 		if historyError := r.learnHistory(findHistory(response, err)); historyError != nil {
 			response, err = *new(Response), historyError

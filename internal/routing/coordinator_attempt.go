@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -21,9 +22,14 @@ const (
 	maxAttemptDuration = 10 * timing.CoordinatorCallTimeout
 	// leaderCheckInterval separates the checks whether another call has found a new leader.
 	leaderCheckInterval = timing.RaftTick
+	// maxSilentDuration outlasts an election.
+	maxSilentDuration = timing.LeaderTimeout + 2*timing.ElectionTimeout
 )
 
-var errLeaderChanged = status.Error(codes.Unavailable, "another coordinator has answered as the leader")
+var (
+	errLeaderChanged     = status.Error(codes.Unavailable, "another coordinator has answered as the leader")
+	errCoordinatorSilent = status.Error(codes.Unavailable, "the coordinator has not answered since a call to it timed out")
+)
 
 // attemptWhileLive runs call for timing.CoordinatorCallTimeout, and longer for as long as the coordinator
 // shows that it runs. With slow disks a commit outlasts that timeout, and so would each retry.
@@ -80,4 +86,19 @@ func isCoordinatorLive(ctx context.Context, client pb.CoordinatorClient, timeout
 		<-ctx.Done()
 	}
 	return err == nil
+}
+
+// markSilent makes calls pass over a coordinator that has timed out, until it answers Identify or for
+// maxSilentDuration. Each round of the search for a new leader would otherwise wait for it again.
+func (r *Router) markSilent(connection *grpc.ClientConn) {
+	isSilent := &r.coordinators.isSilent[slices.Index(r.coordinators.connections, connection)]
+	if len(r.coordinators.connections) == 1 || r.getTimeoutExtension(connection) > 0 || isSilent.Swap(true) {
+		return
+	}
+	go func() {
+		defer isSilent.Store(false)
+		ctx, cancel := context.WithTimeout(r.ctx, maxSilentDuration)
+		defer cancel()
+		_, _ = pb.NewCoordinatorClient(connection).Identify(ctx, &pb.Empty{})
+	}()
 }

@@ -1,0 +1,57 @@
+package leadership
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+func listNames(nodes []*clustertest.Node) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return names
+}
+
+// Failure: the followers wait for the leader timeout, which begins at most a heartbeat before the kill.
+func TestKilledLeadersAreReplacedBeforeLeaderTimeout(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, Network: new(memnet.Network)})
+		f.WaitForCoordinatorRecovery()
+		f.SetCell("a", "before")
+		leaders := []*clustertest.Node{f.FindLeader(fixture.FirstShardID, f.StoreNodes), f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)}
+		startTime := time.Now()
+		for _, leader := range leaders {
+			leader.Kill()
+		}
+		f.SetCell("a", "after")
+		require.Less(t, time.Since(startTime), timing.LeaderTimeout-timing.RaftHeartbeatInterval)
+	})
+}
+
+// Failure: a registration waits for the call timeout at both silent coordinators in turn.
+func TestCommitsResumeSoonAfterTwoAdjacentCoordinatorsAreCutOff(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 6, StoreCount: 1, Network: network})
+		f.WaitForCoordinatorRecovery()
+		f.SetCell("a", "before")
+		leaderIndex := slices.Index(f.CoordinatorNodes, f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes))
+		silent := listNames([]*clustertest.Node{f.CoordinatorNodes[leaderIndex], f.CoordinatorNodes[(leaderIndex+1)%len(f.CoordinatorNodes)]})
+		all := append(listNames(slices.Concat(f.CoordinatorNodes, f.StoreNodes)), "client")
+		require.NoError(t, f.CallRow("c", fixture.NewPrewrite("c", "c", f.AllocateTimestamp())))
+		prewrite := fixture.NewPrewrite("b", "b", f.AllocateTimestamp())
+		defer network.Block(silent, all)()
+		defer network.Block(all, silent)()
+		startTime := time.Now()
+		require.NoError(t, f.CallRow("b", prewrite))
+		require.Less(t, time.Since(startTime), 2*timing.CoordinatorCallTimeout)
+	})
+}
