@@ -156,7 +156,7 @@ func (s *clientStream) sendAndReleaseSlot(pending []*pb.Response) (err error) {
 		if count == 1 {
 			pending[0] = s.prepareUnbatchedResponse(pending[0], s.send)
 		}
-		err = s.send(&pb.ResponseBatch{Responses: pending[:count], HistoryStartTimestamp: s.server.Router.GetHistoryStart(), TimelineId: s.server.Router.GetTimeline().ID[:]})
+		err = s.send(s.server.newResponseBatch(pending[:count]))
 		s.budget.ReleaseResponses(pending[:count])
 		pending = pending[count:]
 		s.pendingCount.Add(-int64(count))
