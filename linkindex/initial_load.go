@@ -49,6 +49,10 @@ func (l InitialLoad) DeriveViews(ctx context.Context, cursor LoadCursor) (next *
 	return l.load.DeriveViews(ctx, cursor)
 }
 
+// forecastPageReadCount is for the changes of a page that together write as many rows as its first
+// version. Each reads the source version and the indexed one, and the bases of their patches.
+const forecastPageReadCount = 8
+
 // ForecastPages adds the rows that versions and their views would have to forecast. It omits the
 // versions after those that would fill a transaction.
 func (x *Index) ForecastPages(ctx context.Context, forecast *admin.Forecast, versions []Version) error {
@@ -65,6 +69,7 @@ func (x *Index) ForecastPages(ctx context.Context, forecast *admin.Forecast, ver
 			}
 			source := client.Cell{Key: client.Key{Table: schema.PageTable, Row: version.row, Column: schema.SourceColumn}, Value: version.value, Timestamp: admin.ImportTimestamp, Exists: true}
 			writer.Set(source.Key, source.Value)
+			forecast.AddReads(source.Key, forecastPageReadCount)
 			if err := deriver.AddPage(source); err != nil {
 				return err
 			}

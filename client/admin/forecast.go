@@ -17,8 +17,8 @@ const (
 	maxForecastBytes = 4 << 20
 	// rowLoadBytes is how many written bytes load a store as much as one row.
 	rowLoadBytes = 512
-	// A get loads a store as much as getLoad written rows. A sum searches every run.
-	getLoad, sumLoad = 5, 25
+	// A get loads a store as much as getLoad written rows. A sum searches every run, like getsPerSum gets.
+	getLoad, getsPerSum = 5, 5
 )
 
 // Forecast collects a sample of the writes and reads that an empty cluster is about to get.
@@ -48,6 +48,11 @@ func (f *Forecast) AddWrites(write func(client.ReadWriter) error) error {
 	})
 }
 
+// AddReads samples readCount gets of key.
+func (f *Forecast) AddReads(key client.Key, readCount int) {
+	f.loadRows.addRow(rowcodec.EncodeRowKey(key.Table, key.Row), readCount*getLoad*rowLoadBytes)
+}
+
 // NewReader returns a reader that samples the keys of BatchGet and BatchSum, and answers as an empty
 // cluster would. Its other methods are those of fallback. It must not be used concurrently with f.
 func (f *Forecast) NewReader(fallback client.Reader) client.Reader {
@@ -61,23 +66,23 @@ type forecastReader struct {
 	forecast *Forecast
 }
 
-func (r *forecastReader) addKey(key client.Key, load int) client.Key {
+func (r *forecastReader) addKey(key client.Key, readCount int) client.Key {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.forecast.loadRows.addRow(rowcodec.EncodeRowKey(key.Table, key.Row), load*rowLoadBytes)
+	r.forecast.AddReads(key, readCount)
 	return key
 }
 
 func (r *forecastReader) BatchGet(_ context.Context, keys []client.Key) (cells []client.Cell, _ error) {
 	for _, key := range keys {
-		cells = append(cells, client.Cell{Key: r.addKey(key, getLoad)})
+		cells = append(cells, client.Cell{Key: r.addKey(key, 1)})
 	}
 	return cells, nil
 }
 
 func (r *forecastReader) BatchSum(_ context.Context, keys []client.Key) (counters []client.Counter, _ error) {
 	for _, key := range keys {
-		counters = append(counters, client.Counter{Key: r.addKey(key, sumLoad)})
+		counters = append(counters, client.Counter{Key: r.addKey(key, getsPerSum)})
 	}
 	return counters, nil
 }

@@ -17,6 +17,8 @@ const (
 	requestLoad = 10
 	// pointReadLoad is the cost of reading one key, for which a block is often decoded.
 	pointReadLoad = 5
+	// A scan seeks in every run, so it counts as scanSeekCount keys.
+	scanSeekCount = 8
 	// bytesPerLoad is how many written bytes cost as much as a row.
 	bytesPerLoad = 512
 	// All shards end their windows at the same multiples of loadWindow, so that a change of

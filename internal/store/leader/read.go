@@ -57,7 +57,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	}
 	l.reads.mutex.Lock()
 	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp
-	l.reads.load.recordLoad(requestLoad+pointReadLoad*len(request.Keys), func(index int) []byte {
+	l.reads.load.recordLoad(requestLoad+pointReadLoad*cmp.Or(len(request.Keys), scanSeekCount), func(index int) []byte {
 		if len(request.Keys) == 0 {
 			return c.Start
 		}

@@ -33,7 +33,8 @@ type batch struct {
 type changeSet struct {
 	byName map[string]*summaryChange
 	// changes has unused ones beyond its length.
-	changes []*summaryChange
+	changes   []*summaryChange
+	summaries cachedRead
 }
 
 // changeChunkLength is the number of changes in one allocation.
@@ -99,12 +100,12 @@ func (b *batch) reset() {
 		}
 		clear(set.byName)
 		set.changes = set.changes[:0]
+		set.summaries.reset()
 	}
 	clear(b.clusters)
 	clear(b.caches[:])
-	b.scratch.summaries.reset()
 	b.reader, b.writeSet, b.memberDeltas = nil, writeSet{writes: clearItems(b.writes), maxByteCount: maxBatchBytes}, clearItems(b.memberDeltas)
-	b.arena.chunk, b.scratch = b.arena.chunk[:0], summaryScratch{summaries: b.scratch.summaries}
+	b.arena.chunk, b.scratch = b.arena.chunk[:0], summaryScratch{}
 }
 
 func (b *batch) getTargetChange(url string) *summaryChange {
@@ -191,7 +192,7 @@ func (b *batch) computeWrites(ctx context.Context) error {
 	var group errgroup.Group
 	group.Go(func() error { return b.applyClusters(ctx, &clusterWrites) })
 	group.Go(func() error {
-		for _, apply := range []func(context.Context) error{b.applyPairs, b.applyTargets, b.applyDomains} {
+		for _, apply := range []func(context.Context) error{b.readPairsAndTargets, b.applyPairs, b.applyTargets, b.applyDomains} {
 			if err := cmp.Or(apply(ctx), b.checkSize()); err != nil {
 				return err
 			}
@@ -208,8 +209,15 @@ func countPresenceChange(oldCount, newCount int64) int64 {
 	return min(max(newCount, 0), 1) - min(max(oldCount, 0), 1)
 }
 
+// readPairsAndTargets reads both at once, since applying the pairs adds no target.
+func (b *batch) readPairsAndTargets(ctx context.Context) error {
+	var group errgroup.Group
+	group.Go(func() error { return b.targets.readSummaries(ctx, b.reader, &targetLayout) })
+	return cmp.Or(b.pairs.readSummaries(ctx, b.reader, &pairLayout), group.Wait())
+}
+
 func (b *batch) applyPairs(ctx context.Context) error {
-	return b.applySummaries(ctx, &pairLayout, b.pairs.changes, func(pair *summaryEdit) {
+	return b.applySummaries(ctx, &pairLayout, &b.pairs, func(pair *summaryEdit) {
 		if delta := countPresenceChange(pair.oldFields[linkField], pair.fields[linkField]); delta != 0 {
 			b.getDomainChange(pair.domain).fields[referrerField] += delta
 		}
@@ -225,7 +233,7 @@ func getDomainPosition(fields [fieldCount]int64) string {
 }
 
 func (b *batch) applyTargets(ctx context.Context) error {
-	return b.applySummaries(ctx, &targetLayout, b.targets.changes, func(target *summaryEdit) {
+	return b.applySummaries(ctx, &targetLayout, &b.targets, func(target *summaryEdit) {
 		oldPosition, newPosition := getTargetPosition(target.oldFields), getTargetPosition(target.fields)
 		if oldPosition == newPosition {
 			return
@@ -242,7 +250,10 @@ func (b *batch) applyTargets(ctx context.Context) error {
 }
 
 func (b *batch) applyDomains(ctx context.Context) error {
-	return b.applySummaries(ctx, &domainLayout, b.domains.changes, func(edit *summaryEdit) {
+	if err := b.domains.readSummaries(ctx, b.reader, &domainLayout); err != nil {
+		return err
+	}
+	return b.applySummaries(ctx, &domainLayout, &b.domains, func(edit *summaryEdit) {
 		if oldPosition, newPosition := getDomainPosition(edit.oldFields), getDomainPosition(edit.fields); oldPosition != newPosition {
 			b.moveIndexRow(rankTable, buildRankRow(oldPosition, edit.row), buildRankRow(newPosition, edit.row))
 		}

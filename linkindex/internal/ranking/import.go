@@ -60,5 +60,11 @@ func (v *Views) ForecastWrites(ctx context.Context, forecast *admin.Forecast, wr
 		return err
 	}
 	changes.writeTo(writer)
+	// A sample has no overflow rows. In a large index, each change of a link to a popular target reads one.
+	for _, target := range changes.targets.changes {
+		if linkCount := int(target.fields[linkField]); linkCount > 1 {
+			forecast.AddReads(buildKey(anchorTable, joinParts(target.row, "")), linkCount)
+		}
+	}
 	return nil
 }

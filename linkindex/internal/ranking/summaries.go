@@ -97,23 +97,24 @@ type summaryEdit struct {
 
 // summaryScratch is reused from one summary to the next, and so stays in the processor's cache.
 type summaryScratch struct {
-	summaries cachedRead
-	edit      summaryEdit
-	value     []byte
+	edit  summaryEdit
+	value []byte
 }
 
-// applySummaries reads the summaries of changes, adds their writes, and passes each to handleEdit.
-func (b *batch) applySummaries(ctx context.Context, l *layout, changes []*summaryChange, handleEdit func(*summaryEdit)) error {
-	read, edit := &b.scratch.summaries, &b.scratch.edit
-	read.reset()
-	for _, change := range changes {
-		read.addKey(buildKey(l.table, change.row), change.cache)
+// readSummaries reads the stored summaries of all changes, after the last addChange.
+func (s *changeSet) readSummaries(ctx context.Context, reader client.Reader, l *layout) error {
+	s.summaries.reset()
+	for _, change := range s.changes {
+		s.summaries.addKey(buildKey(l.table, change.row), change.cache)
 	}
-	if err := read.readMissingValues(ctx, b.reader); err != nil {
-		return err
-	}
+	return s.summaries.readMissingValues(ctx, reader)
+}
+
+// applySummaries follows readSummaries. It adds the writes of the changes of set, and passes each to handleEdit.
+func (b *batch) applySummaries(ctx context.Context, l *layout, set *changeSet, handleEdit func(*summaryEdit)) error {
+	read, edit := &set.summaries, &b.scratch.edit
 	var overflowing []summaryEdit
-	for index, change := range changes {
+	for index, change := range set.changes {
 		if err := b.startEdit(l, edit, change, read.getCell(index, buildKey(l.table, change.row))); err != nil {
 			return err
 		}
@@ -259,8 +260,13 @@ func (c *summaryEdit) readFirstAnchors(ctx context.Context, reader client.Reader
 		}
 	}
 	// The second scan runs only once every anchor with several links is known.
-	for _, table := range []string{anchorOrderTable, anchorTable} {
-		rows := client.NewPrefixRange(table, joinParts(c.row, ""))
+	scans := []client.Range{client.NewPrefixRange(anchorOrderTable, joinParts(c.row, "")), client.NewPrefixRange(anchorTable, joinParts(c.row, ""))}
+	if c.boundary.count == 1 {
+		// Each overflow row then has one link, and a later name. A scan seeks in every run of its shard.
+		scans = scans[1:]
+		scans[0].Start = joinParts(c.row, c.boundary.name)
+	}
+	for _, rows := range scans {
 		// Only rows with a negative count make a scan fall short.
 		for rows.Column, rows.Limit = schema.ValueColumn, rowLimit; len(c.members) < memberLimit; rows.Limit *= 2 {
 			anchors, err := schema.CollectRows(schema.DecodeRows(reader.Scan(ctx, rows), decodeAnchorCell))
