@@ -15,7 +15,7 @@ import (
 const (
 	maxInputIDBytes = 128
 	// derivationMemoryBytes covers the write buffer of one batch, and its encoding.
-	derivationMemoryBytes = 32 << 20
+	derivationMemoryBytes = 24 << 20
 )
 
 func (s *service) openInitialLoad(incoming *request) (linkindex.InitialLoad, error) {

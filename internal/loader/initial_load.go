@@ -21,7 +21,7 @@ const (
 	// each file from the requests that wait for it, so fewer make smaller files.
 	InitialLoadConcurrency = 256
 	// requestsPerDerivation is how many of those a batch of views counts as.
-	requestsPerDerivation = 8
+	requestsPerDerivation = 6
 )
 
 // InitialLoad takes one partition through the stages of an initial load.
