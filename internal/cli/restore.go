@@ -80,9 +80,6 @@ func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partit
 		return nil, err
 	}
 	if err = r.splitShards(ctx, progress.StoreCount); err == nil {
-		err = r.waitForPlacement(ctx, progress)
-	}
-	if err == nil {
 		err = r.importFiles(ctx, progress.Receipts)
 	}
 	if err == nil {
