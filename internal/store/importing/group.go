@@ -33,6 +33,9 @@ const (
 	maxGroupDelay     = time.Second
 	// After minSmallGroupDelay, a group that grows too slowly to become a file waits no longer.
 	minSmallGroupDelay = 75 * time.Millisecond
+	// Merges lag once a partition has laggingRunCount runs. A group below minPipelinedBytes is then written
+	// to the log, since a flush makes one run of many groups. A wait would hold up every batch of a load.
+	laggingRunCount = maxRunCount - 4
 	// While a partition has maxRunCount runs, a group waits for merges, but for mergeTimeout at
 	// most. With a few more runs, the followers would repeat those merges.
 	maxRunCount       = storage.MaxImportedRunCount - 8
@@ -101,6 +104,9 @@ func (s *shardImporter) commitRequest(added request) error {
 func (s *shardImporter) collectRequests(g *group, previousDone <-chan struct{}) {
 	tree := s.leader.Replica.Storage.Tree
 	delay := min(minGroupDelay+delayPerPartition*time.Duration(tree.GetStatus().PartitionCount), maxGroupDelay)
+	if s.areMergesLagging() {
+		delay = minSmallGroupDelay
+	}
 	for requestCount, elapsed := 0, time.Duration(0); elapsed < delay; elapsed += idleTimeout {
 		previousCount, byteCount := requestCount, int64(0)
 		requestCount, byteCount = s.measureGroup(g)
@@ -130,6 +136,10 @@ func (s *shardImporter) collectRequests(g *group, previousDone <-chan struct{}) 
 	}
 }
 
+func (s *shardImporter) areMergesLagging() bool {
+	return s.leader.Replica.Storage.Tree.GetStatus().RunCount >= laggingRunCount
+}
+
 func (s *shardImporter) measureGroup(g *group) (requestCount int, byteCount int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -154,7 +164,7 @@ func (s *shardImporter) commitGroup(g *group) error {
 
 // buildFiles returns no runs for a small group. The caller must release them.
 func (s *shardImporter) buildFiles(g *group) (table.Runs, error) {
-	if g.byteCount < minFileBytes {
+	if g.byteCount < minFileBytes || (g.byteCount < minPipelinedBytes && s.areMergesLagging()) {
 		return nil, nil
 	}
 	l := s.leader
