@@ -21,8 +21,9 @@ import (
 )
 
 const (
-	// busyStoreLoad is the rows per second of replicas that take about two cores, by estimate.
-	busyStoreLoad = 200_000
+	// busyStoreLoad is the rows per second of replicas that take about two cores, as
+	// measured with cold data.
+	busyStoreLoad = 1_000_000
 	// A survey holds up the planning of repairs, and so has a short timeout.
 	surveyTimeout          = 3 * time.Second
 	maxConcurrentSamplings = 512

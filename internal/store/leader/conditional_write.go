@@ -13,7 +13,7 @@ import (
 
 // newConditionalWrite validates and admits a request.
 func (l *Leader) newConditionalWrite(c *Call, request *pb.ConditionalWriteRequest) (concurrency.Operation, error) {
-	sampler := newWriteSampler(request.Rows, 1+pointReadLoad)
+	sampler := newWriteSampler(request.Rows, conditionalWriteLoad)
 	span, err := rowcodec.Batch(request.Rows).ValidateAndVisit(c.Start, c.End, sampler.addRow)
 	if err != nil {
 		return nil, pb.NewFailure(pb.Failure_INVALID, "conditional write: %v", err)
