@@ -23,6 +23,8 @@ const (
 	claimBytesPerRow = 16 << 10
 	// maxClaimCellBytes leaves space in the message for the rows themselves.
 	maxClaimCellBytes = rpc.MaxItemBytes / 4
+	// maxClaimReadDuration is how long the reads of its cells may extend a claim.
+	maxClaimReadDuration = time.Minute
 	// rowsPerClaimRead is the unit in which a claim's cells are read in parallel.
 	rowsPerClaimRead = leader.MaxResponseBytes / claimBytesPerRow
 )
@@ -36,6 +38,10 @@ func (d *Dispatcher) claimRowsWithCells(c leader.Call, request *pb.ClaimRequest)
 	if response == nil || len(request.Columns) == 0 {
 		return response
 	}
+	// The worker cannot renew a claim that it has not received. If it expired during slow reads, the next
+	// claim would read the same rows again, and an overloaded store would finish none.
+	d.claims.Renew(response.ClaimId, time.Now().Add(maxClaimReadDuration))
+	defer d.RenewClaim(response.ClaimId)
 	d.expectClaims(request)
 	select {
 	case <-confirmed:
