@@ -91,6 +91,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, and v0.3.0 
 - [cold-reads](decisions/cold-reads.md): Reading a fast disk without holding processors
 - [gateway-and-worker](decisions/gateway-and-worker.md): Ingest in the gateway, and indexing in the workers
 - [ingest-cpu](decisions/ingest-cpu.md): The WARC and WAT readers
+- [cost-by-store](decisions/cost-by-store.md): Messages, fsyncs and polls on 400 stores; the limit of the coordinators
 - [cost-of-a-round](decisions/cost-of-a-round.md): The fixed cost of each batch interval
 - [cost-by-store](decisions/cost-by-store.md): The messages that each further store adds
 - [framing](decisions/framing.md): Frames beside HTTP/2

@@ -40,6 +40,8 @@ One machine, `bench --stores 24 --rate 3000 --query-rate 60`, which gives each s
 | e9f5c2cf | A store defers its paced log write, by 3 ms at most, until its peers' entries have arrived | 45 to 36 fsyncs |
 | | All of these | 562 to 444 messages |
 
+The two holds, 3e41d6e4 and e9f5c2cf, were also compared on 12 stores, in two pairs of simultaneous runs with the cores exchanged. The stores took 167 and 164 ms of CPU a second with them, and 171 and 160 without. So **on loopback they save no measurable CPU time**, and they added 25 to 29 ms to the median freshness. They stay for the networks and disks on which a message or an fsync is the limit. A write in the last quarter of a tick was then made to leave at once; that was not measured again.
+
 These act only on larger clusters, or under faults. Each has a test, and none was measured alone:
 
 - A write to 64 or more shards is always paced, and so is a full ingest batch (5f3e1a6d, 1375e3e4).
@@ -55,7 +57,8 @@ These act only on larger clusters, or under faults. Each has a test, and none wa
 |---|---|
 | Dropping Raft's heartbeats to a follower that has just acknowledged | 18 to 0 messages on an overloaded machine, but only 4 otherwise. A lost append was then repeated after two intervals instead of one. |
 | `GOMAXPROCS=1` in every process | Stores 116 to 100 ms of CPU a second, in one pair of runs. A cold read or a flush would hold the only core, so it was not kept. It shows that cheaper handoffs can save at most 14%. |
+| A read's confirmation also confirms the store's other leaders, once a tick | 16 stores, one simultaneous pair: 12.7 to 8.3 confirmations and 548 to 524 messages, at the same CPU time |
 | Three ticks a round instead of six | Not built. It would halve the log batches, and add up to 150 ms to a freshness that misses its target. |
 | Responses to resolutions that wait for the stream's next message | Not built. The next one follows after 410 ms on 400 stores, and a keep-alive is due after 400. |
 | Relays that merge the workers' requests to a group of stores | Not built. They would double the bytes, and add a hop to each phase. |
-| Busy stores propose at multiples of 4 ms of the wall clock, and send responses 0.5 ms apart | `small-transactions`, two alternating pairs: 40% fewer messages and half the stores' fsyncs, but 4,582 and 4,460 per CPU-second against 4,638 and 4,604, and 17% fewer transactions. Its 1,000 callers wait for their results, so a longer wait makes no larger batches. |
+| Busy stores propose at multiples of 4 ms of the wall clock, and send responses 0.5 ms apart | `small-transactions`, two alternating pairs: 40% fewer messages and half the stores' fsyncs, but 4,582 and 4,460 per CPU-second against 4,638 and 4,604, and 17% fewer transactions. In two simultaneous pairs it gained 0 and 8%, and the spacing of responses alone -5 and 7%; the two sets of cores differ by about 5%. |
