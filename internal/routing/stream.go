@@ -101,6 +101,7 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	request = &pb.Request{Id: math.MaxUint64, Start: request.Start, End: request.End, IsPaced: request.IsPaced, Body: request.Body}
 	// The size allows for the longest ID.
 	byteCount := request.SizeVT()
+	mayHold := c.router.mayHoldRequest(request, byteCount)
 	c.mutex.Lock()
 	if c.stream == nil {
 		c.stream = c.startStream()
@@ -121,7 +122,7 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	stream.pending[id], stream.unsentIDs = e, append(stream.unsentIDs, id)
 	isFirst := len(stream.unsentIDs) == 1
 	c.mutex.Unlock()
-	if !c.router.mayHoldRequest(request, byteCount) {
+	if !mayHold {
 		queue.Signal(stream.sendSignal)
 	} else if isFirst {
 		c.router.scheduleSend(stream)
