@@ -52,7 +52,9 @@ func TestShardCommitsOnFullDisksAfterRestartOfSnapshotSenderWhileStoreIsDown(t *
 		require.Nil(t, f.GetLocalShard(lagging, fixture.LeftRow))
 		fixture.RestartWithDisk(leader, leader.Disk)
 		resumeFiles()
+		startTime := time.Now()
 		f.RetryUntilSuccess("commit a safe point", func() error { return commitSafePoint(f) })
+		require.Less(t, time.Since(startTime), 10*time.Second)
 		f.RequireLastMissedRow()
 	})
 }
