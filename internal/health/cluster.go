@@ -38,8 +38,8 @@ const (
 type StoreSample struct {
 	// Delay is the longest recent log write, disk read, stall, event loop delay or heartbeat call.
 	Delay time.Duration
-	// MeanSyncDuration and MeanLoopDelay are the means since the last heartbeat, or zero without a sample.
-	MeanSyncDuration, MeanLoopDelay time.Duration
+	// MeanSyncDuration is that of the log's fsyncs since the last heartbeat, or zero without any.
+	MeanSyncDuration time.Duration
 	// AddedHeartbeatDelay is how much longer the heartbeat was on its way than the previous one. It shows
 	// a queue on the link a round trip before Delay does, and lasts only if the next heartbeat is late too.
 	AddedHeartbeatDelay time.Duration

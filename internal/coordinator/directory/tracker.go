@@ -56,8 +56,8 @@ func newHealthSample(request *pb.HeartbeatRequest, previous Heartbeat) health.St
 	return health.StoreSample{
 		AddedHeartbeatDelay: addedDelay,
 		Delay:               time.Duration(request.DelayUs) * time.Microsecond, AppendDelaysMicroseconds: request.AppendDelaysUs,
-		MeanSyncDuration: time.Duration(request.MeanSyncUs) * time.Microsecond, MeanLoopDelay: time.Duration(request.MeanLoopDelayUs) * time.Microsecond,
-		IsCatchingUp: request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause,
+		MeanSyncDuration: time.Duration(request.MeanSyncUs) * time.Microsecond,
+		IsCatchingUp:     request.IsCatchingUp, FormerSlowCause: request.FormerSlowCause,
 	}
 }
 
