@@ -41,4 +41,4 @@ Raft's own elections and forced ones compare logs, not applied indexes. They can
 
 The code did not shrink. With the samples, the backoffs and the check of the target, it grew by about 150 lines without comments and imports.
 
-Two known issues remain. In five runs of its test, `queued-link-delays-takeover` still had its last timeout after 9.1 to 11.2 s. In `delayed-only-quorum-stops-oracle` no peer is faster, so the monitor has no move to make.
+Two known issues remained. In five runs of its test, `queued-link-delays-takeover` still had its last timeout after 9.1 to 11.2 s, and was [fixed later](../bugs/bug-queued-link-delays-takeover.md). In `delayed-only-quorum-stops-oracle` no peer is faster, so the monitor has no move to make.

@@ -73,8 +73,23 @@ The bound has no state: 4 workers, plus 3 for each load of 1 that is processed. 
 
 The backlog is not smoothed like the load, which halves in 9 s and would go on activating workers after the drain.
 
+## Surges, spare workers and merges
+
+The logs of separate machines showed four more delays.
+
+| Evidence | Change | Gain |
+|---|---|---|
+| From idle, 30 stores got their twelfth worker after 3.5 s. The measured rate, its smoothing and the drain time of 1 s each lag. | Waiting rows that exceed half a second of the worker's rate count as one round's arrivals, and are reported at once (bd2cf093). | In virtual time, a step's peak fell from 1.8 to 1.2 s (one run each). |
+| On 400 stores a new worker's first batch took 0.4 s in `Observe` and 0.8 to 1 s in its prewrite, against 0.05 and 0.25 s later. | A third as many standby workers as stores, and at most 16, keep a shard map and their connections. They are chosen evenly by host (73af7e47). | Not measured alone |
+| After a drain on 400 stores, 35 workers stayed active with batches of 650 rows, and caused 390 of each store's 918 messages a second. Any backlog blocked all merges, and any activation after a merge quadrupled that delay. | Workers without a backlog merge by their last second's load. Only an overload of merged workers lengthens the delay (a7a04975). | In the fluid model, 32 workers become 16 within 5 s while one keeps a backlog. |
+| A new leader of the coordinators gave all stores to its first caller. | It assigns none for 350 ms, and the stores of missing workers count with the mean load (6fdf997b). | Not measured |
+
+With the first two, the step from idle to 50,000 changes a second on 30 separate stores peaked at 1.9 s, against 4.6 s on other machines.
+
+Pairwise merges stop at a mean load of about 0.35. Dividing the lightest worker's stores among several others would save up to a third more transactions, and was not built.
+
 ## Limits
 
 - Workers that process under a third of load 1, for a cause outside `Observe`, reach only 4 / (1 − 3 × that load) in number.
 - The coordinator learns that workers are slower than they report only by a merge that fails. It tries after 5, 20 and 80 s, and then every 320 s. With the slow workers above, each attempt cost up to 1.4 s of lag, and the number then stayed at 5; before, it changed 15 times in 30 s. An overload so slight that it takes over 10 s to activate a worker does not back off.
-- The bound allows 33 workers for stores that are saturated at 100,000 changes a second on up to 64 stores, and 47 on more. Nothing here has run on separate machines.
+- The bound allows 33 workers for stores that are saturated at 100,000 changes a second on up to 64 stores, and 47 on more.
