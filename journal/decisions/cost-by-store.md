@@ -62,3 +62,39 @@ These act only on larger clusters, or under faults. Each has a test, and none wa
 | Responses to resolutions that wait for the stream's next message | Not built. The next one follows after 410 ms on 400 stores, and a keep-alive is due after 400. |
 | Relays that merge the workers' requests to a group of stores | Not built. They would double the bytes, and add a hop to each phase. |
 | Busy stores propose at multiples of 4 ms of the wall clock, and send responses 0.5 ms apart | `small-transactions`, two alternating pairs: 40% fewer messages and half the stores' fsyncs, but 4,582 and 4,460 per CPU-second against 4,638 and 4,604, and 17% fewer transactions. In two simultaneous pairs it gained 0 and 8%, and the spacing of responses alone -5 and 7%; the two sets of cores differ by about 5%. |
+
+## The result on 400 stores
+
+5133c87d has these changes, and also faster merges of workers and other work on placement, so the gain is not theirs alone. It is one run, on other machines than the first.
+
+| Without a fault | Before | After |
+|---|---|---|
+| Link transactions a second; median rows | 76; 650 | 44; 1,155 |
+| Prewrite and decision, ms at the median | 490 | 252 |
+| fsyncs of a store each second | 85 | 14 to 36, in four stores |
+| p99 freshness | 2.6 to 3.3 s | 1.3 to 1.8 s (target 1.5) |
+
+With its faults, that run did 587 changes per CPU-second at 4.25 messages each, against 393 and 7.7 for 37fc0d0. The target of 1,200 is missed. A store leads 125 changes a second there, and takes about 0.13 cores. In its profile, the scheduler has 21% and waking threads 8%, which overlap; the log has 13%, requests 11% and applying 10%. So what is left is the fixed cost of about 450 messages and 13 log batches a second in a process that is otherwise asleep. Fewer stores for that load, or longer rounds, would reduce it; no single message kind would.
+
+On 24 local stores at 10,000 changes a second, one run of 32e7ed2f did 1,476 per CPU-second with a p99 of 0.99 s, with its data in memory and on a busy host. That is no measurable gain, and the target of 2,350 is missed. Queries and freshness probes cause 185 of a store's 490 messages a second there.
+
+400 stores were not run on one machine: their ballast files alone need 25 GB.
+
+## The coordinators' limit
+
+In the counts above, a store made 26 registrations, 5 reads of the registry and about 17 timestamp requests a second. A step of `bench coordinators` is one of each, so a crawl on 1,000 stores needs under 26,000 steps a second, and about 14,000 with one registration for each tick. For 200,000 unpaced transactions a second the need is still [the assumed 50,000](cost-of-a-round.md#the-coordinators-limit); it was not measured.
+
+The earlier runs had 8 cores for the coordinators and the load process together. These have 16, and a disk that other jobs kept busy:
+
+| Emulated stores; offered rate | Steps a second | Cores of the leader |
+|---|---|---|
+| 1,000; 50,000 | 37,033; 49,917; 41,566 | 1.4; 2.5; 1.7 |
+| 2,000; 100,000 | 92,793 | 2.8 |
+| 4,000; 400,000 | 114,073; 38,094; 99,812; 51,162 | 2.7; 0.9; 2.1; 1.2 |
+| The same, with the logs in memory | 126,286 | 2.9 |
+
+Every run exceeds the crawl's need by 1.4 times or more. The better runs reach twice the assumed 50,000, and the worse ones not even that rate. In those the leader was mostly idle, probably waiting for the shared disk. At 114,000 the applier, which is its one serial stage of any size, took 0.3 cores. So the registry was not divided among several groups. A run on a quiet disk is still missing.
+
+## Small transactions
+
+Three runs of 32e7ed2f on that host did 4,439, 4,074 and 4,517 per CPU-second, against a target of 8,000. The coordinators take about a fifth. The stores' profile is flat: applying 22%, gets 15%, the log 9%, evaluating writes 9%, sending 8%, the scheduler 8% and the Raft loop 7%, with allocation at 17% across those. Neither option in the table above changed that.
