@@ -43,11 +43,8 @@ func TestPacedWritesShareMessageBeforeTickAndDelayNoOtherRequest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		server, store, batches := rpc.NewServer(nil), &recordingStore{}, make(chan receivedBatch, 8)
 		pb.RegisterStoreServer(server, store)
-		router, directory := startRouter(t, server), &pb.Directory{Version: 1}
-		for nodeID := range uint64(minHoldingStoreCount) {
-			directory.Stores = append(directory.Stores, &pb.StoreRecord{NodeId: nodeID + 1, Address: "store"})
-		}
-		router.UpdateDirectory(directory)
+		router := startRouter(t, server)
+		router.UpdateDirectory(newDirectory(minHoldingStoreCount))
 		schedule := router.GetSchedule()
 		store.onBatch = func(batch *pb.RequestBatch) {
 			batches <- receivedBatch{len(batch.Requests), schedule.GetTickDelay(time.Now())}
@@ -71,4 +68,47 @@ func TestPacedWritesShareMessageBeforeTickAndDelayNoOtherRequest(t *testing.T) {
 		// The timer of the held request ends.
 		time.Sleep(schedule.GetTick())
 	})
+}
+
+func TestWriteToManyShardsIsPacedOnLargeCluster(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		storeCount, shardCount int
+		isPaced                bool
+	}{
+		{minHoldingStoreCount, minPacedRequestCount, true},
+		{minHoldingStoreCount, minPacedRequestCount - 1, false},
+		{minHoldingStoreCount - 1, minPacedRequestCount, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server := rpc.NewServer(nil)
+			pb.RegisterStoreServer(server, &recordingStore{onBatch: func(batch *pb.RequestBatch) {
+				for _, request := range batch.Requests {
+					assert.Equal(t, test.isPaced, request.IsPaced, "%+v", test)
+				}
+			}})
+			router := startRouter(t, server)
+			router.UpdateDirectory(newDirectory(test.storeCount))
+			var rows RowSlice
+			for index := range byte(test.shardCount) {
+				shard := &pb.ShardDescriptor{Id: uint64(index) + 1, Epoch: 1, Start: []byte{index}, End: []byte{index + 1}, Membership: pb.NewMembership([]uint64{1})}
+				router.learnLocations([]*pb.ShardLocation{{Shard: shard}}, false)
+				rows = append(rows, shard.Start)
+			}
+			require.NoError(t, router.CallRows(t.Context(), RowsCall{Rows: rows, Build: func(int, int) *pb.Request {
+				return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{}}}
+			}}))
+			// The sender's pause ends.
+			time.Sleep(time.Second)
+		})
+	}
+}
+
+// newDirectory returns storeCount stores with one address.
+func newDirectory(storeCount int) *pb.Directory {
+	directory := &pb.Directory{Version: 1}
+	for nodeID := range uint64(storeCount) {
+		directory.Stores = append(directory.Stores, &pb.StoreRecord{NodeId: nodeID + 1, Address: "store"})
+	}
+	return directory
 }

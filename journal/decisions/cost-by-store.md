@@ -42,7 +42,7 @@ One machine, `bench --stores 24 --rate 3000 --query-rate 60`, which gives each s
 
 The two holds, 3e41d6e4 and e9f5c2cf, were also compared on 12 stores, in two pairs of simultaneous runs with the cores exchanged. The stores took 167 and 164 ms of CPU a second with them, and 171 and 160 without. So **on loopback they save no measurable CPU time**, and they added 25 to 29 ms to the median freshness. They stay for the networks and disks on which a message or an fsync is the limit. A write in the last quarter of a tick was then made to leave at once; that was not measured again.
 
-These act only on larger clusters, or under faults. Each has a test, and none was measured alone:
+These act only on larger clusters, or under faults. None was measured alone:
 
 - A write to 64 or more shards is always paced, and so is a full ingest batch (5f3e1a6d, 1375e3e4).
 - A gateway whose expansion window is mostly free polls 400 stores every 1.6 s instead of 0.25 s (1375e3e4).
@@ -70,7 +70,7 @@ These act only on larger clusters, or under faults. Each has a test, and none wa
 | Without a fault | Before | After |
 |---|---|---|
 | Link transactions a second; median rows | 76; 650 | 44; 1,155 |
-| Prewrite and decision, ms at the median | 490 | 252 |
+| Prewrite and decision, sum of their medians in ms | 490 | 252 |
 | fsyncs of a store each second | 85 | 14 to 36, in four stores |
 | p99 freshness | 2.6 to 3.3 s | 1.3 to 1.8 s (target 1.5) |
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -243,4 +244,33 @@ func TestShutdownAcknowledgesNoUncommittedPage(t *testing.T) {
 		require.ErrorIs(t, <-request, cause)
 		require.Zero(t, f.getStatus().Committed)
 	})
+}
+
+func TestFullBatchesArePacedUnlessTheyAreLessThanATickApart(t *testing.T) {
+	const batchPageCount = 250
+	for batchInterval, isPaced := range map[time.Duration]bool{2 * testSchedule.GetTick(): true, testSchedule.GetTick() / 2: false} {
+		runBatcherTest(t, largeLimits, func(t *testing.T, f *fixture) {
+			f.startRequest(1, "a.com")
+			synctest.Wait()
+			pageBytes := f.getStatus().QueuedBytes
+			f.mutex.Lock()
+			f.config.AdmissionBytes = 4 * batchPageCount * pageBytes
+			f.mutex.Unlock()
+			for range time.Second * batchPageCount / batchInterval {
+				f.startRequest(1, "a.com")
+				time.Sleep(batchInterval / batchPageCount)
+			}
+			time.Sleep(testSchedule.GetPeriod())
+			fullCount := 0
+			for index := len(f.sentBatches) / 2; index < len(f.sentBatches)-1; index++ {
+				sent := f.sentBatches[index]
+				isScheduled := testSchedule.GetPhaseDelay(sent.sendTime, pacing.PhaseIngest) == testSchedule.GetPeriod()
+				if !isScheduled && sent.sendTime.Sub(f.sentBatches[index-1].sendTime) == batchInterval {
+					require.Equal(t, isPaced, sent.isPaced, "batches %s apart", batchInterval)
+					fullCount++
+				}
+			}
+			require.Positive(t, fullCount)
+		})
+	}
 }
