@@ -21,8 +21,10 @@ import (
 const (
 	// fillRowPrefix starts the rows of the fill's cursors in schema.MetadataTable.
 	fillRowPrefix = "ranking_fill/"
-	// fillStepPages bounds the backlog that the fill of one range adds to either stage.
+	// fillStepPages bounds the backlog that the fill of one range adds to the first stage.
 	fillStepPages = 1024
+	// maxFillLag bounds that of the second stage to 3 s. No query reads its views yet.
+	maxFillLag client.Timestamp = 3000 << 18
 )
 
 // BeginUpdates returns the Updates of a transaction that indexes cells, a result of
@@ -103,7 +105,7 @@ func (v *Views) fillRanges(ctx context.Context, filling State) error {
 	}
 	now, err := v.cluster.AllocateTimestamp(ctx)
 	if err == nil {
-		err = v.waitForStages(ctx, now, func(progress client.Progress) client.Timestamp { return progress.Processed })
+		err = v.waitForStages(ctx, now, 0, func(progress client.Progress) client.Timestamp { return progress.Processed })
 	}
 	if err != nil {
 		return err
@@ -122,7 +124,7 @@ func (v *Views) fillRanges(ctx context.Context, filling State) error {
 	return err
 }
 
-// fillStep notifies the next pages of a range, and waits until both stages have processed them.
+// fillStep notifies the next pages of a range, and waits until the first stage has processed them.
 func (v *Views) fillStep(ctx context.Context, cursorKey client.Key) (hasMore bool, _ error) {
 	timestamp, err := v.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		cursor, err := transaction.Get(ctx, cursorKey)
@@ -145,11 +147,12 @@ func (v *Views) fillStep(ctx context.Context, cursorKey client.Key) (hasMore boo
 	if err != nil || !hasMore {
 		return false, err
 	}
-	return true, v.waitForStages(ctx, timestamp, func(progress client.Progress) client.Timestamp { return progress.ProcessedExceptQuarantined })
+	return true, v.waitForStages(ctx, timestamp, maxFillLag, func(progress client.Progress) client.Timestamp { return progress.ProcessedExceptQuarantined })
 }
 
-// waitForStages returns once getProcessed shows that both stages have processed the commits at or below through.
-func (v *Views) waitForStages(ctx context.Context, through client.Timestamp, getProcessed func(client.Progress) client.Timestamp) error {
+// waitForStages returns once getProcessed shows that both stages have processed the commits at or below through,
+// except for what the first stage has queued within maxLag.
+func (v *Views) waitForStages(ctx context.Context, through, maxLag client.Timestamp, getProcessed func(client.Progress) client.Timestamp) error {
 	for _, stage := range []observer.Observer{schema.NewObserver(nil), v.Observer()} {
 		err := indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {
 			progress, err := observer.GetProgress(ctx, v.cluster, stage)
@@ -157,6 +160,7 @@ func (v *Views) waitForStages(ctx context.Context, through client.Timestamp, get
 		})
 		if err == nil {
 			through, err = v.cluster.AllocateTimestamp(ctx)
+			through -= min(through, maxLag)
 		}
 		if err != nil {
 			return err

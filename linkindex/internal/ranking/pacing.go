@@ -53,7 +53,7 @@ func (p *pacer) limitInterval(interval time.Duration) time.Duration {
 
 func (v *Views) getRoundInterval() time.Duration {
 	if v.finalState.Load() == nil {
-		// Each step of a fill waits for a run.
+		// A fill proceeds only while the runs keep up.
 		return v.pacer.limitInterval(busyRoundInterval)
 	}
 	return v.pacer.limitInterval(max(busyRoundInterval, maxRoundInterval-time.Duration(v.cluster.CountStores())*roundIntervalPerStore))
