@@ -85,6 +85,9 @@ type Controller struct {
 	// IndexingReadSlots is for claims and writes, so that queries cannot delay them.
 	// SumReadSlots is for point reads of counters, whose results are small under any budget.
 	QueryReadSlots, IndexingReadSlots, SumReadSlots ReadSlots
+	// LargeGetSlots is acquired before QueryReadSlots by a get of many keys, which on a slow disk keeps
+	// its slot for seconds.
+	LargeGetSlots ReadSlots
 	// diskQuota is the last argument of SetDiskQuota.
 	diskQuota               atomic.Pointer[pb.DiskQuota]
 	diskReservations        diskReservations
@@ -99,6 +102,7 @@ func NewController(config Config) *Controller {
 	return &Controller{
 		Config: config, backlogs: backlogs{byObserver: map[string]backlog{}},
 		QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads)), SumReadSlots: make(ReadSlots, maxEngineReads),
+		LargeGetSlots: make(ReadSlots, max(readCount/readsPerLargeGet, 1)),
 	}
 }
 

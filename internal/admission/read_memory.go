@@ -14,6 +14,8 @@ const (
 	maxEngineReads = 64
 	// minIndexingReads applies under any budget, since other limits bound the memory of claims and writes.
 	minIndexingReads = 32
+	// readsPerLargeGet leaves slots to small reads even while the added readers of gets have three quarters.
+	readsPerLargeGet = 8
 	// MaxUnsentBytes bounds the large responses of all streams, under that budget.
 	MaxUnsentBytes = 256 << 20
 	// minCountedBytes exempts small responses, whose number a stream bounds.

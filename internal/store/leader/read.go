@@ -98,6 +98,9 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		read.slots = l.set.Admission.IndexingReadSlots
 	} else if request.IsCounter && len(request.Keys) > 0 {
 		read.slots = l.set.Admission.SumReadSlots
+	} else if len(request.Keys) >= minLargeGetKeys {
+		l.set.Admission.LargeGetSlots.Acquire()
+		defer l.set.Admission.LargeGetSlots.Release()
 	}
 	read.reservedSlotCount = cap(read.slots) / reservedSlotDivisor
 	read.slots.Acquire()

@@ -22,6 +22,8 @@ const (
 	addedReaderCount  = 3
 	// A reader keeps its slot until its request has been read, so one large get would delay all small ones.
 	reservedSlotDivisor = 4
+	// minLargeGetKeys is where admission.Controller.LargeGetSlots applies.
+	minLargeGetKeys = 64
 )
 
 // sharedRead reads independent items. It uses one goroutine while they are in memory, and more

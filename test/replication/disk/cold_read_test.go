@@ -1,12 +1,14 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -100,5 +102,31 @@ func TestColdRowsOfOneRequestAreReadConcurrently(t *testing.T) {
 		for _, outcome := range response.ConditionalWrite.Outcomes {
 			require.Equal(t, pb.ConditionalWriteResponse_SUPERSEDED, outcome)
 		}
+	})
+}
+
+func TestLargeColdGetsDoNotDelaySmallOne(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, _ := startColdStore(t)
+		timestamp := f.AllocateTimestamp()
+		getRows := func(rowCount int) (time.Duration, error) {
+			read := &pb.ReadRequest{Timestamp: timestamp, MaxValueBytes: 1}
+			for index := range rowCount {
+				read.Keys = append(read.Keys, &pb.Cell{Row: fixture.EncodeRow(formatColdRow(index)), Column: []byte(coldColumn)})
+			}
+			_, duration, err := callColdRows(f, &pb.Request{Body: &pb.Request_Read{Read: read}})
+			return duration, err
+		}
+		var largeGets errgroup.Group
+		for range 80 {
+			largeGets.Go(func() error {
+				_, err := getRows(coldRowCount)
+				return err
+			})
+		}
+		time.Sleep(3 * coldReadDelay / 2)
+		duration, err := getRows(1)
+		require.NoError(t, errors.Join(err, largeGets.Wait()))
+		require.LessOrEqual(t, duration, 2*coldReadDelay)
 	})
 }
