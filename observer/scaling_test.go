@@ -170,9 +170,12 @@ func TestLoadStepWithSlowTransactionsActivatesWorkers(t *testing.T) {
 func TestSteadyLoadKeepsOneWorkerAndOneBatchInEachRound(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const roundCount, roundPeriod = 60, 240 * time.Millisecond
-		steady := startScalingFixture(t, 4<<30, 0).runLoad(50, roundCount*roundPeriod)
+		f := startScalingFixture(t, 4<<30, 0)
+		// The first changes after a pause wait for no round, and their number of batches depends on its phase.
+		require.Equal(t, 1, slices.Max(f.runLoad(50, time.Second).activeCounts))
+		steady := f.runLoad(50, roundCount*roundPeriod)
 		require.Equal(t, 1, slices.Max(steady.activeCounts))
-		require.LessOrEqual(t, steady.batchCount, roundCount+2)
+		require.LessOrEqual(t, steady.batchCount, roundCount+1)
 	})
 }
 
