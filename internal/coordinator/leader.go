@@ -20,20 +20,21 @@ import (
 
 // leader has the subsystems of one term of leadership.
 type leader struct {
-	term       *leadership.Term
-	startTime  time.Time
-	cancel     context.CancelFunc
-	stores     *directory.Tracker
-	directory  *directory.Manager
-	generation *rebuild.GenerationCheck
-	rebuilder  *rebuild.Rebuilder
-	oracle     *oracle.Oracle
-	collector  *gc.Collector
-	balancer   *balancer.Balancer
-	workers    assignment.Table
-	linkFaults linkFaults
-	gateways   gatewayTable
-	recorder   *recorder.Recorder
+	term *leadership.Term
+	// failoverTime is the start of the term, or zero in a new cluster.
+	failoverTime time.Time
+	cancel       context.CancelFunc
+	stores       *directory.Tracker
+	directory    *directory.Manager
+	generation   *rebuild.GenerationCheck
+	rebuilder    *rebuild.Rebuilder
+	oracle       *oracle.Oracle
+	collector    *gc.Collector
+	balancer     *balancer.Balancer
+	workers      assignment.Table
+	linkFaults   linkFaults
+	gateways     gatewayTable
+	recorder     *recorder.Recorder
 	// operatorMutex serializes the calls of callWithCompleteStatus.
 	operatorMutex queue.LongMutex
 }
@@ -44,7 +45,10 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 	term := leadership.NewTerm(ctx, termNumber, leadership.Config{
 		ClusterID: c.node.GetClusterID(), Group: r.Group, State: r.State, Router: c.router, Logger: c.node.Logger, Clock: c.config.Clock, Fail: c.node.Fail,
 	})
-	l := &leader{term: term, startTime: time.Now(), cancel: cancel, stores: directory.NewTracker(term, c.config.DeadStoreTimeout)}
+	l := &leader{term: term, cancel: cancel, stores: directory.NewTracker(term, c.config.DeadStoreTimeout)}
+	if len(r.State.GetDirectory().GetStores()) > 0 {
+		l.failoverTime = time.Now()
+	}
 	l.directory = directory.NewManager(term, l.stores, c.config.ReplicaCount)
 	l.generation = rebuild.NewGenerationCheck(term, l.stores, func(group *pb.CoordinatorGroup, position *pb.CoordinatorPosition) error {
 		if err := membership.CheckReportedGroup(term, group); err != nil {

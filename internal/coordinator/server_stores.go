@@ -52,7 +52,7 @@ func (s server) AssignStores(_ context.Context, request *pb.AssignmentRequest) (
 		Directory: l.term.State.GetDirectory(),
 		IsLive:    l.stores.HasRecentHeartbeat,
 		IsLeader:  l.stores.IsShardLeader,
-		TermStart: l.startTime,
+		TermStart: l.failoverTime,
 	}
 	nodeIDs, delay := l.workers.Assign(request, stores, time.Now())
 	return &pb.AssignmentResponse{

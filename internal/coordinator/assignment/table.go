@@ -43,7 +43,7 @@ type Stores struct {
 	IsLive func(nodeID uint64) bool
 	// IsLeader reports whether it leads any shard.
 	IsLeader func(nodeID uint64) bool
-	// TermStart is when the coordinator became the leader.
+	// TermStart is when the coordinator became the leader, or zero if no earlier one can have assigned stores.
 	TermStart time.Time
 }
 
