@@ -51,7 +51,6 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, and v0.3.0 
 ## Freshness under faults
 
 - [outages](decisions/outages.md): Removing the slow modes of zone outages and cold reads
-- [failover-time](decisions/failover-time.md): Each phase of a failover, and how it was shortened
 - [health-monitor](decisions/health-monitor.md): One monitor that decides when leaders move
 - [partial-partitions](decisions/partial-partitions.md): Tunnels around cut links; slow links
 - [graceful-shutdown](decisions/graceful-shutdown.md): Transferring work before a node stops
@@ -75,6 +74,7 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, and v0.3.0 
 - [collection-policy](decisions/collection-policy.md): When to flush and to collect
 - [background-work](decisions/background-work.md): Background work in proportion to writes
 - [deleted-cells](decisions/deleted-cells.md): Scans over many deleted cells
+- [cold-reads](decisions/cold-reads.md): Reads that miss the page cache
 
 ## Disk space and memory
 
@@ -89,10 +89,8 @@ Entries name builds by commit. v0.1.0 is 5ddd1e8, v0.2.0 is 997f42e, and v0.3.0 
 - [row-costs](decisions/row-costs.md): CPU and bytes per row
 - [transaction-path](decisions/transaction-path.md): Removing repeated work from claims and commits
 - [engine-cpu](decisions/engine-cpu.md): File builds and point reads
-- [cold-reads](decisions/cold-reads.md): Reading a fast disk without holding processors
 - [gateway-and-worker](decisions/gateway-and-worker.md): Ingest in the gateway, and indexing in the workers
 - [ingest-cpu](decisions/ingest-cpu.md): The WARC and WAT readers
-- [cost-by-store](decisions/cost-by-store.md): Messages, fsyncs and polls on 400 stores; the limit of the coordinators
 - [cost-of-a-round](decisions/cost-of-a-round.md): The fixed cost of each batch interval
 - [cost-by-store](decisions/cost-by-store.md): The messages that each further store adds
 - [framing](decisions/framing.md): Frames beside HTTP/2
