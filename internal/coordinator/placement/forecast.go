@@ -11,6 +11,9 @@ import (
 // forecastShardLoad stands for the unknown load of each shard of a forecast. Only its distribution matters.
 const forecastShardLoad = 10 * minShardLoad
 
+// stripeReduction is the step by which a forecast with too many shards gets fewer stripes.
+const stripeReduction = 0.95
+
 // The layout of a forecast is kept until a load reaches shards with minLoadedByteFraction of the bytes,
 // or a narrower one has lasted for maxPartialLoadDuration. After an initial load, the fill of a view
 // writes only small tables, and a layout for that would merge the shards of the large ones.
@@ -99,7 +102,13 @@ func (s *Survey) stripeLeaders(segments []segment) (target layout) {
 			binShards = append(binShards, targetShard{stores: storeIDs, leader: s.stores[leader].id, expectsLoad: true})
 		}
 	}
-	for _, span := range stripeSegments(segments, bins, initialSpanFactor*shardsPerStore).listSpans() {
+	// Fewer stripes join more of the small tables. A surplus of shards would be merged just after the load.
+	stripeCount := initialSpanFactor * shardsPerStore
+	spans := stripeSegments(segments, bins, stripeCount).listSpans()
+	for ; len(spans) > s.scaleShardCount(maxShardFactor) && stripeCount > 1; spans = stripeSegments(segments, bins, stripeCount).listSpans() {
+		stripeCount *= stripeReduction
+	}
+	for _, span := range spans {
 		shard := binShards[span.bin]
 		shard.start = segments[span.low].start
 		target = append(target, shard)

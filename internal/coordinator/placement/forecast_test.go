@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -27,18 +28,7 @@ func (s *simulator) applyForecast() {
 func newForecastSimulator(t *testing.T, storeCount int) *simulator {
 	t.Helper()
 	s := newEmptySimulator(t, 1, storeCount, 0)
-	s.createShards(1, s.chooseInitialStores)
-	s.workload.setLoad(1e6, firstLoadWeights)
-	s.workload.setBytes(1e12)
-	s.workload.measureShard(&s.shards[0])
-	forecast := s.workload.sampleShard(s.random, &s.shards[0], 100*storeCount)
-	s.workload.setLoad(0, firstLoadWeights)
-	s.workload.setBytes(0)
-
-	require.Positive(t, s.planner.SetForecast(time.Unix(0, 0).Add(time.Duration(s.roundCount)*roundInterval), s.stores, s.shards, nil, forecast))
-	for s.planner.HasLayout() {
-		s.runRound()
-	}
+	s.applyForecast()
 	return s
 }
 
@@ -94,4 +84,17 @@ func TestForecastOutlastsPassingLoadsAndSpareStores(t *testing.T) {
 		s.runFor(30 * time.Second)
 	}
 	require.Zero(t, s.layoutCount)
+}
+
+func TestForecastOfManyLargeTablesHasNoSurplusOfShards(t *testing.T) {
+	const storeCount, tableCount, rowsPerTable = 30, 8, 1000
+	s := newEmptySimulator(t, 1, storeCount, 0)
+	s.createShards(1, s.chooseInitialStores)
+	var rows [][]byte
+	for index := range tableCount * rowsPerTable {
+		rows = append(rows, fmt.Appendf(nil, "t%d:%05d", index/rowsPerTable, index))
+	}
+	shardCount := s.planner.SetForecast(time.Unix(0, 0), s.stores, s.shards, nil, Sample{LoadRows: rows, ByteRows: rows})
+	require.GreaterOrEqual(t, shardCount, shardsPerStore*storeCount)
+	require.LessOrEqual(t, float64(shardCount), maxShardFactor*shardsPerStore*storeCount)
 }
