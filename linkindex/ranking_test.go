@@ -267,6 +267,33 @@ func TestRepairCorrectsRankingViewsBesideQueuedUpdates(t *testing.T) {
 	}
 }
 
+// A run of the second stage reads a damaged size before the repair, and commits after it.
+func TestRankedClusterSizeFollowsRepairDespiteRunInProgress(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.enableRankingViews()
+		f.startWorker()
+		for _, url := range []string{"https://a.com/", "https://b.com/"} {
+			f.indexChanges(parseChange(t, url, 1, `"content_hash":"shared","links":["https://target.org/"]`))
+		}
+		f.writeCells(func(transaction client.ReadWriter) { transaction.Add(schema.BuildSizeKey("shared"), 1) })
+		run, err := f.cluster.Begin(t.Context())
+		require.NoError(t, err)
+		var bucketRows []string
+		for bucket := range 100 {
+			bucketRows = append(bucketRows, fmt.Sprintf("%02d", bucket))
+		}
+		require.NoError(t, f.index.ranking.ApplyUpdates(t.Context(), run, bucketRows, 1<<20))
+
+		report, err := f.index.Repair(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, report.Differences)
+		_, err = run.Commit(t.Context())
+		require.NoError(t, err)
+		f.startBothStages()
+		f.requireExactRankingViews()
+	})
+}
+
 func TestFilteredInlinksEqualAFilterOfTheWholeList(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		f.startWorker()

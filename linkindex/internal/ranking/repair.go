@@ -166,6 +166,17 @@ func CorrectQuantities(ctx context.Context, transaction client.ReadWriter, domai
 	return correctIndexRows(ctx, transaction, domains, indexRows)
 }
 
+// QueueClusterResizes makes the second stage copy the sizes that transaction corrects. A run on an earlier
+// snapshot may still commit the damaged ones, after the repair's last verification.
+func QueueClusterResizes(transaction client.ReadWriter, contentHashes []string) {
+	updates := NewUpdates(transaction)
+	for _, contentHash := range contentHashes {
+		updates.MoveClusterMember(contentHash, "")
+		updates.MoveClusterMember("", contentHash)
+	}
+	updates.Flush()
+}
+
 // correctIndexRows writes each row as its owner now implies it. A concurrent change of the owner
 // either leaves that as it is, or writes the row and so conflicts.
 func correctIndexRows(ctx context.Context, transaction client.ReadWriter, domains *domain.Resolver, indexRows []Quantity) error {

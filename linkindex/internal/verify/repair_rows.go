@@ -96,6 +96,7 @@ func (r *repairIteration) correctPages(ctx context.Context, transaction client.R
 func (r *repairIteration) correctRows(ctx context.Context, transaction client.ReadWriter, rows []differingRow) error {
 	var cellRows []differingRow
 	var corrections []ranking.Correction
+	var resizedHashes []string
 	for _, row := range rows {
 		deltas := row.sides[expectedSide].numbers
 		for index, number := range row.sides[actualSide].numbers {
@@ -107,6 +108,7 @@ func (r *repairIteration) correctRows(ctx context.Context, transaction client.Re
 		case ViewClusterSizes:
 			transaction.Add(schema.BuildSizeKey(row.id.key), deltas[:]...)
 			transaction.Delete(schema.BuildSizeCorrectionKey(row.id.key))
+			resizedHashes = append(resizedHashes, row.id.key)
 		case ViewDomains:
 			transaction.Add(schema.BuildDomainKey(row.id.key), deltas[:]...)
 		default:
@@ -116,6 +118,9 @@ func (r *repairIteration) correctRows(ctx context.Context, transaction client.Re
 				cellRows = append(cellRows, row)
 			}
 		}
+	}
+	if r.rankingPhase.IsEnabled() && len(resizedHashes) > 0 {
+		ranking.QueueClusterResizes(transaction, resizedHashes)
 	}
 	return cmp.Or(ranking.CorrectQuantities(ctx, transaction, r.domains, corrections), r.correctCells(ctx, transaction, cellRows))
 }
