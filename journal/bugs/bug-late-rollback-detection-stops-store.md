@@ -26,4 +26,4 @@ The forgotten acknowledgement does count, so the entry commits with one copy. Th
 | End each shard's term when a follower starts | Every restart would cost an election in each of its shards. |
 | Hold back the store's other shards, as the start check does | That protects the choice of putting the current directory back. The store has already committed on the copy. |
 
-**Test.** `TestStoreOnOldDiskCatchesUpWithEntryThatIsRegisteredAfterItsStart`. The simulation no longer skips such seeds.
+**Test.** `TestStoreOnOldDiskCatchesUpWithEntryThatIsRegisteredAfterItsStart`. The simulation no longer skips such seeds, and all 300 passed on bcd3a3db.
