@@ -67,20 +67,23 @@ type ClusterMonitor struct {
 	ownDelays, linkDelays, heartbeatDelays, slowSyncs, lastingSyncs outlierTracker
 	// These are keyed by node ID. slowCauses has the slow stores, which are all active in slowStores.
 	slowStores, slowTransfers backoffTable
-	slowCauses                map[uint64]string
+	// overloadedStores are exempt from moderate delays; see shareOverload.
+	overloadedStores backoffTable
+	slowCauses       map[uint64]string
 }
 
 // NewClusterMonitor returns a ClusterMonitor for which all stores are healthy.
 func NewClusterMonitor() *ClusterMonitor {
 	return &ClusterMonitor{
-		ownDelays:       outlierTracker{minDelay: minSlowDelay, maxScore: slowDuration, subject: "its disk, CPU or link to the coordinators"},
-		linkDelays:      outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its network link"},
-		heartbeatDelays: outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its link to the coordinators"},
-		slowSyncs:       outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its disk", omitsZeros: true},
-		lastingSyncs:    outlierTracker{minDelay: minLastingSyncDuration, maxScore: slowDuration, subject: "its disk", omitsZeros: true},
-		slowStores:      newBackoffTable(minSlowBackoff, maxStoreBackoff),
-		slowTransfers:   newBackoffTable(minTransferBackoff, maxStoreBackoff),
-		slowCauses:      map[uint64]string{},
+		ownDelays:        outlierTracker{minDelay: minSlowDelay, maxScore: slowDuration, subject: "its disk, CPU or link to the coordinators"},
+		linkDelays:       outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its network link"},
+		heartbeatDelays:  outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its link to the coordinators"},
+		slowSyncs:        outlierTracker{minDelay: minSlowDelay, maxScore: slowMeanDuration, subject: "its disk", omitsZeros: true},
+		lastingSyncs:     outlierTracker{minDelay: minLastingSyncDuration, maxScore: slowDuration, subject: "its disk", omitsZeros: true},
+		slowStores:       newBackoffTable(minSlowBackoff, maxStoreBackoff),
+		slowTransfers:    newBackoffTable(minTransferBackoff, maxStoreBackoff),
+		overloadedStores: newBackoffTable(minOverloadBackoff, maxStoreBackoff),
+		slowCauses:       map[uint64]string{},
 	}
 }
 
@@ -88,6 +91,7 @@ func NewClusterMonitor() *ClusterMonitor {
 func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSample) map[uint64]StoreStatus {
 	m.slowStores.removeExpired(now)
 	m.slowTransfers.removeExpired(now)
+	m.overloadedStores.removeExpired(now)
 	maps.DeleteFunc(m.slowCauses, func(nodeID uint64, _ string) bool { return !m.slowStores.isActive(now, nodeID) })
 	ownDelays, syncDurations, heartbeatDelays := map[uint64]time.Duration{}, map[uint64]time.Duration{}, map[uint64]time.Duration{}
 	statuses := map[uint64]StoreStatus{}
@@ -103,11 +107,11 @@ func (m *ClusterMonitor) ObserveStores(now time.Time, samples map[uint64]StoreSa
 			m.slowStores.startBackoff(now, nodeID)
 		}
 	}
-	m.markOutliers(now, &m.linkDelays, computeLinkDelays(samples))
-	m.markOutliers(now, &m.heartbeatDelays, heartbeatDelays)
-	m.markOutliers(now, &m.slowSyncs, syncDurations)
-	m.markOutliers(now, &m.ownDelays, ownDelays)
-	m.markOutliers(now, &m.lastingSyncs, syncDurations)
+	m.markOutliers(now, samples, &m.linkDelays, computeLinkDelays(samples))
+	m.markOutliers(now, samples, &m.heartbeatDelays, heartbeatDelays)
+	m.markOutliers(now, samples, &m.slowSyncs, syncDurations)
+	m.markOutliers(now, samples, &m.ownDelays, ownDelays)
+	m.markOutliers(now, samples, &m.lastingSyncs, syncDurations)
 	for nodeID, cause := range m.slowCauses {
 		statuses[nodeID] = StoreStatus{SlowCause: cause, IsBalancingSuspended: true}
 	}
@@ -123,8 +127,11 @@ func (m *ClusterMonitor) RecordTransfer(now time.Time, nodeID uint64, duration t
 	}
 }
 
-func (m *ClusterMonitor) markOutliers(now time.Time, tracker *outlierTracker, delays map[uint64]time.Duration) {
+func (m *ClusterMonitor) markOutliers(now time.Time, samples map[uint64]StoreSample, tracker *outlierTracker, delays map[uint64]time.Duration) {
 	for _, nodeID := range tracker.listOutliers(now, delays, m.slowCauses) {
+		if m.shareOverload(now, samples, nodeID) {
+			continue
+		}
 		if m.slowCauses[nodeID] == "" {
 			// A displaced store displaces none during its backoff, so that a delay which follows the
 			// leaders does not keep them moving.
