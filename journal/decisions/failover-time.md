@@ -33,6 +33,21 @@ The last cell is bound by the assignment's lease of 1.25 s, which was not change
 
 Passing over silent coordinators was measured alone, with two of six cut off. In 30 runs each, the next commit took 1.5 to 9 s without it, and 1.5 to 1.6 s with it.
 
+Real processes on eight cores of a busy machine, without profile-guided optimization, alternating with a new seed for each pair. All passed their checks. The figures are the peak p99 freshness after the fault.
+
+```sh
+cutwater bench SCENARIO --stores 6 --workers 6 --rate 5000 --preload 30000 --duration 16s --gc-retention 5s \
+    --query-rate 100 --node-cores 3 --link-delay 3ms --sync-delay 2ms --seed 3302
+```
+
+| Scenario | e7ce1e2e | 53fd096b |
+|---|---|---|
+| `zone-outage`, which kills no worker | 3.2, 3.6, 2.7 s | 0.9, 1.0, 0.9 s |
+| `kill-workers` | 3.3, 3.0, 2.5 s | 2.2, 2.5, 2.4 s |
+| `slow-store` | 6.3, 5.5 s | 2.5, 2.7 s |
+
+The data of these runs was in memory. An earlier `kill-workers` run of a7a04975, on a disk that others used too, had 2.3 to 3.0 s for its last 9 s. Its cause was not found, and it did not repeat.
+
 On 30 separate stores, ec7079df peaked at 4.5 s after the kill, was at 2 s after 4 s, and stayed at or below 1.6 s when the zone returned. That run had other machines and another workload than the one above.
 
 On 400 stores with 1,008 workers, 5133c87d had a p99 of 1.3 to 1.8 s without faults.

@@ -35,6 +35,12 @@ Every commit now waits for that leader's fsync and round trip. Fsyncs of 150 ms 
 
 The first target of a transfer briefly varied with the term, so that two slow coordinators of six could not alternate. That was unnecessary: `TestCoordinatorLeadershipSettlesWithSeveralSlowDisks` passes 25 of 25 runs with the fixed order, since a slow target is the last to apply the commit index.
 
+## An overloaded copyset
+
+On 30 stores with cold data, f515d7b3 fell to half its rate during a zone's outage, and had not recovered 12 minutes after the zone returned. One copyset had 13% of the pages and two hot shards of the ranking stage. Two of its stores, on machines with much steal time, reported peaks of 100 to 200 ms whenever they led, and were marked slow in turn for ever longer. The third led all twelve shards at 2.8 cores, while the median store used 0.8.
+
+The limit of a third of all stores did not prevent that, since a shard has only three. Since 7aa50ce7 a moderate delay makes no store slow beside a slow follower. That follower is released instead, and both are exempt from moderate delays for 2 to 16 minutes. This has a unit test, and restores even leaders; it gives such a copyset no capacity.
+
 ## Limits
 
 Raft's own elections and forced ones compare logs, not applied indexes. They can elect a replica that still has entries to apply.
