@@ -45,7 +45,7 @@ func (s *Survey) computeLayout(samples []Sample) (target layout) {
 		replicas = s.balanceCopysets(replicas, sets)
 	}
 	leaders := s.assignLeaders(replicas, sets)
-	leaders.balanceBins(s.scaleShardCount(1), s.scaleShardCount(maxShardFactor))
+	leaders.balanceBins(s.scaleShardCount(1), s.getSpanLimit(maxShardFactor))
 	for _, span := range leaders.listSpans() {
 		shard := targetShard{leader: s.stores[span.bin].id, stores: s.listStoreIDs(sets[replicas.bins[span.low]].stores)}
 		for _, shard.start = range s.listShardStarts(segments[span.low:span.high]) {
@@ -102,7 +102,7 @@ func (s *Survey) balanceCopysets(a *assignment, sets []copyset) *assignment {
 			a = striped
 		}
 	}
-	a.balanceBins(s.scaleShardCount(initialSpanFactor), s.scaleShardCount(maxSpanFactor))
+	a.balanceBins(s.scaleShardCount(initialSpanFactor), s.getSpanLimit(maxSpanFactor))
 	return a
 }
 

@@ -232,10 +232,20 @@ func (s *Survey) scaleShardCount(factor float64) int {
 	return max(1, int(factor*float64(s.targetShardCount))) + s.pinCount
 }
 
+// countLoadedShards returns the most shards that the split load adds. Two neighbors stay apart
+// only if their sum exceeds the merge load.
+func (s *Survey) countLoadedShards() int {
+	return int(2 * s.total[dimensionLoad] / (mergeLoadFraction * s.config.SplitLoad))
+}
+
+// getSpanLimit returns the spans from which a layout first joins a third of them. That undoes the
+// striping of the tables, so a busy cluster, in which a shard costs relatively little, gets more.
+func (s *Survey) getSpanLimit(factor float64) int {
+	return s.scaleShardCount(factor) + s.countLoadedShards()/2
+}
+
 func (s *Survey) hasSurplusShards() bool {
-	// Two neighbors stay apart only if their sum exceeds the merge load.
-	loadedCount := int(2 * s.total[dimensionLoad] / (mergeLoadFraction * s.config.SplitLoad))
-	return len(s.shards) > s.scaleShardCount(maxShardFactor)+loadedCount
+	return len(s.shards) > s.scaleShardCount(maxShardFactor)+s.countLoadedShards()
 }
 
 // hasSurplusPeers reports whether the stores have too many peers, and new copysets would lower that.
