@@ -44,9 +44,9 @@ cutwater bench SCENARIO --stores 6 --workers 6 --rate 5000 --preload 30000 --dur
 |---|---|---|
 | `zone-outage`, which kills no worker | 3.2, 3.6, 2.7 s | 0.9, 1.0, 0.9 s |
 | `kill-workers` | 3.3, 3.0, 2.5 s | 2.2, 2.5, 2.4 s |
-| `slow-store` | 6.3, 5.5 s | 2.5, 2.7 s |
+| `slow-store` | 6.3, 5.5, 14.9 s | 2.5, 2.7, 8.0 s |
 
-The data of these runs was in memory. An earlier `kill-workers` run of a7a04975, on a disk that others used too, had 2.3 to 3.0 s for its last 9 s. Its cause was not found, and it did not repeat.
+The last pair was at 7 and 9 s before its fault, probably because other work shared its cores. The data of these runs was in memory. An earlier `kill-workers` run of a7a04975, on a disk that others used too, had 2.3 to 3.0 s for its last 9 s. Its cause was not found, and it did not repeat.
 
 On 30 separate stores, ec7079df peaked at 4.5 s after the kill, was at 2 s after 4 s, and stayed at or below 1.6 s when the zone returned. That run had other machines and another workload than the one above.
 
