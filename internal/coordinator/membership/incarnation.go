@@ -63,6 +63,7 @@ func (i *Incarnations) RegisterPeer(request *pb.IncarnationRequest) (*pb.Incarna
 	incarnation, err := i.storePeerIncarnation(request)
 	if err == nil && request.MayDropCommits {
 		// Whichever coordinator is elected with that peer's vote starts a new timeline.
+		i.peers.discardProofs()
 		err = i.node.RestartRecord.MarkPossibleRollback()
 	}
 	if err != nil {

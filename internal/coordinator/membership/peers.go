@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,6 +43,8 @@ type PeerTracker struct {
 	cancel context.CancelFunc
 	mutex  sync.Mutex
 	peers  []Peer
+	// proofGeneration counts the calls of discardProofs.
+	proofGeneration atomic.Uint64
 }
 
 // Peer is the state of one address.
@@ -53,6 +56,8 @@ type Peer struct {
 	client   pb.CoordinatorClient
 	// roundTrips has pollTimeout for a poll that failed.
 	roundTrips roundTripSamples
+	// proofGeneration is that of the tracker before Identity was requested.
+	proofGeneration uint64
 }
 
 // StartPeerTracker polls the addresses of config until Close.
@@ -79,12 +84,12 @@ func (t *PeerTracker) poll(ctx context.Context, connection *grpc.ClientConn, p *
 	defer func() { _ = connection.Close() }()
 	for {
 		callContext, cancel := context.WithTimeout(ctx, pollTimeout)
-		startTime := time.Now()
+		startTime, proofGeneration := time.Now(), t.proofGeneration.Load()
 		identity, err := p.client.Identify(callContext, &pb.Empty{})
 		cancel()
 		t.mutex.Lock()
 		if p.IsUp = err == nil; p.IsUp {
-			p.Identity = identity
+			p.Identity, p.proofGeneration = identity, proofGeneration
 			p.roundTrips.addSample(time.Since(startTime))
 		} else {
 			p.roundTrips.addSample(pollTimeout)
@@ -144,10 +149,14 @@ func hasPeer(peers []Peer, nodeID uint64) bool {
 	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Identity.GetNodeId() == nodeID })
 }
 
+// discardProofs makes MayFollowRollback ignore the responses so far. An election can precede the next
+// poll, and the last responses may be of runs that have ended.
+func (t *PeerTracker) discardProofs() { t.proofGeneration.Add(1) }
+
 // MayFollowRollback reports whether a leader must start a new timeline: neither it nor peers that
 // intersect every quorum of membership can prove that the current one has lost no commit.
 func (t *PeerTracker) MayFollowRollback(membership *pb.Membership) bool {
-	peers := t.ListPeers()
+	peers := slices.DeleteFunc(t.ListPeers(), func(p Peer) bool { return p.proofGeneration != t.proofGeneration.Load() })
 	return t.node.RestartRecord.HasPossibleRollback() && membership.HasMajorityOfAnySet(func(member *pb.Member) bool {
 		return !slices.ContainsFunc(peers, func(p Peer) bool { return p.IsUp && p.Identity.NodeId == member.NodeId && p.Identity.IsTimelineProven })
 	})
