@@ -103,3 +103,31 @@ One run each, on those eight cores:
 - `external-links` on nine stores with 3 ms links saturated the cores at 3,200 changes a second, with 1.8 ms of CPU a change and 3.8 KB a page.
 - At 4,000 changes a second, the p50 and p99 were 5.6 and 16 ms for `top urls`, 7.7 and 25 ms for `top domains`, 26 and 66 ms for `top clusters`, and 2.6 and 10 ms for `features`, against 1.9 and 7.9 ms for a count. **`top` misses 10 ms.**
 - Three pages at the input limits, in three shapes, took 3.8 to 10 s from ingest to the end of `wait` before these changes, 3.1 to 3.9 s after them, and 1.7 to 2.5 s in e3957db. An earlier report of 60 to 116 s, from an overloaded machine, did not repeat.
+
+## A large index
+
+With 10 million pages, the workers' cache holds about a tenth of the cells. These are counts for one change of the `recrawl` workload, with 1 million pages and a cache of that share:
+
+| | Pairs | Targets | Cluster sizes | Ranked clusters | Domains | Overflow rows | Scans of anchors |
+|---|---|---|---|---|---|---|---|
+| Reads | 1.71 | 1.22 | 0.80 | 0.78 | 0.26 | 0.35 | 0.05 |
+| Those that find a value | 1.15 | 0.99 | 0.80 | 0.06 | 0.24 | 0.19 | |
+
+A cold read costs a store about 100 µs, so 50,000 changes a second take 17 cores. That is bearable only if [the layout](initial-load.md#the-layout-for-a-load) spreads them.
+
+| Change | Result |
+|---|---|
+| A scan seeks in every run, and all went to one store. If the last stored anchor has one link, the scan of the ordered anchors is skipped. Placement counts a scan as eight reads. | Nearly every refill had needed both scans. Not timed. |
+| Pairs and targets are read at once. | One round trip fewer. Not timed. |
+| Large gets may hold only an eighth of the queries' read slots. Before, those of this stage held all for seconds, so no query saw the first stage's progress. | With 2 ms reads and 2 million pages, p99 freshness fell from 13.8 to 0.70 s, and that of a count from 14 s to 41 ms. |
+| A step of an upgrade's fill waits only for the first stage, unless the second is 3 s behind. | 400,000 pages: 167 to 80 s, side by side on a loaded machine |
+
+**The lag misses 3 s with cold data:** its p99 was 35 s on that one store, which gives large gets 12 concurrent reads.
+
+**A fill does not scale.** The runs of a bucket are serial, take about 0.55 s for 35,000 links, and the most linked domain has an estimated 7% of all. So 10 million pages took 90 to 108 s on 30 stores, the last third with few buckets left. 6 billion would take about 17 hours, during which the four views serve.
+
+| Not built | Why |
+|---|---|
+| More buckets | The hottest domain stays in one, and each transaction of the first stage writes a cell for each. |
+| Summing equal links of a batch before they are queued | A template's links are at most a quarter of the synthetic crawl's external ones. A real crawl may gain more. |
+| A third sort in the initial load, by target domain and source domain | It would remove the limit, but is a second implementation of every table. |

@@ -68,3 +68,11 @@ The benchmark first took `write_bytes` from `/proc/PID/io`. That grows by a whol
 **`large-pages`** is not slow. Its 58 changes per CPU-second are 47,600 link changes, against 38,800 for `crawl`.
 
 **`viral-target`** was 11% below `crawl` in peak rate, with overlapping ranges, and 5% above it per CPU-second at ten times the data. No cause was found, and none was sought further.
+
+## Runs of an hour
+
+The default crawl grows by 15,000 pages a second at the design rate, so an hour does not fit on small disks, and growth hides leaks. `recrawl` keeps the number of pages constant. With the crawl's 5% of deletions and as many additions, it would change less than half as many links, and flatter every figure. So it has 20% of each, which gives the same number.
+
+The check of query answers kept each page version that links to a queried target: gigabytes for 180 million changes. Sorted by their bounds, the answers that a version counts for are contiguous, so two differences replace it. Checking only a few windows of the run was rejected: each needs all live pages again, which saves under half, and a fault may fall between them.
+
+The first long run ended after 25 minutes, when another program filled the disk and a probe got status 504. The benchmark now repeats such requests. Memory was first taken from the Go runtime, which counts the collector's untouched ballast.
