@@ -48,8 +48,30 @@ By extrapolation, 12 million links a second take about 20 store cores for `verif
 
 With steps shortened to 20 ms and ingest running, one `verify --checkpoint` survived SIGKILL of itself, and then of the gateway and a store. Four concurrent partitions of a backup, restored concurrently into a cluster of another size, passed `verify --replicas` with the source's row counts.
 
+## Two million pages
+
+`bench/whole_index.py` with 94 million links on one store, all processes on eight cores of a busy machine, without PGO. Each figure is one run. The exports wrote one partition of four. The live load was 3,000 changes a second.
+
+| | Seconds | µs of CPU a link: stores; gateway and command | Seconds beside the live load | Worst freshness then |
+|---|---|---|---|---|
+| `verify` | 24 | 1.3; 0.02 | 63 | 0.58 s |
+| `export`, JSON Lines | 24 | 2.5; 2.1 | Under 57 | 2.0 s |
+| `export`, Parquet | 25 | 2.4; 2.8 | 58 | 3.6 s |
+| `backup` | 48 | 1.1; 1.7 | 67 | 0.63 s |
+| An increment after 100,000 changes | 8.6 | 0.35; 0.11 | | |
+| `restore`, one replica | 78 | 3.0; 1.2 | | |
+
+The live figures of the exports are the greatest samples in the log of a run that wrote no result file. There the gateway's encoders share their cores with the store.
+
+On 30 separate stores with 450 million links, each with a gateway and a command, `verify` did 28 million links a second, `backup` 13, a Parquet `export` 7.8 and `restore` 4.8. The fastest partition of the last two took a third as long as the slowest. The source's layout was uneven at the time.
+
+**A restore that waits for its placement** was built and removed. After splitting, it waited until no shard moved. On 12 local stores with 600,000 pages it took 58 s against 48, and sent 7% less. The nearly empty shards spread within 5 s either way, and the fullest store had about twice the bytes of the emptiest in both. A real presplit needs a sample of all partitions in each manifest.
+
 ## Left
 
+- `export`, `backup` and `restore` miss 20 million links a second on 30 stores. By their CPU, each needs 60 to 150 cores. A partition has one contiguous range, so it uses few stores and connections, and its rows are not compressed between store and gateway.
+- The export of clusters reads one page for each member, at random: a third of the stores' CPU.
+- Partition 1 of a whole backup checks all files before any is restored. A partitioned backup has no such step.
 - A Parquet file resumes only as a whole, since its segments cannot be concatenated.
 - `verify --repair` scans in the stores, but corrects through one gateway and has no checkpoint.
 - A partitioned restore compares totals only after loading, and does not match notifications with pages.
