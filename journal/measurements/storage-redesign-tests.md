@@ -37,8 +37,8 @@ Random faults found nothing. Each find came from a forced interleaving in virtua
 
 - With the ranking views, `wait` took 60 to 116 s after three pages at the limits, against 21 s on e3957db. The machine's load differed, and no profile covers that time. Three other pages of 20,000 links took 2.1 and 5.3 s on b0dda9ed, against 0.4 and 0.6 s.
 - From the code only: `FreeSpaceForSnapshot` can delete a replica whose imported files another follower still lacks. It was [reproduced and fixed](../bugs/bug-full-follower-deletes-second-copy.md) later.
-- Not tested independently: S3, `--print-acks`, partitioned loads, increments and reverts, imports on full disks, maintenance windows, and two releases in one cluster.
+- Not tested independently: S3, `--print-acks`, partitioned loads, increments and reverts, imports on full disks, maintenance windows, and two releases in one cluster. [The release check](../measurements/release-check.md) covered these later.
 - The scrubber, and power loss with the log's segment index, have only their packages' tests. The fix of a nil timer in `framing.NewConnection` has no regression test.
-- `test/format` has no fixture of an increment, a reverted page or a staged import.
+- `test/format` has no fixture of an increment, a reverted page or a staged import. They were added later.
 - Only 2 forced merges succeeded in 120 seeds of the simulation.
 - `TestShortFaultRun` and the benchmark's tests exceed their timeouts on a saturated machine.
