@@ -93,6 +93,26 @@ func (h *heartbeater) run() {
 	}
 }
 
+// repeatDuring runs a step of the startup that waits for the coordinators, and sends heartbeats if it
+// is delayed. Coordinators that reboot meanwhile may need a heartbeat before they elect a leader.
+func (h *heartbeater) repeatDuring(step func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- step() }()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-time.After(timing.StoreSuspectTimeout):
+		}
+		if _, err := h.exchange(); err != nil {
+			if h.ctx.Err() == nil {
+				h.node.Fail(err)
+			}
+			return cmp.Or(<-result, err)
+		}
+	}
+}
+
 // refillCommitRegistry fills the registry of an unfinished rebuild, whose responses have no
 // timestamp limit.
 func (h *heartbeater) refillCommitRegistry(response *pb.HeartbeatResponse) {

@@ -128,7 +128,7 @@ func (s *store) run() (err error) {
 	if err := s.readAcceptedLoss(); err != nil {
 		return err
 	}
-	if err := s.checkDirectoryAgainstRegistry(); err != nil {
+	if err := heartbeats.repeatDuring(s.checkDirectoryAgainstRegistry); err != nil {
 		return err
 	}
 	s.host = s.node.NewHost(s, s.registerCommits, s.registerShards)
