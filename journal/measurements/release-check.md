@@ -2,7 +2,7 @@
 
 The tester wrote none of the product. Clients recorded their requests and responses while real processes failed under load. The history checker and the model of all views share no code with the product or its tests. One 32-core VM ran everything, with a load average of 80 to 330.
 
-No run lost an acknowledged write or gave a wrong answer. The results are of 68d034c8 unless they name another commit. 7d429906 adds one fix from this check, and changes of placement and of the health monitor.
+No run lost an acknowledged write or gave a wrong answer. The results are of 68d034c8 unless they name another commit. 7d429906 adds one fix from this check, and changes of placement and of the health monitor. 6e25afc5 then fixed a deadlock at a store's start that the simulation had found. On it, one seed of the history checker (45 s), one of `test/faults` and 50 of the simulation passed.
 
 ## Promises
 
@@ -33,7 +33,7 @@ No run lost an acknowledged write or gave a wrong answer. The results are of 68d
 |---|---|
 | e7ce1e2e | Only `TestShortFaultRun` failed, while other programs shared the cores: three probes exceeded their 20 s. On two idle cores the same faults passed, and the probes used up to 12.5 s. Each waits for the ranking stage. |
 | 46f90536 | Two tests failed, so the last two packages did not run. One was [a bug](../bugs/bug-declare-lost-keeps-timeline.md), and 32523eda fixed the other. |
-| 7d429906 | The two packages that had failed passed. |
+| 7d429906 | The two packages that had failed passed, and so did `test/faults` and `internal/bench`. The others were not repeated. |
 
 ## Failures
 
