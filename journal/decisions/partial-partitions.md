@@ -21,7 +21,7 @@ All figures are single runs on one 32-core machine that other work kept at a loa
 
 A probe is a greeting without TLS, so that 1,400 clients do not add handshakes to a coordinator that is only overloaded. The current path starts first and may answer last, or a node that resumes from a pause would be rerouted at random.
 
-Reroutes came 0.9 to 1.3 s after a cut. [The scaling page](../../docs/scaling.md#cut-and-slow-links) has the freshness. On the code without tunnels, the harness's `gateway-store/reset`, `store-coordinator/drop_inbound` and `slow_link` failed, each with a `wait` of 10 s. `worker-store/drop` passed there, as did the cut between namespaces: with few stores, the second worker that a failing store gets may suffice. The harness now cuts the store that leads the reverse links; that variant was not run on the old code.
+Reroutes came 0.9 to 1.3 s after a cut. [The scaling figures](../measurements/earlier-scaling.md#cut-and-slow-links) have the freshness. On the code without tunnels, the harness's `gateway-store/reset`, `store-coordinator/drop_inbound` and `slow_link` failed, each with a `wait` of 10 s. `worker-store/drop` passed there, as did the cut between namespaces: with few stores, the second worker that a failing store gets may suffice. The harness now cuts the store that leads the reverse links; that variant was not run on the old code.
 
 ## Slow links
 

@@ -72,7 +72,7 @@ On the same overloaded machine, one run each:
 
 All updates of one target domain are in one bucket, whose runs are serial, so that is the first limit to expect.
 
-On a quiet machine, the cache and the slower runs took the added CPU from 47% to [32%](../../docs/performance.md#the-present-code). The two series differ in duration and in other commits.
+On a quiet machine, the cache and the slower runs took the added CPU from 47% to 32%. The two series differ in duration and in other commits.
 
 ## A slow mode on 30 stores
 

@@ -115,7 +115,7 @@ The runs above ended before the retention had passed, so Cutwater collected noth
 
 A search over PostgreSQL batch sizes from 1,000 to 16,000 on that VM gave no figure: each run, with its export and check, exceeded the 100 s allowed for it.
 
-A second search used 300,000 changes at `38dbd31`, three times each in turn. All checks passed; the files are `bench/results/peers-*.json`.
+A second search used 300,000 changes at `38dbd31`, three times each in turn. All checks passed; the files are `bench/results/peers-batch-*.json`.
 
 | System | Batch size | changes/CPU-s | changes/s |
 |---|---|---|---|

@@ -16,7 +16,7 @@ These need 400 stores at 50,000 changes a second, which is over twice what one m
 
 ## Set-up
 
-VMs on an overlay network with a round trip of 2 to 3 ms, new for each row below. Their steal time ranged from 0 to 48%, so the rows differ in more than their commits, and no change's gain is isolated. [docs/scaling.md](../../docs/scaling.md) has the machines and commands. Every run that is listed passed `verify` and the page checksum.
+VMs on an overlay network with a round trip of 2 to 3 ms, new for each row below. Their steal time ranged from 0 to 48%, so the rows differ in more than their commits, and no change's gain is isolated. [earlier-scaling.md](earlier-scaling.md) has the machines and commands. Every run that is listed passed `verify` and the page checksum.
 
 ## 30 stores through a zone's outage
 
@@ -62,7 +62,7 @@ Up to 20 s pass before the rate rises, so these loads are too small to show a su
 
 Neither fix has run on 400 stores.
 
-## Open
+## Open at 15accc3
 
 - From idle, p99 peaks at 4.6 s.
 - In the last row, p99 rose from 1.2 to 2.7 s within a minute after the active workers had been merged from 15 to 9, with no store saturated. The cause is not measured.
@@ -82,3 +82,38 @@ These are too large for one machine too:
 7. On 400 stores, do the presplit and the throttled layouts keep freshness, and what does a store spend its time on when nothing fails?
 8. How fast are an initial load, `verify` and `export` on 400 stores?
 9. Do 30 stores with cold data hold 50,000 changes a second for an hour, through a zone's outage, a lost store and a burst, with flat memory and disk?
+
+Each run below had new machines, and is a single run, so no change's gain is isolated. [Performance](../../docs/performance.md) has the machines.
+
+### 400 stores: questions 7 and 8
+
+| Commit | Result | Cause and change |
+|---|---|---|
+| e7ce1e2e | Stopped in the presplit, with all 400 stores suspect | 3,412 admissions of moves queued for one mutex, each across a quorum round, and heartbeats queued behind them. 5398b71b removes that: 300 admissions take under 0.15 s instead of 3.6 s in virtual time. |
+| 5398b71b | Presplit in 14 s. Then p99 11.5 s, with 2,682 moves in 80 s; 309 changes per CPU-second. | Zones of 136, 132 and 132 stores left four stores empty, so the cluster counted as new forever. Each phase of the load started an unthrottled layout. The earlier change, for a store below a quarter of its quota, had not fixed that. 716138b4 treats those four as spares. |
+| 5133c87d | No move during the load. p99 3.0 s through four faults; 587 changes per CPU-second. | What remains is [each store's fixed cost](../decisions/cost-by-store.md). |
+| d63776c4 | 100,000 changes a second for a minute, and 40,000 on one count | The binary was 68d034c8 with this commit's change to placement. |
+
+200,000 small transactions a second have no valid result. On the used cluster, the table's 800 new shards were still on one copyset when the load ran, and it made 16,821 a second. Pinned shards count only if they outnumber the target shard count, and a layout for load waits minutes. A second attempt, on an empty cluster, was shut down before it had reported.
+
+### 30 stores: question 9
+
+All rows ran `recrawl` at 50,000 changes a second, on 10 million pages, or 15 million for f197dcc9.
+
+| Commit | Result | Cause and change |
+|---|---|---|
+| 716138b4 | Cold: 12,000 changes a second. Warm, with a zone down: p99 73 s. | A layout for the ranking fill had merged the page shards, two stores served most of the ranking stage's reads, and late claims were read twice. Another layout began 8 s after the zone's return. See [cold reads](../decisions/cold-reads.md), [failovers](../decisions/failover-time.md), 56093e6f and 6a80fe76. |
+| ec7079df | 4 minutes; p99 1.96 s overall, and 4.5 s at the zone's failure | |
+| f197dcc9 | Cold. A stall of 68 s without a fault; stopped after 12 minutes. | Pages were 9% of the counted load, so a layout gave one copyset a fifth of them. 3af15d25 raises their weight, and the load from which a store is busy. |
+| f515d7b3 | **Failed.** Cold. After a zone's outage of 4 minutes it took about 25,000 changes a second, and did not recover. The benchmark gave up at 10 minutes of delay; `verify` passed. | A layout had joined 62 shards. Then two stores of a hot copyset, on VMs with 35 to 50% steal time, were marked slow, so the third led all its shards. 7aa50ce7 keeps the leaders even, and d63776c4 lets a busy cluster keep more shards. The run began on f197dcc9, and its nodes were upgraded zone by zone in the second minute. |
+| d63776c4 | Cold; 20 minutes through a zone's outage and a lost store; p99 2.8 s | The ranking stage did not keep up. |
+
+So **question 9 is answered only for 20 minutes.** The last run does not show which of its two fixes mattered, nor that either copes with two such VMs in one copyset. Its worst second, 8.2 s about 90 s after the zone's return, was not examined.
+
+On the index of 716138b4, with 450 million links, 30 idle machines each ran a gateway and one partition of a command. The slowest partition of a Parquet export took 57.5 s, of a backup 35.4 s, and of its restore 94.4 s. The restored index passed `verify`. The fastest partitions took 18, 13 and 34 s, so uneven partitions are one limit.
+
+### Still open
+
+- Placement balances the sum of all tables' load. A layout can therefore gather one table on few stores, and none starts for a moderate imbalance while a store is slow.
+- The ranking stage does not yield to the first stage. Under its backlog it was over half of the stores' load.
+- Not run: 400 stores on one machine, a slow store among 400, and whole-index work beside ingest on separate machines.

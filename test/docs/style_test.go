@@ -41,10 +41,7 @@ func readManual(t *testing.T) map[string]string {
 	require.NoError(t, err)
 	pages := map[string]string{"README.md": string(readme)}
 	for name, text := range readFiles(t, os.DirFS(moduleRoot+"/docs"), "") {
-		// These two are about to be replaced.
-		if name != "scaling.md" && name != "operations/capacity.md" {
-			pages["docs/"+name] = text
-		}
+		pages["docs/"+name] = text
 	}
 	return pages
 }

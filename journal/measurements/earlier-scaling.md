@@ -1,8 +1,8 @@
-# Scaling
+# Scaling figures of 997f42e, 37fc0d0 and 15accc3
 
 30 stores hold 50,000 changes a second at a p99 freshness of about 1.2 s, and 400 stores at 2 to 3 s. Both miss 2 s during failures. **No run has lasted an hour, or had data far above memory.**
 
-The machines are AMD EPYC VMs with 4 GiB a core, on an overlay network with a round trip of 2 to 3 ms. Its tunnels run on each machine's own cores, and the figures do not count them. Processors and steal time vary between machines. Each run has 1,000 queries a second and a GC retention of 15 or 30 s, counts its collection, and passed `verify` and the page checksum. None is long enough to be a [sustained rate](internals/benchmarking.md#sustained-rates). A range follows a median of three; any other figure is one run. [bench/results](../bench/results) has the files.
+The machines are AMD EPYC VMs with 4 GiB a core, on an overlay network with a round trip of 2 to 3 ms. Its tunnels run on each machine's own cores, and the figures do not count them. Processors and steal time vary between machines. Each run has 1,000 queries a second and a GC retention of 15 or 30 s, counts its collection, and passed `verify` and the page checksum. None is long enough to be a [sustained rate](../../docs/internals/benchmarking.md#sustained-rates). A range follows a median of three; any other figure is one run. [bench/results](../../bench/results) has the files.
 
 ## 30 stores
 
@@ -21,7 +21,7 @@ The machines are AMD EPYC VMs with 4 GiB a core, on an overlay network with a ro
 
 ## 400 stores
 
-37fc0d0, with `bench burst --preload 3000000 --rate 50000 --duration 180s`. It had four stores with `--memory 3GiB` on each of 100 four-core machines, six gateways and 1,008 workers. No query failed. It did 393 changes per CPU-second (target 1,200), with 7.7 messages a change. [The journal](../journal/measurements/separate-machines.md) has the causes.
+37fc0d0, with `bench burst --preload 3000000 --rate 50000 --duration 180s`. It had four stores with `--memory 3GiB` on each of 100 four-core machines, six gateways and 1,008 workers. No query failed. It did 393 changes per CPU-second (target 1,200), with 7.7 messages a change. [The journal](separate-machines.md) has the causes.
 
 | Event | Highest p99 freshness | Under 3 s again after |
 |---|---|---|
@@ -71,7 +71,7 @@ The last two rows had a new cluster with the default `--split-bytes`.
 
 The 100 stores at 50,000 changes a second, with `burst --duration 110s`. A killed process restarts 0.5 s later. No query failed. The target for the last column is 5 s.
 
-![Rate, freshness, stable timestamps and resolved locks by second on 100 stores](../images/fault-timeline.svg)
+![Rate, freshness, stable timestamps and resolved locks by second on 100 stores](fault-timeline-100.svg)
 
 | Fault | At | Highest p99 freshness | Changes scheduled this much later are under 2 s again |
 |---|---|---|---|
@@ -92,7 +92,7 @@ The 100 stores at 50,000 changes a second, with `burst --duration 110s`. A kille
 | Is cut off from the coordinators' leader | 1.4 s | | |
 | Has 20 Mbit/s each way | 5.4 s | 3 s | 5.2 s |
 
-In figures published with aba2d07, with a slow link that also queues 2 s of data, p99 freshness peaked at 6 to 14 s in [three runs on one machine](../journal/bugs/bug-freshness-with-seconds-of-queue.md), and stayed under 2 s after at most 15 s.
+In figures published with aba2d07, with a slow link that also queues 2 s of data, p99 freshness peaked at 6 to 14 s in [three runs on one machine](../bugs/bug-freshness-with-seconds-of-queue.md), and stayed under 2 s after at most 15 s.
 
 ## Finding work
 
@@ -105,17 +105,17 @@ A transaction costs messages in every store that it touches, so the rows of many
 | Backlog | Waiting rows add the load that would drain them in 1 s, and make batches as large as the observer allows. |
 | Activation | Above 1, a standby worker takes some of a worker's stores, or shares one. A backlog raises the active workers to at most 4, plus 3 for each load of 1 that they process. So it activates no more once the stores are the limit. A worker whose slots are full because of its observer's own code is relieved regardless. Failures activate at most one more worker. |
 | Merges | Two workers below 0.8 together become one, but not within 5 s of any backlog. A merge that an overload follows within 10 s quadruples that delay, up to 320 s. |
-| Slots | A worker runs as many batches at once as it commits full ones in 1.5 s, and at least 4, within [its memory](operations/deployment.md#memory). While its transactions are fast, it may start up to 15 immediately. |
+| Slots | A worker runs as many batches at once as it commits full ones in 1.5 s, and at least 4, within [its memory](../../docs/operations/deployment.md#memory). While its transactions are fast, it may start up to 15 immediately. |
 | Cut-off workers | A worker that reaches a leading store on no path, or only with a long delay, stands by if another can serve. It probes that store, and can be activated 15 s after the fault has ended. |
 | Standby workers | They connect to no store. 1,000 of them call the coordinator about 250 times a second in all. |
-| Rounds | Gateways and workers follow [one schedule](internals/architecture.md#one-page-change). |
+| Rounds | Gateways and workers follow [one schedule](../../docs/internals/architecture.md#one-page-change). |
 | Watermark | Concurrent waits in one process share a poll of the shards, and polls pause for as long as they take, up to 250 ms. |
 
 `status --json` lists each worker with its stores and load.
 
 ## Running a benchmark on several machines
 
-`bench/cluster/machine.sh` starts the nodes of one machine, restarts them, and sends them signals. The nodes get `--insecure`, unless `TLS_DIRECTORY` names an output directory of [`cutwater cert`](operations/security.md).
+`bench/cluster/machine.sh` starts the nodes of one machine, restarts them, and sends them signals. The nodes get `--insecure`, unless `TLS_DIRECTORY` names an output directory of [`cutwater cert`](../../docs/operations/security.md).
 
 ```sh
 C=c1:7401,c2:7401,c3:7401
