@@ -116,4 +116,5 @@ On the index of 716138b4, with 450 million links, 30 idle machines each ran a ga
 
 - Placement balances the sum of all tables' load. A layout can therefore gather one table on few stores, and none starts for a moderate imbalance while a store is slow.
 - The ranking stage does not yield to the first stage. Under its backlog it was over half of the stores' load.
-- Not run: 400 stores on one machine, a slow store among 400, and whole-index work beside ingest on separate machines.
+- [400 stores on one machine](../bugs/bug-coordinator-reports-rollback-under-overload.md) failed.
+- Not run: a slow store among 400, and whole-index work beside ingest on separate machines.
