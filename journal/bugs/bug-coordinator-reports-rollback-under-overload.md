@@ -19,4 +19,4 @@ Only `checkReportedPosition` has that message. A leader fails there if a store r
 
 One guess is untested. The function looks for the entry before `ConfirmLeadership`, which waits for committed entries to be applied, and does not look again afterwards. `HasAppliedCommand` would then be false on a leader whose apply lags.
 
-The next step is to repeat the run with `--data-dir`, and to read that coordinator's log.
+One repeat, of 20de41a0 for 200 s on another VM, did not show it. That run did not finish its preload: the coordinators' log writes took up to 2 s, and they reached term 14. The next step is a longer repeat with `--data-dir`, which keeps the logs.
