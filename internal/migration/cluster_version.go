@@ -8,6 +8,8 @@ import "fmt"
 const (
 	// FirstClusterVersion is that of a cluster or shard that has recorded none.
 	FirstClusterVersion = 7
+	// ClusterVersion8 gates the formats and messages that v0.4.0 does not know.
+	ClusterVersion8 = 8
 	// MaxClusterVersion is the greatest that this release supports.
 	MaxClusterVersion = DirectoryVersion
 )

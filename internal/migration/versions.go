@@ -6,7 +6,7 @@ package migration
 // includes the earlier ones, so an upgrade rewrites only the version. From FirstClusterVersion on,
 // they are cluster versions.
 const (
-	DirectoryVersion    = 7
+	DirectoryVersion    = 8
 	MinDirectoryVersion = 3
 )
 

@@ -20,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -190,7 +191,7 @@ func (s *system) clearStoreAddresses(router *routing.Router) {
 	for _, record := range router.GetDirectory().Stores {
 		record = record.CloneVT()
 		record.Address = "127.0.0.1:0"
-		_, err := routing.CallCoordinator(s.t.Context(), router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Store: record})
+		_, err := routing.CallCoordinator(s.t.Context(), router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Store: record, Usage: &pb.ProcessUsage{Build: rpc.GetBuild()}})
 		require.NoError(s.t, err)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -180,7 +181,7 @@ func TestNewLeaderLetsNoEmptyNamesakeEvictRunningStore(t *testing.T) {
 		coordinator.Start()
 		f.GetStatus()
 		sendHeartbeat := func(ctx context.Context) error {
-			_, err := routing.CallCoordinator(ctx, f.Router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Store: &pb.StoreRecord{NodeId: 1, Name: running.Name, Address: "another-address"}})
+			_, err := routing.CallCoordinator(ctx, f.Router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Usage: &pb.ProcessUsage{Build: rpc.GetBuild()}, Store: &pb.StoreRecord{NodeId: 1, Name: running.Name, Address: "another-address"}})
 			return err
 		}
 		ctx, cancel := context.WithTimeout(f.Ctx, 500*time.Millisecond)
@@ -220,7 +221,7 @@ func TestStoreWithoutNameDoesNotMarkFormerHolderOfItsAddressAsLost(t *testing.T)
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		const address = "reused-address"
 		for nodeID := range uint64(2) {
-			_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Store: &pb.StoreRecord{NodeId: nodeID + 1, Name: address, Address: address}})
+			_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.Heartbeat, &pb.HeartbeatRequest{Usage: &pb.ProcessUsage{Build: rpc.GetBuild()}, Store: &pb.StoreRecord{NodeId: nodeID + 1, Name: address, Address: address}})
 			require.NoError(t, err)
 			f.AdvanceTime(3 * time.Second)
 		}
@@ -237,7 +238,7 @@ func TestDelayedHeartbeatDoesNotUndoDeclarationOfLoss(t *testing.T) {
 		lost := f.StoreNodes[2]
 		lostID := f.GetStoreID(lost)
 		directory := f.Router.GetDirectory()
-		delayed := &pb.HeartbeatRequest{ClusterId: f.GetStatus().History.ClusterId, Store: directory.Stores[lostID], DirectoryVersion: directory.Version}
+		delayed := &pb.HeartbeatRequest{Usage: &pb.ProcessUsage{Build: rpc.GetBuild()}, ClusterId: f.GetStatus().History.ClusterId, Store: directory.Stores[lostID], DirectoryVersion: directory.Version}
 		isLost := func() bool {
 			return slices.ContainsFunc(f.GetStatus().Stores, func(status *pb.StoreStatus) bool { return status.State == "lost" })
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -44,7 +45,7 @@ func TestNamesakeReplacesStoreThatRebuildRestoresLater(t *testing.T) {
 		running, replacement := f.StoreNodes[0], f.StoreNodes[2]
 		replacedID := f.GetStoreID(replacement)
 		// This is the first heartbeat of a store that has kept running: it has no list of stores.
-		first := &pb.HeartbeatRequest{ClusterId: f.GetStatus().History.ClusterId, Store: &pb.StoreRecord{NodeId: f.GetStoreID(running), Name: running.Name, Address: running.Address}}
+		first := &pb.HeartbeatRequest{Usage: &pb.ProcessUsage{Build: rpc.GetBuild()}, ClusterId: f.GetStatus().History.ClusterId, Store: &pb.StoreRecord{NodeId: f.GetStoreID(running), Name: running.Name, Address: running.Address}}
 		reconnect := f.AddFilter(func(m fixture.Message) bool { return m.From == running.Name || m.From == f.StoreNodes[1].Name })
 		replacement.Stop()
 		f.RebuildCoordinators()
