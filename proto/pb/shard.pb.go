@@ -148,8 +148,10 @@ type ShardDescriptor struct {
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	// The boundary at start was requested by a user, and no merge removes it.
 	IsStartPinned bool `protobuf:"varint,6,opt,name=is_start_pinned,json=isStartPinned,proto3" json:"is_start_pinned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The ShardState.cluster_version with which the cluster's first shard began.
+	InitialClusterVersion uint32 `protobuf:"varint,400,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ShardDescriptor) Reset() {
@@ -222,6 +224,13 @@ func (x *ShardDescriptor) GetIsStartPinned() bool {
 		return x.IsStartPinned
 	}
 	return false
+}
+
+func (x *ShardDescriptor) GetInitialClusterVersion() uint32 {
+	if x != nil {
+		return x.InitialClusterVersion
+	}
+	return 0
 }
 
 // ObservedColumn subscribes an observer to one column of one table.
@@ -3247,7 +3256,7 @@ var File_cutwater_shard_proto protoreflect.FileDescriptor
 
 const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
-	"\x14cutwater/shard.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xbd\x01\n" +
+	"\x14cutwater/shard.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xf6\x01\n" +
 	"\x0fShardDescriptor\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3256,7 +3265,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x14.cutwater.MembershipR\n" +
 	"membership\x12&\n" +
-	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\"\xd0\x03\n" +
+	"\x0fis_start_pinned\x18\x06 \x01(\bR\risStartPinned\x127\n" +
+	"\x17initial_cluster_version\x18\x90\x03 \x01(\rR\x15initialClusterVersion\"\xd0\x03\n" +
 	"\x0eObservedColumn\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12!\n" +
 	"\ftable_prefix\x18\x02 \x01(\fR\vtablePrefix\x12\x16\n" +

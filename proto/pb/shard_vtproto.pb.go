@@ -31,6 +31,7 @@ func (m *ShardDescriptor) CloneVT() *ShardDescriptor {
 	r.Epoch = m.Epoch
 	r.Membership = m.Membership.CloneVT()
 	r.IsStartPinned = m.IsStartPinned
+	r.InitialClusterVersion = m.InitialClusterVersion
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1233,6 +1234,9 @@ func (this *ShardDescriptor) EqualVT(that *ShardDescriptor) bool {
 		return false
 	}
 	if this.IsStartPinned != that.IsStartPinned {
+		return false
+	}
+	if this.InitialClusterVersion != that.InitialClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2983,6 +2987,13 @@ func (m *ShardDescriptor) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InitialClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InitialClusterVersion))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsStartPinned {
 		i--
@@ -5822,6 +5833,9 @@ func (m *ShardDescriptor) SizeVT() (n int) {
 	if m.IsStartPinned {
 		n += 2
 	}
+	if m.InitialClusterVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.InitialClusterVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7189,6 +7203,25 @@ func (m *ShardDescriptor) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStartPinned = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialClusterVersion", wireType)
+			}
+			m.InitialClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14377,6 +14410,25 @@ func (m *ShardDescriptor) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsStartPinned = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InitialClusterVersion", wireType)
+			}
+			m.InitialClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InitialClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/leadership"
 	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -50,5 +51,9 @@ func (m *Manager) CreateFirstShard() error {
 	if nodeIDs == nil {
 		return nil
 	}
-	return m.term.Propose(&pb.CoordinatorCommand{FirstShard: &pb.ShardDescriptor{Id: 1, End: rowcodec.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}})
+	shard := &pb.ShardDescriptor{Id: 1, End: rowcodec.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}
+	if version := m.term.State.GetClusterVersion(); version >= migration.ClusterVersion8 {
+		shard.InitialClusterVersion = version
+	}
+	return m.term.Propose(&pb.CoordinatorCommand{FirstShard: shard})
 }

@@ -255,7 +255,7 @@ func (s *Set) CreateFirstReplica(shard *pb.ShardDescriptor) {
 		if !isEmpty() {
 			return nil
 		}
-		state := &pb.ShardState{Shard: shard, AppliedTerm: multiraft.InitialPosition.Term, AppliedIndex: multiraft.InitialPosition.Index}
+		state := &pb.ShardState{Shard: shard, AppliedTerm: multiraft.InitialPosition.Term, AppliedIndex: multiraft.InitialPosition.Index, ClusterVersion: shard.InitialClusterVersion}
 		if err := s.Engine.Catalog.Commit(new(storage.CatalogEdit).PutReplica(&pb.Checkpoint{State: state}, nil)); err != nil {
 			return err
 		}

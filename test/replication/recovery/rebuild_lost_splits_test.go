@@ -10,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/salvage"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
@@ -107,9 +109,36 @@ func TestRebuildRefusesCopiesOfDifferentAges(t *testing.T) {
 
 // The other store has both halves, so no store exits. It is only a learner of them.
 // Failure: the copy elects itself, and the rebuild ends with its unsplit shard.
-func TestRebuildDoesNotEndWithUnsplitLeader(t *testing.T) {
+func TestRebuildDoesNotEndWithUnsplitLeader(t *testing.T) { checkRebuildWithUnsplitLeader(t) }
+
+// The copy precedes the shard's activation of the cluster version, as during "upgrade finalize".
+// Failure: it activates the version during the rebuild, and so reaches the epoch of the split.
+func TestVersionActivationDoesNotHideLostSplit(t *testing.T) {
+	checkRebuildWithUnsplitLeader(t, grpc.WithChainUnaryInterceptor(func(
+		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+	) error {
+		err := invoke(ctx, method, request, response, connection, options...)
+		if heartbeat, _ := response.(*pb.HeartbeatResponse); heartbeat.GetFirstShard() != nil {
+			heartbeat.FirstShard.InitialClusterVersion = 0
+		}
+		return err
+	}))
+}
+
+func TestFirstShardBeginsAtClusterVersion(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		f.WaitUntil("the shard reports the cluster version", func() bool {
+			shards := f.GetStatus().Shards
+			return len(shards) > 0 && shards[0].Report.ClusterVersion == migration.MaxClusterVersion
+		})
+		require.EqualValues(t, 1, f.GetShard(fixture.LeftRow).Epoch)
+	})
+}
+
+func checkRebuildWithUnsplitLeader(t *testing.T, dialOptions ...grpc.DialOption) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1}, dialOptions...)
 		rolledBack := f.StoreNodes[0]
 		f.SetCell(fixture.LeftRow, "old")
 		f.SetCell(fixture.RightRow, "old")
