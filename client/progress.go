@@ -47,7 +47,7 @@ func (c *Client) GetProgress(ctx context.Context, subscription Subscription) (Pr
 	if err != nil {
 		return Progress{}, err
 	}
-	return c.getSpanProgress(ctx, subscription.Observer, start, end)
+	return c.getSpanProgress(ctx, subscription, start, end)
 }
 
 // GetRowProgress is GetProgress for the changes of one row. It asks only that row's shard.
@@ -56,12 +56,12 @@ func (c *Client) GetRowProgress(ctx context.Context, subscription Subscription, 
 		return Progress{}, err
 	}
 	start := rowcodec.EncodeRowKey(subscription.Table, row)
-	return c.getSpanProgress(ctx, subscription.Observer, start, rowcodec.GetSuccessor(start))
+	return c.getSpanProgress(ctx, subscription, start, rowcodec.GetSuccessor(start))
 }
 
-func (c *Client) getSpanProgress(ctx context.Context, observer string, start, end []byte) (Progress, error) {
+func (c *Client) getSpanProgress(ctx context.Context, subscription Subscription, start, end []byte) (Progress, error) {
 	progress := Progress{Processed: math.MaxUint64, ProcessedExceptQuarantined: math.MaxUint64, Stable: math.MaxUint64}
-	err := c.visitProgress(ctx, start, end, observer, func(shard *pb.ProgressResponse) {
+	err := c.visitProgress(ctx, start, end, &pb.ProgressRequest{Observer: subscription.Observer, ExpectsBackfill: subscription.IsBackfilling}, func(shard *pb.ProgressResponse) {
 		progress.Processed = min(progress.Processed, Timestamp(shard.ProcessedTimestamp))
 		progress.ProcessedExceptQuarantined = min(progress.ProcessedExceptQuarantined, Timestamp(shard.ProcessedExceptQuarantined))
 		progress.Stable = min(progress.Stable, Timestamp(shard.StableTimestamp))
@@ -84,7 +84,7 @@ func (c *Client) getSpanProgress(ctx context.Context, observer string, start, en
 // more can commit at or below it. No later View of this client is below it.
 func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
 	stable, initialTimeline := Timestamp(math.MaxUint64), c.router.GetTimeline()
-	err := c.visitProgress(ctx, nil, rowcodec.MaxRow, "", func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
+	err := c.visitProgress(ctx, nil, rowcodec.MaxRow, &pb.ProgressRequest{}, func(shard *pb.ProgressResponse) { stable = min(stable, Timestamp(shard.StableTimestamp)) })
 	if err != nil {
 		return 0, err
 	}
@@ -96,7 +96,7 @@ func (c *Client) GetStableTimestamp(ctx context.Context) (Timestamp, error) {
 	return stable, nil
 }
 
-func (c *Client) visitProgress(ctx context.Context, start, end []byte, observer string, visit func(*pb.ProgressResponse)) error {
-	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: observer}}}
+func (c *Client) visitProgress(ctx context.Context, start, end []byte, progress *pb.ProgressRequest, visit func(*pb.ProgressResponse)) error {
+	request := &pb.Request{Body: &pb.Request_Progress{Progress: progress}}
 	return convertError(c.router.CallSpan(ctx, start, end, request, func(response *pb.Response) { visit(response.Progress) }))
 }

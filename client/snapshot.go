@@ -10,10 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -118,22 +114,16 @@ func (s *Snapshot) Timestamp() Timestamp { return Timestamp(s.clock.timestamp.Lo
 // because the coordinator is out of reach, or yield to a disk that is filling, reads
 // fail with ErrSnapshotTooOld.
 func (s *Snapshot) Pin(ctx context.Context) (release func(), err error) {
-	pinID, holder := rand.Uint64(), describePinHolder(ctx)
-	sendPin := func(ctx context.Context, timestamp Timestamp) error {
-		_, err := routing.CallCoordinator(ctx, s.router, pb.CoordinatorClient.PinSnapshot, &pb.PinRequest{PinId: pinID, Holder: holder, Timestamp: uint64(timestamp)})
-		return err
-	}
-	if err := sendPin(ctx, s.Timestamp()); status.Code(err) == codes.FailedPrecondition {
-		return nil, fmt.Errorf("%w: %s", ErrSnapshotTooOld, status.Convert(err).Message())
-	} else if err != nil {
+	lease := SnapshotLease{s.router, rand.Uint64(), s.Timestamp()}
+	if err := lease.Renew(ctx, 0); err != nil {
 		return nil, err
 	}
-	renewalContext, release := context.WithCancel(context.Background())
+	renewalContext, release := context.WithCancel(context.WithoutCancel(ctx))
 	go func() {
-		rpc.Repeat(renewalContext, timing.PinTTL/5, func() { _ = sendPin(renewalContext, s.Timestamp()) })
+		rpc.Repeat(renewalContext, timing.PinTTL/5, func() { _ = lease.Renew(renewalContext, 0) })
 		releaseContext, cancel := context.WithTimeout(context.Background(), timing.PinTTL)
 		defer cancel()
-		_ = sendPin(releaseContext, 0)
+		_ = lease.Release(releaseContext)
 	}()
 	return release, nil
 }
@@ -145,12 +135,12 @@ var errRestart = errors.New("view restarts at an earlier snapshot")
 // returns its timestamp. That is the stable timestamp of the first shard that
 // read touches; if a lock in another shard is in the way, read runs again at that
 // shard's lower stable timestamp. The snapshot is never below minimum, even if
-// that means waiting.
+// that means waiting. If read touches no shard, the result is a new timestamp.
 func (c *Client) View(ctx context.Context, minimum Timestamp, read func(Reader) error) (Timestamp, error) {
 	if _, err := c.checkAllocated(ctx, minimum); err != nil {
 		return 0, err
 	}
-	return c.runView(minimum, read)
+	return c.runView(ctx, minimum, read)
 }
 
 // ViewFrom is View with tokens. read runs again if the timeline changes during a run.
@@ -163,23 +153,28 @@ func (c *Client) ViewFrom(ctx context.Context, minimum Token, read func(Reader) 
 		if err != nil {
 			return Token{}, err
 		}
-		timestamp, readErr := c.runView(minimum.timestamp, read)
+		timestamp, readErr := c.runView(ctx, minimum.timestamp, read)
 		if current, err := c.ConfirmTimeline(ctx); err != nil || current == timeline {
 			return timeline.NewToken(timestamp), cmp.Or(readErr, err)
 		}
 	}
 }
 
-func (c *Client) runView(minimum Timestamp, read func(Reader) error) (Timestamp, error) {
+func (c *Client) runView(ctx context.Context, minimum Timestamp, read func(Reader) error) (Timestamp, error) {
 	for timestamp := uint64(0); ; {
 		clock, timeline := newFixedClock(timestamp), c.router.GetTimeline()
 		// Only a deposed leader is below the client's StableTimestamp, and it then refuses the read.
 		clock.minimum = max(uint64(minimum), timeline.StableTimestamp.Load(), 1)
 		clock.preferred = timeline.PreferredTimestamp.Load()
 		err := read(&reader{router: c.router, clock: clock})
-		if timestamp = clock.restartTimestamp.Load(); timestamp == 0 {
-			return max(Timestamp(cmp.Or(clock.timestamp.Load(), clock.preferred)), minimum), err
+		if timestamp = clock.restartTimestamp.Load(); timestamp != 0 {
+			continue
 		}
+		if clock.timestamp.Load() == 0 && err == nil {
+			// No shard has chosen a snapshot, and the caller may continue at the result.
+			return c.AllocateTimestamp(ctx)
+		}
+		return max(Timestamp(cmp.Or(clock.timestamp.Load(), clock.preferred)), minimum), err
 	}
 }
 

@@ -23,8 +23,9 @@ type Subscription struct {
 	Observer, Table, Column string
 	// BackfillTimestamp, if not zero, is the timestamp of the notifications of the cells
 	// that existed at registration. IsBackfilling is set until the shards have written
-	// them all. BackfillColumn, if set, is the column of those cells. Only Subscribe and
-	// ListSubscriptions use these three.
+	// them all. BackfillColumn, if set, is the column of those cells. Subscribe and
+	// ListSubscriptions use these three. With IsBackfilling, GetProgress accepts the absence of a
+	// backfill only from a shard's current leader.
 	BackfillTimestamp Timestamp
 	BackfillColumn    string
 	IsBackfilling     bool

@@ -1,14 +1,22 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // ErrTimelineMismatch is the ErrSnapshotTooOld of a Token that the current timeline rejects.
 var ErrTimelineMismatch = fmt.Errorf("%w", ErrSnapshotTooOld)
+
+// allocationCheckTimeout is how long CheckToken waits for the oracle before it asks the shards, and then for those.
+const allocationCheckTimeout = time.Second
 
 // Timeline is a period in which a cluster has lost no commit. A new one begins with each history,
 // and whenever all coordinators have rebooted, since all data directories may then be old copies.
@@ -49,9 +57,39 @@ func (t Timeline) acceptsToken(token Token) bool {
 }
 
 // CheckToken fails with ErrTimelineMismatch unless token is of the timeline of the client's last
-// timestamp or read, or is covered by a checkpoint that this timeline has inherited.
+// timestamp or read, or is covered by a checkpoint that this timeline has inherited. It fails
+// with ErrFutureTimestamp if the oracle has not allocated the token's timestamp.
 func (c *Client) CheckToken(ctx context.Context, token Token) error {
-	return checkToken(ctx, c.router, token)
+	if err := checkToken(ctx, c.router, token); err != nil {
+		return err
+	}
+	if uint64(token.timestamp) <= c.router.GetLastTimestamp() {
+		return nil
+	}
+	oracleContext, cancel := context.WithTimeout(ctx, allocationCheckTimeout)
+	defer cancel()
+	_, err := c.checkAllocated(oracleContext, token.timestamp)
+	if err != nil && !errors.Is(err, ErrFutureTimestamp) {
+		c.recordStableTimestamps(ctx)
+		_, err = c.checkAllocated(ctx, token.timestamp)
+	}
+	// The allocation may have revealed a later timeline.
+	return cmp.Or(checkToken(ctx, c.router, token), err)
+}
+
+// recordStableTimestamps learns from the shards that answer in time which timestamps are allocated,
+// so that a query with a token needs no coordinator.
+func (c *Client) recordStableTimestamps(ctx context.Context) {
+	timeline := c.GetTimeline()
+	_, _ = joinPoll(ctx, &c.polls, "allocated "+timeline.state.ID.String(), func(ctx context.Context) (greatest uint64, _ error) {
+		progressContext, cancel := context.WithTimeout(ctx, allocationCheckTimeout)
+		defer cancel()
+		_ = c.visitProgress(progressContext, nil, rowcodec.MaxRow, &pb.ProgressRequest{}, func(shard *pb.ProgressResponse) { greatest = max(greatest, shard.StableTimestamp) })
+		if current, err := c.ConfirmTimeline(ctx); err == nil && current == timeline {
+			timeline.state.LastTimestamp.Raise(greatest)
+		}
+		return greatest, nil
+	})
 }
 
 func checkToken(ctx context.Context, router *routing.Router, token Token) error {

@@ -37,8 +37,8 @@ type Token struct {
 	kind       tokenKind
 }
 
-// ParseToken is the inverse of Token.String. It rejects a token whose timestamp was edited, so a
-// token proves that its timestamp has been allocated.
+// ParseToken is the inverse of Token.String. Its checksum detects accidental changes, and
+// Client.CheckToken a timestamp that was never allocated.
 func ParseToken(text string) (Token, error) {
 	number, suffix, hasSuffix := strings.Cut(text, ".")
 	timestamp, err := ParseTimestamp(number)

@@ -77,7 +77,7 @@ type Observer struct {
 }
 
 func (o Observer) getSubscription() client.Subscription {
-	return client.Subscription{Observer: o.Name, Table: o.Table, Column: o.Column, ThrottlesWrites: o.ThrottlesWrites}
+	return client.Subscription{Observer: o.Name, Table: o.Table, Column: o.Column, ThrottlesWrites: o.ThrottlesWrites, IsBackfilling: o.Backfill}
 }
 
 // getAckKey returns the cell that holds the start timestamp of the last run that
@@ -94,8 +94,9 @@ func (o Observer) listClaimedColumns() []string {
 }
 
 // Register makes every later commit to the observers' columns notify them,
-// whichever client commits. It needs every shard, and is safe to repeat. Cells written
-// before it returned are observed only with Backfill, or if they change again.
+// whichever client commits. It needs every shard, and is safe to repeat. Cells committed
+// before the call are observed only with Backfill, or if they change again. A commit
+// during the call may be observed either way.
 //
 // An observer without a worker falls behind, and catches up once one runs.
 func Register(ctx context.Context, c *client.Client, observers ...Observer) error {
@@ -109,7 +110,7 @@ func Register(ctx context.Context, c *client.Client, observers ...Observer) erro
 
 func (o Observer) subscribe(ctx context.Context, c *client.Client) (err error) {
 	subscription := o.getSubscription()
-	if subscription.IsBackfilling = o.Backfill; o.Backfill {
+	if o.Backfill {
 		if err := o.checkBackfillUnambiguous(ctx, c); err != nil {
 			return err
 		}

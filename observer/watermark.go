@@ -79,7 +79,14 @@ func (e *BlockedError) Error() string {
 // includes their backfills. It fails with a *BlockedError at once if such a change is
 // in a quarantined row, and when ctx ends if rows wait for a shard.
 func Wait(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
-	watermark, err := waitForChain(ctx, c, observer, through)
+	var callTimestamp client.Timestamp
+	if err := pollUntil(ctx, func() (_ bool, err error) {
+		callTimestamp, err = c.AllocateTimestamp(ctx)
+		return true, err
+	}); err != nil {
+		return Watermark{}, err
+	}
+	watermark, err := waitForChain(ctx, c, observer, through, callTimestamp)
 	if err != nil {
 		return Watermark{}, err
 	}
@@ -91,21 +98,23 @@ func Wait(ctx context.Context, c *client.Client, observer Observer, through clie
 
 // waitForChain waits for the upstream observers, and then for their writes, which have
 // committed at or below their Visible timestamps.
-func waitForChain(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
+func waitForChain(ctx context.Context, c *client.Client, observer Observer, through, callTimestamp client.Timestamp) (Watermark, error) {
 	ownThrough, upstreamProcessed := through, client.Timestamp(math.MaxUint64)
 	for _, upstream := range observer.Upstream {
-		watermark, err := waitForChain(ctx, c, upstream, through)
+		watermark, err := waitForChain(ctx, c, upstream, through, callTimestamp)
 		if err != nil {
 			return Watermark{}, fmt.Errorf("upstream observer %q: %w", upstream.Name, err)
 		}
 		ownThrough, upstreamProcessed = max(ownThrough, watermark.Visible), min(upstreamProcessed, watermark.Processed)
 	}
-	watermark, err := waitForColumn(ctx, c, observer, ownThrough)
+	watermark, err := waitForColumn(ctx, c, observer, ownThrough, callTimestamp)
 	watermark.Processed = min(watermark.Processed, upstreamProcessed)
 	return watermark, err
 }
 
-func waitForColumn(ctx context.Context, c *client.Client, observer Observer, through client.Timestamp) (Watermark, error) {
+// waitForColumn accepts only a progress that is stable at callTimestamp. An earlier one, from a
+// shared poll or a deposed leader, may precede the start of a backfill.
+func waitForColumn(ctx context.Context, c *client.Client, observer Observer, through, callTimestamp client.Timestamp) (Watermark, error) {
 	var progress client.Progress
 	var blockedRows []client.BlockedRow
 	err := pollUntil(ctx, func() (bool, error) {
@@ -120,7 +129,7 @@ func waitForColumn(ctx context.Context, c *client.Client, observer Observer, thr
 		if progress.Stable >= through && slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.Quarantined }) {
 			return false, &BlockedError{Rows: blockedRows}
 		}
-		return progress.Processed >= through && !progress.IsBackfilling, nil
+		return progress.Processed >= through && progress.Stable >= callTimestamp && !progress.IsBackfilling, nil
 	})
 	if err != nil {
 		if ctx.Err() != nil && len(blockedRows) > 0 {

@@ -22,6 +22,7 @@ type Client struct {
 
 // transactionClient is the part of client.Client that operator calls use.
 type transactionClient interface {
+	CheckToken(ctx context.Context, token client.Token) error
 	AllocateTimestamp(context.Context) (client.Timestamp, error)
 	GetStableTimestamp(context.Context) (client.Timestamp, error)
 	GetHistoryStart() client.Timestamp

@@ -67,14 +67,27 @@ func (c *Client) AcknowledgeFeed(ctx context.Context, name string, checkpoint cl
 	return c.positionFeed(ctx, &pb.FeedRequest{Operation: pb.FeedRequest_ACKNOWLEDGE, Name: name}, snapshot)
 }
 
-// positionFeed commits the checkpoint last, since that can take longer than a short GC retention.
+// positionFeed commits the checkpoint first, so that a reboot of all coordinators leaves no feed
+// with a token that the next timeline rejects.
 func (c *Client) positionFeed(ctx context.Context, request *pb.FeedRequest, snapshot *client.Snapshot) (Feed, error) {
+	if request.Operation == pb.FeedRequest_CREATE {
+		// The checkpoint can take longer than a short GC retention. The request reports a snapshot that is too old.
+		if release, err := snapshot.Pin(ctx); err == nil {
+			defer release()
+		}
+	}
+	if err := c.cluster.CommitCheckpoint(ctx, snapshot); err != nil {
+		return Feed{}, err
+	}
 	request.Timestamp, request.Token = uint64(snapshot.Timestamp()), snapshot.Token().String()
 	feed, err := c.requestActiveFeed(ctx, request)
 	if err != nil {
 		return Feed{}, err
 	}
-	return feed, c.cluster.CommitCheckpoint(ctx, snapshot)
+	if err = c.cluster.CheckToken(ctx, feed.Checkpoint); errors.Is(err, client.ErrTimelineMismatch) {
+		return Feed{}, fmt.Errorf("%w: the checkpoint of %q precedes a reboot of all coordinators that may have lost its commits; delete it, create it again, and start from a new export", ErrFeedExpired, request.Name)
+	}
+	return feed, err
 }
 
 // GetFeed returns a feed that has not expired.

@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/timing"
 )
 
 const (
@@ -19,27 +20,41 @@ const (
 	maxJobPinTimeout = 15 * time.Minute
 	maxCursorPins    = 256
 	ageTimeout       = time.Second
+	// leaseRenewalInterval is also how far a lease outlasts its pin, so that few requests need a renewal.
+	leaseRenewalInterval = timing.PinTTL / 5
 )
 
 // cursorPins keeps the snapshots of the cursors in use from garbage collection, so
 // that a listing may take longer than the retention period.
 type cursorPins struct {
-	// ctx ends when the gateway stops, and releases the pins.
+	// ctx ends when the gateway stops. The leases then last until their expiry, for the other gateways.
 	ctx               context.Context
-	pin               func(context.Context, client.Timestamp) (release func(), err error)
+	newLease          func(client.Timestamp) snapshotLease
 	allocateTimestamp func(context.Context) (client.Timestamp, error)
 
 	mutex sync.Mutex
-	// expiryBySnapshot and startBySnapshot have an entry for each goroutine that runs holdPin.
-	expiryBySnapshot, startBySnapshot map[client.Timestamp]time.Time
+	// pinBySnapshot has an entry for each goroutine that runs holdPin.
+	pinBySnapshot map[client.Timestamp]*cursorPin
+}
+
+// snapshotLease has the methods of client.SnapshotLease.
+type snapshotLease interface {
+	Renew(ctx context.Context, ttl time.Duration) error
+	Release(ctx context.Context) error
+}
+
+type cursorPin struct {
+	// leaseExpiry is what the last renewal has requested.
+	startTime, expiry, leaseExpiry time.Time
+	// renewalRequests gets an element when expiry passes leaseExpiry.
+	renewalRequests chan struct{}
 }
 
 func newCursorPins(ctx context.Context, cluster *client.Client) *cursorPins {
-	return &cursorPins{ctx: ctx, expiryBySnapshot: map[client.Timestamp]time.Time{}, startBySnapshot: map[client.Timestamp]time.Time{},
+	return &cursorPins{
+		ctx: client.WithPinPurpose(ctx, "the cursor of a list or a feed"), pinBySnapshot: map[client.Timestamp]*cursorPin{},
+		newLease:          func(snapshot client.Timestamp) snapshotLease { return cluster.NewSnapshotLease(snapshot) },
 		allocateTimestamp: cluster.AllocateTimestamp,
-		pin: func(ctx context.Context, timestamp client.Timestamp) (func(), error) {
-			return pinTimestamp(client.WithPinPurpose(ctx, "the cursor of a list or a feed"), cluster, timestamp)
-		},
 	}
 }
 
@@ -54,15 +69,20 @@ func (p *cursorPins) extendPin(snapshot client.Timestamp, timeout time.Duration)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if _, isHeld := p.expiryBySnapshot[snapshot]; !isHeld {
-		if len(p.expiryBySnapshot) >= pinLimit {
+	pin := p.pinBySnapshot[snapshot]
+	if pin == nil {
+		if len(p.pinBySnapshot) >= pinLimit {
 			return
 		}
-		p.startBySnapshot[snapshot] = time.Now()
-		go p.holdPin(snapshot)
+		pin = &cursorPin{startTime: time.Now(), renewalRequests: make(chan struct{}, 1)}
+		p.pinBySnapshot[snapshot] = pin
+		go p.holdPin(snapshot, pin)
 	}
-	if expiry := time.Now().Add(timeout); !expiry.Before(p.expiryBySnapshot[snapshot]) {
-		p.expiryBySnapshot[snapshot] = expiry
+	if expiry := time.Now().Add(timeout); expiry.After(pin.expiry) {
+		pin.expiry = expiry
+	}
+	if pin.expiry.After(pin.leaseExpiry) && len(pin.renewalRequests) == 0 && !pin.leaseExpiry.IsZero() {
+		pin.renewalRequests <- struct{}{}
 	}
 }
 
@@ -94,8 +114,8 @@ func (p *cursorPins) getJobDuration(snapshot client.Timestamp) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// The wall clock may be behind the timestamps.
-	if startTime, isHeld := p.startBySnapshot[snapshot]; isHeld {
-		age = max(age, time.Since(startTime))
+	if pin, isHeld := p.pinBySnapshot[snapshot]; isHeld {
+		age = max(age, time.Since(pin.startTime))
 	}
 	return max(age, cursorPinTimeout)
 }
@@ -112,21 +132,30 @@ func (p *cursorPins) measureAge(snapshot client.Timestamp, defaultAge time.Durat
 	return now.Time().Sub(snapshot.Time())
 }
 
-func (p *cursorPins) holdPin(snapshot client.Timestamp) {
-	release, err := p.pin(p.ctx, snapshot)
-	if err == nil {
-		defer release()
-	}
-	for {
+// holdPin renews the lease of pin until its expiry, since a new leader of the coordinators has no leases.
+func (p *cursorPins) holdPin(snapshot client.Timestamp, pin *cursorPin) {
+	lease := p.newLease(snapshot)
+	for err := error(nil); ; {
 		p.mutex.Lock()
-		remaining := time.Until(p.expiryBySnapshot[snapshot])
-		if err != nil || remaining <= 0 {
-			delete(p.expiryBySnapshot, snapshot)
-			delete(p.startBySnapshot, snapshot)
-			p.mutex.Unlock()
-			return
+		remaining := time.Until(pin.expiry)
+		pin.leaseExpiry = pin.expiry.Add(leaseRenewalInterval)
+		isEnded := remaining <= 0 || errors.Is(err, client.ErrSnapshotTooOld)
+		if isEnded {
+			delete(p.pinBySnapshot, snapshot)
 		}
 		p.mutex.Unlock()
-		err = rpc.Sleep(p.ctx, remaining)
+		if isEnded {
+			_ = lease.Release(p.ctx) // It expires anyway.
+			return
+		}
+		if err = lease.Renew(p.ctx, remaining+leaseRenewalInterval); errors.Is(err, client.ErrSnapshotTooOld) {
+			continue
+		}
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-pin.renewalRequests:
+		case <-time.After(min(remaining, leaseRenewalInterval)):
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -36,16 +37,56 @@ func TestCursorInUseOutlivesTheRetention(t *testing.T) {
 	requireSecondPage()
 }
 
+// countedLease is in leaseCount from its first renewal until its release.
+type countedLease struct {
+	leaseCount       *atomic.Int64
+	isTooOld, isHeld bool
+}
+
+func (l *countedLease) Renew(context.Context, time.Duration) error {
+	if l.isTooOld {
+		return client.ErrSnapshotTooOld
+	}
+	if !l.isHeld {
+		l.isHeld = true
+		l.leaseCount.Add(1)
+	}
+	return nil
+}
+
+func (l *countedLease) Release(context.Context) error {
+	if l.isHeld {
+		l.leaseCount.Add(-1)
+	}
+	return nil
+}
+
+func TestCursorPinOutlivesItsGateway(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Retention: 5 * time.Second, Network: new(memnet.Network)})
+		gatewayContext, stopGateway := context.WithCancel(t.Context())
+		reader, pins := cluster.NewClient(), newCursorPins(gatewayContext, cluster.NewClient())
+		snapshot, err := reader.NewSnapshot(t.Context())
+		require.NoError(t, err)
+		const exportDuration = 2 * cursorPinTimeout
+		for _, timeout := range []time.Duration{cursorPinTimeout, exportDuration} {
+			pins.extendPin(snapshot.Timestamp(), timeout)
+			time.Sleep(leaseRenewalInterval / 4)
+		}
+		stopGateway()
+		time.Sleep(exportDuration - time.Second)
+		require.NoError(t, reader.PinSnapshotWithTTL(t.Context(), snapshot.Timestamp()))
+		time.Sleep(cursorPinTimeout)
+		require.ErrorIs(t, reader.PinSnapshotWithTTL(t.Context(), snapshot.Timestamp()), client.ErrSnapshotTooOld)
+	})
+}
+
 func TestCursorPinsAreBoundedAndExpire(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var pinCount atomic.Int64
 		pins := newCursorPins(t.Context(), nil)
-		pins.pin = func(_ context.Context, snapshot client.Timestamp) (func(), error) {
-			if snapshot == 0 {
-				return nil, client.ErrSnapshotTooOld
-			}
-			pinCount.Add(1)
-			return func() { pinCount.Add(-1) }, nil
+		pins.newLease = func(snapshot client.Timestamp) snapshotLease {
+			return &countedLease{leaseCount: &pinCount, isTooOld: snapshot == 0}
 		}
 		requirePinsAfter := func(delay time.Duration, expected int64) {
 			time.Sleep(delay)
@@ -66,12 +107,9 @@ func TestCursorPinsAreBoundedAndExpire(t *testing.T) {
 func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
 	for _, offset := range []time.Duration{0, time.Hour, -time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
-			var isPinned atomic.Bool
+			var pinCount atomic.Int64
 			pins := newCursorPins(t.Context(), nil)
-			pins.pin = func(context.Context, client.Timestamp) (func(), error) {
-				isPinned.Store(true)
-				return func() { isPinned.Store(false) }, nil
-			}
+			pins.newLease = func(client.Timestamp) snapshotLease { return &countedLease{leaseCount: &pinCount} }
 			pins.allocateTimestamp = func(context.Context) (client.Timestamp, error) {
 				return client.Timestamp(time.Now().Add(offset).UnixMilli()) << pb.TimestampCounterBits, nil
 			}
@@ -80,13 +118,13 @@ func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
 			for range stepCount {
 				pins.extendJobPin(snapshot)
 				time.Sleep(stepDuration)
-				require.True(t, isPinned.Load(), "offset %s", offset)
+				require.Positive(t, pinCount.Load(), "offset %s", offset)
 			}
 			pins.extendJobPin(snapshot)
 			time.Sleep(stepCount*stepDuration - time.Second)
-			require.True(t, isPinned.Load(), "offset %s", offset)
+			require.Positive(t, pinCount.Load(), "offset %s", offset)
 			time.Sleep(2 * time.Second)
-			require.False(t, isPinned.Load(), "offset %s", offset)
+			require.Zero(t, pinCount.Load(), "offset %s", offset)
 
 			const exportDuration = 2 * maxJobPinTimeout
 			for range exportDuration / stepDuration {
@@ -94,9 +132,9 @@ func TestPinsDoNotDependOnTheClockOffset(t *testing.T) {
 				time.Sleep(stepDuration)
 			}
 			time.Sleep(exportDuration - 2*cursorPinTimeout)
-			require.True(t, isPinned.Load(), "offset %s", offset)
+			require.Positive(t, pinCount.Load(), "offset %s", offset)
 			time.Sleep(exportDuration)
-			require.False(t, isPinned.Load(), "offset %s", offset)
+			require.Zero(t, pinCount.Load(), "offset %s", offset)
 		})
 	}
 }

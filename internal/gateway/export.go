@@ -148,6 +148,7 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	}
 	// A change feed can then start from the snapshot, even if the export outlasted the retention.
 	releaseDelay = time.Since(startTime)
+	s.cursorPins.extendPin(snapshot.Timestamp(), releaseDelay)
 	header.Set(api.TrailerRowCount, strconv.FormatInt(rowCount, 10))
 	return nil, nil
 }

@@ -1938,7 +1938,9 @@ type PinRequest struct {
 	// Zero releases the pin.
 	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Who needs the snapshot, for operators.
-	Holder        string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder string `protobuf:"bytes,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// How long the pin lasts without a renewal, if that exceeds timing.PinTTL.
+	TtlNs         int64 `protobuf:"varint,400,opt,name=ttl_ns,json=ttlNs,proto3" json:"ttl_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,6 +1994,13 @@ func (x *PinRequest) GetHolder() string {
 		return x.Holder
 	}
 	return ""
+}
+
+func (x *PinRequest) GetTtlNs() int64 {
+	if x != nil {
+		return x.TtlNs
+	}
+	return 0
 }
 
 type AdvanceOracleRequest struct {
@@ -4174,12 +4183,13 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ais_warm\x18\xe2\x04 \x01(\bR\x06isWarm\x12-\n" +
 	"\x12delay_milliseconds\x18\x02 \x01(\rR\x11delayMilliseconds\x121\n" +
 	"\tdirectory\x18\x03 \x01(\v2\x13.cutwater.DirectoryR\tdirectory\x12+\n" +
-	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"Y\n" +
+	"\ahistory\x18\x04 \x01(\v2\x11.cutwater.HistoryR\ahistory\"q\n" +
 	"\n" +
 	"PinRequest\x12\x15\n" +
 	"\x06pin_id\x18\x01 \x01(\x06R\x05pinId\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\tR\x06holder\"4\n" +
+	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x16\n" +
+	"\x06ttl_ns\x18\x90\x03 \x01(\x03R\x05ttlNs\"4\n" +
 	"\x14AdvanceOracleRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"3\n" +
 	"\x13StartHistoryRequest\x12\x1c\n" +

@@ -3530,9 +3530,11 @@ func (x *AwaitRetryRequest) GetReservesCell() bool {
 type ProgressRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// May be empty.
-	Observer      string `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Observer string `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
+	// A leader whose registration has no backfill confirms its leadership before it answers.
+	ExpectsBackfill bool `protobuf:"varint,400,opt,name=expects_backfill,json=expectsBackfill,proto3" json:"expects_backfill,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProgressRequest) Reset() {
@@ -3570,6 +3572,13 @@ func (x *ProgressRequest) GetObserver() string {
 		return x.Observer
 	}
 	return ""
+}
+
+func (x *ProgressRequest) GetExpectsBackfill() bool {
+	if x != nil {
+		return x.ExpectsBackfill
+	}
+	return false
 }
 
 type ProgressResponse struct {
@@ -4968,9 +4977,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
-	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\"-\n" +
+	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\"Y\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
-	"\bobserver\x18\x01 \x01(\tR\bobserver\"\xc5\x03\n" +
+	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
+	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\"\xc5\x03\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +

@@ -1269,6 +1269,7 @@ func (m *ProgressRequest) CloneVT() *ProgressRequest {
 	}
 	r := new(ProgressRequest)
 	r.Observer = m.Observer
+	r.ExpectsBackfill = m.ExpectsBackfill
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3900,6 +3901,9 @@ func (this *ProgressRequest) EqualVT(that *ProgressRequest) bool {
 		return false
 	}
 	if this.Observer != that.Observer {
+		return false
+	}
+	if this.ExpectsBackfill != that.ExpectsBackfill {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7647,6 +7651,18 @@ func (m *ProgressRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpectsBackfill {
+		i--
+		if m.ExpectsBackfill {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Observer) > 0 {
 		i -= len(m.Observer)
 		copy(dAtA[i:], m.Observer)
@@ -10005,6 +10021,9 @@ func (m *ProgressRequest) SizeVT() (n int) {
 	l = len(m.Observer)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ExpectsBackfill {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17970,6 +17989,26 @@ func (m *ProgressRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Observer = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsBackfill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsBackfill = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27814,6 +27853,26 @@ func (m *ProgressRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Observer = stringValue
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsBackfill", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsBackfill = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -315,3 +315,25 @@ func TestConditionalWriteWhoseUploadOutlastsTheRetentionCommits(t *testing.T) {
 		require.Greater(t, f.getSafePoint(), result.Timestamp, "the pin has not ended")
 	})
 }
+
+func TestLostResponseOfReplacedValueIsReportedAsWritten(t *testing.T) {
+	for name, laterValue := range map[string]string{"greater version": encodeVersioned(3), "equal version": encodeVersioned(2) + "other"} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				var replacement sync.WaitGroup
+				replacement.Add(1)
+				hasResponse := make(chan struct{})
+				writer := f.newClientLosingFirstResponse(func() {}, func() { close(hasResponse); replacement.Wait() })
+				results := f.startSetIfNewer(writer, encodeVersioned(2), "t:a")
+				<-hasResponse
+				written, err := f.openSnapshot(f.allocateTimestamp()).Get(f.ctx, parseKey("t:a"))
+				require.NoError(t, err)
+				f.setCells(laterValue, "t:a")
+				replacement.Done()
+				require.Equal(t, written.Timestamp, f.requireSetOutcome(client.SetWritten, results).Timestamp)
+				require.Equal(t, laterValue, f.getValue("t:a"))
+			})
+		})
+	}
+}

@@ -70,7 +70,7 @@ func (t *pinTable) update(request *pb.PinRequest, now time.Time) error {
 	case request.Timestamp < max(t.fence, t.floor):
 		return fmt.Errorf("timestamp %d is below the garbage collection fence %d", request.Timestamp, max(t.fence, t.floor))
 	default:
-		t.pins[request.PinId] = pin{request.CloneVT(), now.Add(timing.PinTTL)}
+		t.pins[request.PinId] = pin{request.CloneVT(), now.Add(max(timing.PinTTL, time.Duration(request.TtlNs)))}
 	}
 	return nil
 }

@@ -145,7 +145,8 @@ func (w *ConditionalWrite) compareRows(versions Versions, claim ClaimItem) {
 //
 // A request can arrive twice, and after its call has returned. So the value is written only
 // if the cell has been absent or older ever since the call began. Any other state in that
-// time gives an outcome that was true during the call.
+// time gives an outcome that was true during the call. The oldest identical version in that time
+// takes precedence, since an earlier request of the call may have written it.
 func (w *ConditionalWrite) compareRow(versions Versions, index int, row []byte, mutation rowcodec.Mutation) {
 	stored := versions.GetVersion(row, mutation.Column, math.MaxUint64)
 	outcome := w.compareValues(stored, mutation.Value)
@@ -156,9 +157,12 @@ func (w *ConditionalWrite) compareRow(versions Versions, index int, row []byte, 
 			w.prefetch.prefetchRow(versions, index, row, mutation, stored, w.patches[index])
 		}
 	}
-	for outcome == pb.ConditionalWriteResponse_WRITTEN && stored.Timestamp > w.request.StartTimestamp {
-		stored = versions.GetVersion(row, mutation.Column, stored.Timestamp-1)
-		outcome = w.compareValues(stored, mutation.Value)
+	for earlier := stored; earlier.Timestamp > w.request.StartTimestamp; {
+		earlier = versions.GetVersion(row, mutation.Column, earlier.Timestamp-1)
+		earlierOutcome := w.compareValues(earlier, mutation.Value)
+		if outcome == pb.ConditionalWriteResponse_WRITTEN || earlierOutcome == pb.ConditionalWriteResponse_IDENTICAL {
+			stored, outcome = earlier, earlierOutcome
+		}
 	}
 	if w.Response.Outcomes[w.admittedIndexes[index]] = outcome; outcome != pb.ConditionalWriteResponse_WRITTEN {
 		w.Response.CellTimestamps[w.admittedIndexes[index]] = stored.Timestamp

@@ -2,10 +2,13 @@ package dispatch
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"math"
 
 	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/registration"
@@ -78,10 +81,12 @@ func (d *Dispatcher) backfillRows(l *leader.Leader, step notification.BackfillSt
 	_ = l.Propose(&pb.Command{Effect: &pb.Command_Backfill{Backfill: command}})
 }
 
+var errPartlyRegistered = errors.New("a shard of the table lacks the registration")
+
 // registrationID tells an observer from an earlier one of the same name.
 type registrationID struct {
-	observer          string
-	backfillTimestamp uint64
+	observer                                 string
+	backfillTimestamp, registrationTimestamp uint64
 }
 
 // registrationCache has, for each registration, a timestamp that was allocated after
@@ -91,17 +96,22 @@ type registrationCache struct {
 	timestamps map[registrationID]uint64
 }
 
-// getRegistrationTimestamp fails while a shard of the table lacks column.
+// getRegistrationTimestamp fails while a shard of the table lacks column. An earlier registration of
+// the observer does not count, since a removal that precedes column can still end it.
 func (d *Dispatcher) getRegistrationTimestamp(ctx context.Context, column *pb.ObservedColumn) (uint64, error) {
-	cache, id := &d.registrations, registrationID{column.Observer, column.BackfillTimestamp}
+	cache, id := &d.registrations, registrationID{column.Observer, column.BackfillTimestamp, migration.GetRegistrationTimestamp(column)}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if timestamp, exists := cache.timestamps[id]; exists {
 		return timestamp, nil
 	}
-	request := &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{Observer: column.Observer}}}
-	if err := d.Router.CallSpan(ctx, column.TablePrefix, registration.GetTableEnd(column.TablePrefix), request, nil); err != nil {
-		return 0, err
+	isRegistered, request := true, &pb.Request{Body: &pb.Request_Inspect{Inspect: &pb.InspectRequest{}}}
+	err := d.Router.CallSpan(ctx, column.TablePrefix, registration.GetTableEnd(column.TablePrefix), request, func(response *pb.Response) {
+		other := registration.FindSubscription(response.Inspect.GetObservedColumns(), column)
+		isRegistered = isRegistered && max(migration.GetRegistrationTimestamp(other), other.GetLastCallTimestamp()) >= id.registrationTimestamp
+	})
+	if err != nil || !isRegistered {
+		return 0, cmp.Or(err, errPartlyRegistered)
 	}
 	timestamp, err := d.Router.AllocateTimestamp(ctx)
 	if err == nil {

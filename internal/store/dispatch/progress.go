@@ -7,9 +7,14 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// GetProgress returns values that stay true permanently, even if this leader has
-// been deposed.
+// GetProgress returns values that stay true until the observer's next backfill starts, even if
+// this leader has been deposed.
 func GetProgress(l *leader.Leader, c leader.Call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
+	if request.ExpectsBackfill && registration.FindColumn(l.Replica.GetState().ObservedColumns, request.Observer).GetBackfillTimestamp() == 0 {
+		if err := l.ConfirmLeadership(); err != nil {
+			return nil, err
+		}
+	}
 	indexes := l.LockIndexes()
 	column := registration.FindColumn(indexes.Notifications.Columns, request.Observer)
 	if request.Observer != "" && column == nil {

@@ -38,7 +38,7 @@ var handlers = map[reflect.Type]handler{
 	}},
 
 	reflect.TypeFor[*pb.Request_Observe](): {scopeShard, func(c call, response *pb.Response) (err error) {
-		response.Inspect, err = c.leader.RegisterObserver(c.GetObserve())
+		response.Inspect, err = c.leader.RegisterObserver(c.Call, c.GetObserve())
 		return err
 	}},
 	reflect.TypeFor[*pb.Request_RemoveObserver](): {scopeShard, func(c call, _ *pb.Response) error {
