@@ -133,6 +133,10 @@ type IdentifyResponse struct {
 	QuorumRoundTripMs uint32 `protobuf:"varint,190,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
 	// The node's directory has not been rolled back since it last followed a running oracle.
 	IsTimelineProven bool `protobuf:"varint,300,opt,name=is_timeline_proven,json=isTimelineProven,proto3" json:"is_timeline_proven,omitempty"`
+	// The node has a state but no replica yet, so is_timeline_proven is unknown.
+	IsReplicaStarting bool `protobuf:"varint,301,opt,name=is_replica_starting,json=isReplicaStarting,proto3" json:"is_replica_starting,omitempty"`
+	// The node's --rebuild-cluster-id.
+	RebuildClusterId uint64 `protobuf:"fixed64,302,opt,name=rebuild_cluster_id,json=rebuildClusterId,proto3" json:"rebuild_cluster_id,omitempty"`
 	// The last entry that the node has applied.
 	AppliedIndex uint64 `protobuf:"varint,230,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The newest that the node knows to be finalized.
@@ -261,6 +265,20 @@ func (x *IdentifyResponse) GetIsTimelineProven() bool {
 		return x.IsTimelineProven
 	}
 	return false
+}
+
+func (x *IdentifyResponse) GetIsReplicaStarting() bool {
+	if x != nil {
+		return x.IsReplicaStarting
+	}
+	return false
+}
+
+func (x *IdentifyResponse) GetRebuildClusterId() uint64 {
+	if x != nil {
+		return x.RebuildClusterId
+	}
+	return 0
 }
 
 func (x *IdentifyResponse) GetAppliedIndex() uint64 {
@@ -534,8 +552,10 @@ type Barriers struct {
 	CoordinatorPosition *CoordinatorPosition `protobuf:"bytes,220,opt,name=coordinator_position,json=coordinatorPosition,proto3" json:"coordinator_position,omitempty"`
 	// The union of those in all of the store's HeartbeatResponses.
 	RebuildAttempts *RebuildAttempts `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The union of those in all of the store's HeartbeatResponses, in ascending order.
+	RejectedClusterIds []uint64 `protobuf:"fixed64,222,rep,packed,name=rejected_cluster_ids,json=rejectedClusterIds,proto3" json:"rejected_cluster_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Barriers) Reset() {
@@ -606,6 +626,13 @@ func (x *Barriers) GetCoordinatorPosition() *CoordinatorPosition {
 func (x *Barriers) GetRebuildAttempts() *RebuildAttempts {
 	if x != nil {
 		return x.RebuildAttempts
+	}
+	return nil
+}
+
+func (x *Barriers) GetRejectedClusterIds() []uint64 {
+	if x != nil {
+		return x.RejectedClusterIds
 	}
 	return nil
 }
@@ -1475,6 +1502,8 @@ func (x *HeartbeatRequest) GetWatermarkAgeMs() int64 {
 
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The other clusters whose stores have this group's addresses. The group may have replaced one by accident.
+	RejectedClusterIds []uint64 `protobuf:"fixed64,822,rep,packed,name=rejected_cluster_ids,json=rejectedClusterIds,proto3" json:"rejected_cluster_ids,omitempty"`
 	// What the store is to add to Barriers.rebuild_attempts.
 	RebuildAttempts *RebuildAttempts `protobuf:"bytes,221,opt,name=rebuild_attempts,json=rebuildAttempts,proto3" json:"rebuild_attempts,omitempty"`
 	// The leader's last applied entry.
@@ -1533,6 +1562,13 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HeartbeatResponse) GetRejectedClusterIds() []uint64 {
+	if x != nil {
+		return x.RejectedClusterIds
+	}
+	return nil
 }
 
 func (x *HeartbeatResponse) GetRebuildAttempts() *RebuildAttempts {
@@ -3983,7 +4019,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x19cutwater/operations.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\x99\x05\n" +
+	"\x05Empty\"\xf9\x05\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -4001,7 +4037,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"stallCause\x12/\n" +
 	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\x120\n" +
 	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12-\n" +
-	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12$\n" +
+	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12/\n" +
+	"\x13is_replica_starting\x18\xad\x02 \x01(\bR\x11isReplicaStarting\x12-\n" +
+	"\x12rebuild_cluster_id\x18\xae\x02 \x01(\x06R\x10rebuildClusterId\x12$\n" +
 	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\xa2\x03\n" +
@@ -4028,14 +4066,15 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ais_lost\x18\x06 \x01(\bR\x06isLost\x12\x1b\n" +
 	"\tis_fenced\x18( \x01(\bR\bisFenced\x12-\n" +
 	"\x13has_no_pending_move\x18x \x01(\bR\x10hasNoPendingMove\x12\"\n" +
-	"\fname_version\x18\xac\x02 \x01(\x04R\vnameVersion\"\xee\x02\n" +
+	"\fname_version\x18\xac\x02 \x01(\x04R\vnameVersion\"\xa1\x03\n" +
 	"\bBarriers\x12'\n" +
 	"\x0ftimestamp_limit\x18\x01 \x01(\x04R\x0etimestampLimit\x12&\n" +
 	"\x0ffenced_node_ids\x18\x02 \x03(\x06R\rfencedNodeIds\x12-\n" +
 	"\x06stores\x18\x03 \x03(\v2\x15.cutwater.StoreRecordR\x06stores\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12Q\n" +
 	"\x14coordinator_position\x18\xdc\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12E\n" +
-	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\"o\n" +
+	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x121\n" +
+	"\x14rejected_cluster_ids\x18\xde\x01 \x03(\x06R\x12rejectedClusterIds\"o\n" +
 	"\x0fRebuildAttempts\x12*\n" +
 	"\x11started_group_ids\x18\x01 \x03(\x06R\x0fstartedGroupIds\x120\n" +
 	"\x14superseded_group_ids\x18\x02 \x03(\x06R\x12supersededGroupIds\"T\n" +
@@ -4131,8 +4170,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
 	"\x14ShardWatermarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\by\x10z\"\x85\x06\n" +
-	"\x11HeartbeatResponse\x12E\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\by\x10z\"\xb8\x06\n" +
+	"\x11HeartbeatResponse\x121\n" +
+	"\x14rejected_cluster_ids\x18\xb6\x06 \x03(\x06R\x12rejectedClusterIds\x12E\n" +
 	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +

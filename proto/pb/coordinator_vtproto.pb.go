@@ -53,6 +53,8 @@ func (m *IdentifyResponse) CloneVT() *IdentifyResponse {
 	r.RebuildStoreCount = m.RebuildStoreCount
 	r.QuorumRoundTripMs = m.QuorumRoundTripMs
 	r.IsTimelineProven = m.IsTimelineProven
+	r.IsReplicaStarting = m.IsReplicaStarting
+	r.RebuildClusterId = m.RebuildClusterId
 	r.AppliedIndex = m.AppliedIndex
 	r.ClusterVersion = m.ClusterVersion
 	r.FailureDomain = m.FailureDomain
@@ -155,6 +157,11 @@ func (m *Barriers) CloneVT() *Barriers {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Stores = tmpContainer
+	}
+	if rhs := m.RejectedClusterIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RejectedClusterIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -452,6 +459,11 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.TimestampLimit = m.TimestampLimit
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
+	if rhs := m.RejectedClusterIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RejectedClusterIds = tmpContainer
+	}
 	if rhs := m.CurrentShards; rhs != nil {
 		tmpContainer := make([]*ShardDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -1367,6 +1379,12 @@ func (this *IdentifyResponse) EqualVT(that *IdentifyResponse) bool {
 	if this.IsTimelineProven != that.IsTimelineProven {
 		return false
 	}
+	if this.IsReplicaStarting != that.IsReplicaStarting {
+		return false
+	}
+	if this.RebuildClusterId != that.RebuildClusterId {
+		return false
+	}
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
@@ -1515,6 +1533,15 @@ func (this *Barriers) EqualVT(that *Barriers) bool {
 	}
 	if !this.RebuildAttempts.EqualVT(that.RebuildAttempts) {
 		return false
+	}
+	if len(this.RejectedClusterIds) != len(that.RejectedClusterIds) {
+		return false
+	}
+	for i, vx := range this.RejectedClusterIds {
+		vy := that.RejectedClusterIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2033,6 +2060,15 @@ func (this *HeartbeatResponse) EqualVT(that *HeartbeatResponse) bool {
 	}
 	if this.ClusterVersion != that.ClusterVersion {
 		return false
+	}
+	if len(this.RejectedClusterIds) != len(that.RejectedClusterIds) {
+		return false
+	}
+	for i, vx := range this.RejectedClusterIds {
+		vy := that.RejectedClusterIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3419,6 +3455,26 @@ func (m *IdentifyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.RebuildClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RebuildClusterId))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xf1
+	}
+	if m.IsReplicaStarting {
+		i--
+		if m.IsReplicaStarting {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.IsTimelineProven {
 		i--
 		if m.IsTimelineProven {
@@ -3783,6 +3839,17 @@ func (m *Barriers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RejectedClusterIds) > 0 {
+		for iNdEx := len(m.RejectedClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RejectedClusterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RejectedClusterIds)*8))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.RebuildAttempts != nil {
 		size, err := m.RebuildAttempts.MarshalToSizedBufferVT(dAtA[:i])
@@ -4683,6 +4750,17 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RejectedClusterIds) > 0 {
+		for iNdEx := len(m.RejectedClusterIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RejectedClusterIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RejectedClusterIds)*8))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -7185,6 +7263,12 @@ func (m *IdentifyResponse) SizeVT() (n int) {
 	if m.IsTimelineProven {
 		n += 3
 	}
+	if m.IsReplicaStarting {
+		n += 3
+	}
+	if m.RebuildClusterId != 0 {
+		n += 10
+	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
@@ -7306,6 +7390,9 @@ func (m *Barriers) SizeVT() (n int) {
 	if m.RebuildAttempts != nil {
 		l = m.RebuildAttempts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.RejectedClusterIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RejectedClusterIds)*8)) + len(m.RejectedClusterIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7690,6 +7777,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if len(m.RejectedClusterIds) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RejectedClusterIds)*8)) + len(m.RejectedClusterIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8993,6 +9083,36 @@ func (m *IdentifyResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTimelineProven = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicaStarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplicaStarting = bool(v != 0)
+		case 302:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildClusterId", wireType)
+			}
+			m.RebuildClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RebuildClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -9813,6 +9933,58 @@ func (m *Barriers) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 222:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
+					m.RejectedClusterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12545,6 +12717,58 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 822:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
+					m.RejectedClusterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -18662,6 +18886,36 @@ func (m *IdentifyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsTimelineProven = bool(v != 0)
+		case 301:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicaStarting", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplicaStarting = bool(v != 0)
+		case 302:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RebuildClusterId", wireType)
+			}
+			m.RebuildClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RebuildClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 400:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
@@ -19498,6 +19752,58 @@ func (m *Barriers) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 222:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
+					m.RejectedClusterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22242,6 +22548,58 @@ func (m *HeartbeatResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 822:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RejectedClusterIds) == 0 {
+					m.RejectedClusterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RejectedClusterIds = append(m.RejectedClusterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejectedClusterIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
