@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -153,17 +152,20 @@ func (q Queue[Value]) applySegments(ctx context.Context, transaction client.Read
 	// The backfill notifies the row of an update, which starts with its segment.
 	segments := make([]string, len(rows))
 	for index, row := range rows {
-		segments[index], _, _ = strings.Cut(row, segmentTerminator)
+		segments[index] = getSegment(row)
 	}
-	updateCells, isComplete, err := q.readUpdateCells(ctx, transaction, slices.Compact(segments))
+	// The oldest updates come first, so that no steady backlog of later ones holds back the watermark.
+	segments = slices.Compact(segments)
+	slices.SortStableFunc(segments, compareSegmentTimes)
+	updateCells, unreadSegments, err := q.readUpdateCells(ctx, transaction, segments)
 	if err != nil {
 		return err
 	}
-	updates, err := q.decodeUpdates(updateCells)
+	updates, keys, err := q.decodeUpdates(updateCells)
 	if err != nil {
 		return err
 	}
-	cells, err := q.readValues(ctx, transaction, slices.Sorted(maps.Keys(updates)))
+	cells, err := q.readValues(ctx, transaction, keys)
 	if err != nil {
 		return err
 	}
@@ -177,48 +179,74 @@ func (q Queue[Value]) applySegments(ctx context.Context, transaction client.Read
 			changes, byteCount = append(changes, change), byteCount+writtenBytes
 		}
 	}
-	retainUpdates(transaction, updateCells, func(key string) bool { return updates[key] != nil })
+	retainedSegments := retainUpdates(transaction, updateCells, func(key string) bool { return updates[key] != nil })
 	if q.OnChange != nil && len(changes) > 0 {
-		err = q.OnChange(ctx, transaction, changes)
+		slices.SortFunc(changes, func(first, second Change[Value]) int { return strings.Compare(first.Key, second.Key) })
+		if err := q.OnChange(ctx, transaction, changes); err != nil {
+			return err
+		}
 	}
-	if err == nil && (!isComplete || len(updates) > 0) {
-		return observer.ErrIncomplete
+	// A segment covers only segmentDuration, so its partial progress would hardly raise the watermark.
+	incompleteRows := map[string]client.Timestamp{}
+	for _, row := range rows {
+		if segment := getSegment(row); retainedSegments[segment] || slices.Contains(unreadSegments, segment) {
+			incompleteRows[row] = 0
+		}
 	}
-	return err
+	if len(incompleteRows) > 0 {
+		return &observer.IncompleteError{ProcessedThrough: incompleteRows}
+	}
+	return nil
 }
 
-// readUpdateCells returns the first cells of updates in segments, and whether those are all.
-func (q Queue[Value]) readUpdateCells(ctx context.Context, reader client.Reader, segments []string) (cells []client.Cell, isComplete bool, _ error) {
+// getSegment returns the segment of a row of the table of updates.
+func getSegment(row string) string {
+	segment, _, _ := strings.Cut(row, segmentTerminator)
+	return segment
+}
+
+// compareSegmentTimes compares the decimal Unix times that follow the buckets.
+func compareSegmentTimes(first, second string) int {
+	_, firstTime, _ := strings.Cut(first, "-")
+	_, secondTime, _ := strings.Cut(second, "-")
+	return cmp.Or(cmp.Compare(len(firstTime), len(secondTime)), strings.Compare(firstTime, secondTime))
+}
+
+// readUpdateCells returns the first cells of updates in segments, and the segments that may have others.
+func (q Queue[Value]) readUpdateCells(ctx context.Context, reader client.Reader, segments []string) (cells []client.Cell, unreadSegments []string, _ error) {
 	byteCount := 0
-	for _, segment := range segments {
+	for index, segment := range segments {
 		for cell, err := range reader.Scan(ctx, client.NewPrefixRange(q.Name+updateTableSuffix, segment+segmentTerminator)) {
 			if err != nil || byteCount >= maxRunBytes {
-				return cells, false, err
+				return cells, segments[index:], err
 			}
 			cells, byteCount = append(cells, cell), byteCount+len(cell.Row)+len(cell.Value)
 		}
 	}
-	return cells, true, nil
+	return cells, nil, nil
 }
 
-// decodeUpdates returns the updates of cells by key.
-func (q Queue[Value]) decodeUpdates(cells []client.Cell) (map[string][]Value, error) {
-	updates := map[string][]Value{}
+// decodeUpdates returns the updates of cells by key, and the keys in the order of their first update.
+func (q Queue[Value]) decodeUpdates(cells []client.Cell) (updates map[string][]Value, keys []string, _ error) {
+	updates = map[string][]Value{}
 	for _, cell := range cells {
 		// A decoded update may share these bytes, and Combine may modify it.
 		for packed := bytes.Clone(cell.Value); len(packed) > 0; {
 			key, encoded, rest, isValid := cutUpdate(packed)
 			if !isValid {
-				return nil, fmt.Errorf("queue %q: the updates in cell %s are malformed", q.Name, cell.Key)
+				return nil, nil, fmt.Errorf("queue %q: the updates in cell %s are malformed", q.Name, cell.Key)
 			}
 			update, err := q.decodeValue(key, encoded)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
+			}
+			if updates[key] == nil {
+				keys = append(keys, key)
 			}
 			updates[key], packed = append(updates[key], update), rest
 		}
 	}
-	return updates, nil
+	return updates, keys, nil
 }
 
 // readValues returns the cells of as many of the first keys as one run can apply.
@@ -235,8 +263,9 @@ func (q Queue[Value]) readValues(ctx context.Context, reader client.Reader, keys
 }
 
 // retainUpdates removes from cells, which decodeUpdates has accepted, the updates whose key
-// is not pending. It deletes a cell that has no other.
-func retainUpdates(transaction client.ReadWriter, cells []client.Cell, isPending func(key string) bool) {
+// is not pending. It deletes a cell that has no other, and returns the segments of the remaining cells.
+func retainUpdates(transaction client.ReadWriter, cells []client.Cell, isPending func(key string) bool) map[string]bool {
+	retainedSegments := map[string]bool{}
 	for _, cell := range cells {
 		var retained []byte
 		for packed := cell.Value; len(packed) > 0; {
@@ -247,10 +276,13 @@ func retainUpdates(transaction client.ReadWriter, cells []client.Cell, isPending
 		}
 		if len(retained) == 0 {
 			transaction.Delete(cell.Key)
-		} else if len(retained) < len(cell.Value) {
+			continue
+		}
+		if retainedSegments[getSegment(cell.Row)] = true; len(retained) < len(cell.Value) {
 			transaction.Set(cell.Key, retained)
 		}
 	}
+	return retainedSegments
 }
 
 // applyUpdates writes the next value of cell, unless it is the same. writtenBytes is then zero.

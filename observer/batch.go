@@ -175,9 +175,7 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 	times.observeStart = time.Now()
 	switch err := r.callAdmitted(ctx, admission, transaction, slices.Clone(changedRows)); {
 	case r.observer.Weak && errors.Is(err, ErrIncomplete):
-		for index := range results {
-			results[index].ProcessedThrough = 0
-		}
+		markIncompleteRows(results, err)
 	case err != nil:
 		r.isObserverBound.Store(false)
 		// A read that has waited for a lock is no failure of the row.
@@ -200,6 +198,20 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 		r.slots.recordCommit(sample)
 	}
 	return results, classifyClusterError(err)
+}
+
+// markIncompleteRows keeps the notifications of the rows that err, an ErrIncomplete, leaves incomplete.
+func markIncompleteRows(results []workerclient.RowResult, err error) {
+	detail, hasDetail := errors.AsType[*IncompleteError](err)
+	for index := range results {
+		result := &results[index]
+		if !hasDetail {
+			result.ProcessedThrough = 0
+		} else if through, isIncomplete := detail.ProcessedThrough[result.Row]; isIncomplete {
+			// The run has seen no change above its start timestamp.
+			result.ProcessedThrough, result.PartialProgress = 0, min(through, result.ProcessedThrough)
+		}
+	}
 }
 
 // classifyClusterError keeps a timeout outside the observer's own code from

@@ -22,6 +22,19 @@ const defaultMaxBatchRows = 512
 // its work. Its rows stay notified and hold the watermark back, so it is called again.
 var ErrIncomplete = errors.New("observer has processed only a part of its rows")
 
+// IncompleteError is an ErrIncomplete that lets the watermark advance. An observer whose rows
+// can stay incomplete under a steady load must return it, or Wait does not return.
+type IncompleteError struct {
+	// ProcessedThrough has each row that is incomplete, with a timestamp up to which the run and its
+	// predecessors have processed all changes of that row, or zero. The run's other rows are complete.
+	ProcessedThrough map[string]client.Timestamp
+}
+
+func (e *IncompleteError) Error() string { return ErrIncomplete.Error() }
+
+// Is reports whether target is ErrIncomplete.
+func (e *IncompleteError) Is(target error) bool { return target == ErrIncomplete }
+
 // ErrAmbiguousBackfill reports that Backfill cannot be turned on for a strong observer whose
 // registration has no timestamp. Its acks cannot be distinguished from those of a removed
 // observer of the same name, so the backfill could skip rows that it has never processed.

@@ -88,6 +88,8 @@ type RowResult struct {
 	// ProcessedThrough clears the row's notifications up to this timestamp. Every
 	// change up to it must be reflected in a committed transaction.
 	ProcessedThrough client.Timestamp
+	// PartialProgress is such a timestamp for a row that stays notified. It only raises the watermark.
+	PartialProgress client.Timestamp
 	// Err makes the row wait before it is claimed again. Unless IsTransient
 	// holds for it, it counts toward quarantine.
 	Err error
@@ -98,6 +100,7 @@ func (c *Claim) Report(ctx context.Context, results []RowResult) error {
 	rows := make([]*pb.NotifiedRow, len(results))
 	for index, result := range results {
 		rows[index] = &pb.NotifiedRow{Row: rowcodec.EncodeRowKey(c.subscription.Table, result.Row), Timestamp: uint64(result.ProcessedThrough)}
+		rows[index].PartialProgressTimestamp = uint64(result.PartialProgress)
 		if result.Err != nil {
 			rows[index].Cause, rows[index].IsWaiting = fmt.Sprintf("%.500s", result.Err), client.IsTransient(result.Err)
 		}

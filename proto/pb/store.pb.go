@@ -2801,9 +2801,12 @@ type NotifiedRow struct {
 	// In a result, the cause is an unavailable shard and not the row itself.
 	IsWaiting bool `protobuf:"varint,4,opt,name=is_waiting,json=isWaiting,proto3" json:"is_waiting,omitempty"`
 	// In a claim, either nothing or a cell, without its address, for each requested column.
-	Cells         []*Cell `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cells []*Cell `protobuf:"bytes,5,rep,name=cells,proto3" json:"cells,omitempty"`
+	// In a result that clears no notification, a timestamp up to which the row's changes are
+	// processed nevertheless. A store that ignores it reports a lower watermark.
+	PartialProgressTimestamp uint64 `protobuf:"varint,6,opt,name=partial_progress_timestamp,json=partialProgressTimestamp,proto3" json:"partial_progress_timestamp,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *NotifiedRow) Reset() {
@@ -2869,6 +2872,13 @@ func (x *NotifiedRow) GetCells() []*Cell {
 		return x.Cells
 	}
 	return nil
+}
+
+func (x *NotifiedRow) GetPartialProgressTimestamp() uint64 {
+	if x != nil {
+		return x.PartialProgressTimestamp
+	}
+	return 0
 }
 
 type RenewClaimRequest struct {
@@ -4913,14 +4923,15 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x04rows\x18\x02 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\x12.\n" +
 	"\x13remaining_row_count\x18\x03 \x01(\rR\x11remainingRowCount\x12\x19\n" +
 	"\bis_retry\x18\x04 \x01(\bR\aisRetry\x12+\n" +
-	"\x11waiting_observers\x18\x05 \x03(\tR\x10waitingObservers\"\x98\x01\n" +
+	"\x11waiting_observers\x18\x05 \x03(\tR\x10waitingObservers\"\xd6\x01\n" +
 	"\vNotifiedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05cause\x18\x03 \x01(\tR\x05cause\x12\x1d\n" +
 	"\n" +
 	"is_waiting\x18\x04 \x01(\bR\tisWaiting\x12$\n" +
-	"\x05cells\x18\x05 \x03(\v2\x0e.cutwater.CellR\x05cells\".\n" +
+	"\x05cells\x18\x05 \x03(\v2\x0e.cutwater.CellR\x05cells\x12<\n" +
+	"\x1apartial_progress_timestamp\x18\x06 \x01(\x04R\x18partialProgressTimestamp\".\n" +
 	"\x11RenewClaimRequest\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\x06R\aclaimId\"v\n" +
 	"\x12FinishClaimRequest\x12\x1a\n" +

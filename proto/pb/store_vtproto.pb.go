@@ -1006,6 +1006,7 @@ func (m *NotifiedRow) CloneVT() *NotifiedRow {
 	r.Timestamp = m.Timestamp
 	r.Cause = m.Cause
 	r.IsWaiting = m.IsWaiting
+	r.PartialProgressTimestamp = m.PartialProgressTimestamp
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3529,6 +3530,9 @@ func (this *NotifiedRow) EqualVT(that *NotifiedRow) bool {
 				return false
 			}
 		}
+	}
+	if this.PartialProgressTimestamp != that.PartialProgressTimestamp {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6955,6 +6959,11 @@ func (m *NotifiedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PartialProgressTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialProgressTimestamp))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Cells) > 0 {
 		for iNdEx := len(m.Cells) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Cells[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -9777,6 +9786,9 @@ func (m *NotifiedRow) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PartialProgressTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialProgressTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16481,6 +16493,25 @@ func (m *NotifiedRow) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialProgressTimestamp", wireType)
+			}
+			m.PartialProgressTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialProgressTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26343,6 +26374,25 @@ func (m *NotifiedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartialProgressTimestamp", wireType)
+			}
+			m.PartialProgressTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PartialProgressTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

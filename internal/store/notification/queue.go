@@ -233,6 +233,7 @@ func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time)
 	}
 	row.claim = nil
 	if result.Cause == "" {
+		row.partialProgress = max(row.partialProgress, result.PartialProgressTimestamp)
 		q.setBlocked(row, false)
 		row.blockage = nil
 		q.enqueue(row, now)

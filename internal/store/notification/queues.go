@@ -8,8 +8,8 @@
 //	backfilled   implied by an existing cell at or after a pb.ObservedColumn's cursor
 //
 // Only the first form can be claimed. The leader converts the others to it at the pace
-// of the workers, and each holds the watermark back. Claims, retry delays and quarantine
-// are soft state of one leader.
+// of the workers, and each holds the watermark back. Claims, retry delays, quarantine and
+// the progress of incomplete runs are soft state of one leader.
 package notification
 
 import (

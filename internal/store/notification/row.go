@@ -22,6 +22,9 @@ const (
 type notifiedRow struct {
 	key        string
 	timestamps []uint64
+	// partialProgress is a timestamp up to which incomplete runs have processed the row's changes. They
+	// clear no notification, since the oldest may stand for later ones that a spill has omitted.
+	partialProgress uint64
 	// claim is nil unless a worker holds the row. Otherwise the row is in the
 	// queue's ready or deferred list, or blocked.
 	claim *Claim
@@ -76,7 +79,7 @@ func (r *notifiedRow) listProcessed(claimID, processedThrough, fence uint64) []u
 }
 
 func (r *notifiedRow) addToProgress(response *pb.ProgressResponse) {
-	oldest, isQuarantined := slices.Min(r.timestamps), r.isQuarantined()
+	oldest, isQuarantined := max(slices.Min(r.timestamps), r.partialProgress+1), r.isQuarantined()
 	response.ProcessedTimestamp = min(response.ProcessedTimestamp, oldest-1)
 	if isQuarantined {
 		response.QuarantinedCount++

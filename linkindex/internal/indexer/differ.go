@@ -146,8 +146,9 @@ func (d *Differ) diffLinks() error {
 		case d.indexed.Rel != d.source.Rel || !bytes.Equal(d.indexed.Anchor, d.source.Anchor):
 			target, targetOrigin := d.takeTarget(&d.source)
 			d.inlinks.UpdateLink(d.row, target, d.source.Anchor, d.source.Rel)
-			d.queueLink(&d.indexed, targetOrigin, -1)
-			d.queueLink(&d.source, targetOrigin, 1)
+			if d.isQueued(targetOrigin) {
+				d.updates.ReplaceLink(d.sourceOrigin.domain, targetOrigin.domain, d.source.Target, d.indexed.Anchor, d.source.Anchor, d.indexed.Rel, d.source.Rel)
+			}
 		}
 		if order == 0 {
 			d.indexed.SkipEqualLinks(&d.source)
@@ -179,9 +180,14 @@ func (d *Differ) addDomainLinks(target *origin, linkCount int64) {
 	}
 }
 
-// queueLink passes the current link of page to the second stage, if it is between different domains.
+// isQueued reports whether the second stage gets the links to target: those between different domains.
+func (d *Differ) isQueued(target *origin) bool {
+	return d.updates != nil && target.delta != d.sourceOrigin.delta
+}
+
+// queueLink passes the current link of page to the second stage, if isQueued holds.
 func (d *Differ) queueLink(page *schema.PageDecoder, target *origin, delta int64) {
-	if d.updates != nil && target.delta != d.sourceOrigin.delta {
+	if d.isQueued(target) {
 		d.updates.AddLink(d.sourceOrigin.domain, target.domain, page.Target, page.Anchor, page.Rel, delta)
 	}
 }

@@ -6,16 +6,19 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/observer"
 )
 
 const targetURL = "https://target.com/"
@@ -39,30 +42,105 @@ func TestRunFindsUpdatesThatCommitBeforeItsCursor(t *testing.T) {
 	})
 }
 
-func TestRemovalsMayOvertakeTheirAdditions(t *testing.T) {
-	runWithFixture(t, func(t *testing.T, f *fixture) {
-		slow, early, late := f.beginTransaction(), buildAnchorLinks("a%02d", 5), buildAnchorLinks("b%02d", MaxAnchors+2)
-		time.Sleep(10 * time.Second)
-		f.queueLinks(f.beginTransaction(), 1, late...)
-		f.applyAllUpdates(maxRunBytes)
-		f.queueLinks(slow, 1, early...)
-		f.queueLinks(f.beginTransaction(), -1, early...)
-		// The next anchor is then behind five negative rows, and before a new one.
-		transaction := f.beginTransaction()
-		updates := NewUpdates(transaction)
-		f.addLinks(updates, -1, late[0])
-		f.addLinks(updates, 1, buildAnchorLinks("c%d", 1)...)
-		updates.Flush()
-		f.commitTransaction(transaction)
-		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("d%d", 1)...)
+func (f *fixture) getTargetFeatures() Features {
+	features, err := GetFeatures(f.t.Context(), f.takeSnapshot(), []string{targetURL})
+	require.NoError(f.t, err)
+	return features[0]
+}
 
-		require.True(t, f.applyFirstUpdates(0))
-		features, err := GetFeatures(t.Context(), f.takeSnapshot(), []string{targetURL})
-		require.NoError(t, err)
-		require.EqualValues(t, len(late)-len(early), features[0].ExternalInlinks)
+// queueOvertakingRemovals queues the additions of a slow transaction before the cursor, and then their
+// removals and two more cells. It returns the target's link count after each of those four cells.
+func (f *fixture) queueOvertakingRemovals() (linkCounts []int) {
+	slow, early, late := f.beginTransaction(), buildAnchorLinks("a%02d", 5), buildAnchorLinks("b%02d", MaxAnchors+2)
+	time.Sleep(10 * time.Second)
+	f.queueLinks(f.beginTransaction(), 1, late...)
+	f.applyAllUpdates(maxRunBytes)
+	f.queueLinks(slow, 1, early...)
+	f.queueLinks(f.beginTransaction(), -1, early...)
+	// If the removals come first, the next anchor is behind five negative rows, and before a new one.
+	transaction := f.beginTransaction()
+	updates := NewUpdates(transaction)
+	f.addLinks(updates, -1, late[0])
+	f.addLinks(updates, 1, buildAnchorLinks("c%d", 1)...)
+	updates.Flush()
+	f.commitTransaction(transaction)
+	f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("d%d", 1)...)
+	return []int{len(late) + len(early), len(late), len(late), len(late) + 1}
+}
+
+func TestRemovalsNeverOvertakeTheirAdditions(t *testing.T) {
+	for name, rewriteCursor := range map[string]func(fields []string) []string{
+		"current cursor":        func(fields []string) []string { return fields },
+		"unreadable snapshot":   func(fields []string) []string { return slices.Replace(fields, 1, 2, fmt.Sprint(math.MaxInt64)) },
+		"cursor without marker": func(fields []string) []string { return fields[:3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				linkCounts, transaction := f.queueOvertakingRemovals(), f.beginTransaction()
+				cursor, err := transaction.Get(t.Context(), buildKey(cursorTable, bucketRows[getBucket("target.com")]))
+				require.NoError(t, err)
+				transaction.Set(cursor.Key, []byte(strings.Join(rewriteCursor(strings.Fields(string(cursor.Value))), " ")))
+				f.commitTransaction(transaction)
+				for index, linkCount := range linkCounts {
+					require.Equal(t, index < len(linkCounts)-1, f.applyFirstUpdates(0))
+					require.EqualValues(t, linkCount, f.getTargetFeatures().ExternalInlinks, "after run %d", index)
+				}
+				f.requireTopURLs(URLSelection{}, 1)
+				f.requireConsistentTables()
+			})
+		})
+	}
+}
+
+// The runs of v0.4.0 may have left negative counts, and so may a damaged table.
+func TestNegativeCountsVanishWithTheirAdditions(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		early, late := buildAnchorLinks("a%02d", 5), buildAnchorLinks("b%02d", MaxAnchors+2)
+		f.queueLinks(f.beginTransaction(), 1, late...)
+		f.queueLinks(f.beginTransaction(), -1, early...)
+		f.applyAllUpdates(0)
+		require.EqualValues(t, len(late)-len(early), f.getTargetFeatures().ExternalInlinks)
+		// The next anchor is behind five negative rows, and before a new one.
+		f.queueLinks(f.beginTransaction(), -1, late[0])
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("c%d", 1)...)
+		f.queueLinks(f.beginTransaction(), 1, early...)
 		f.applyAllUpdates(0)
 		f.requireTopURLs(URLSelection{}, 1)
 		f.requireConsistentTables()
+	})
+}
+
+func TestWatermarkAdvancesWhileBucketIsNeverEmpty(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("first %d", 1)...)
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("second %d", 1)...)
+		through := f.takeSnapshot().Timestamp()
+		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("third %d", 1)...)
+		// Each run applies one cell, and queues another.
+		stage := f.Observer()
+		stage.Upstream, stage.GetRoundInterval = nil, nil
+		stage.Observe = func(ctx context.Context, transaction client.ReadWriter, rows []string) error {
+			time.Sleep(time.Second)
+			updates := NewUpdates(transaction)
+			updates.AddLink("source.org", "target.com", []byte(targetURL), nil, 0, 1)
+			updates.Flush()
+			return f.ApplyUpdates(ctx, transaction, rows, 0)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		var group errgroup.Group
+		group.Go(func() error { return observer.Run(ctx, f.cluster, observer.Options{}, stage) })
+		defer func() { cancel(); require.NoError(t, group.Wait()) }()
+		watermark, err := observer.Wait(ctx, f.cluster, stage, through)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, f.getTargetFeatures().ExternalInlinks, int64(2))
+		snapshot, err := f.cluster.NewSnapshotAt(ctx, watermark.Visible)
+		require.NoError(t, err)
+		remaining, err := schema.CollectRows(snapshot.Scan(ctx, getBucketRange(bucketRows[getBucket("target.com")])))
+		require.NoError(t, err)
+		require.NotEmpty(t, remaining)
+		for _, cell := range remaining {
+			require.Greater(t, cell.Timestamp, watermark.Processed)
+		}
 	})
 }
 
@@ -155,13 +233,13 @@ func FuzzAudit(f *testing.F) {
 
 // scanCounter counts the cells that scans request.
 type scanCounter struct {
-	client.Reader
+	*client.Snapshot
 	requestedCount int
 }
 
 func (c *scanCounter) Scan(ctx context.Context, rows client.Range) iter.Seq2[client.Cell, error] {
 	c.requestedCount += cmp.Or(rows.Limit, math.MaxInt32)
-	return c.Reader.Scan(ctx, rows)
+	return c.Snapshot.Scan(ctx, rows)
 }
 
 func TestRunFetchesLittleMoreOfABacklogThanItApplies(t *testing.T) {
@@ -170,7 +248,7 @@ func TestRunFetchesLittleMoreOfABacklogThanItApplies(t *testing.T) {
 		f.queueLinks(f.beginTransaction(), 1, buildAnchorLinks("%0200d", 10_000)...)
 		var remainingBytes atomic.Int64
 		remainingBytes.Store(appliedCount * maxUpdateCellBytes)
-		bucket, reader := bucketScan{cursor: client.Cell{Key: buildKey(cursorTable, bucketRows[getBucket("target.com")])}}, &scanCounter{Reader: f.takeSnapshot()}
+		bucket, reader := bucketScan{cursor: client.Cell{Key: buildKey(cursorTable, bucketRows[getBucket("target.com")])}}, &scanCounter{Snapshot: f.takeSnapshot()}
 		require.NoError(t, bucket.readCells(t.Context(), reader, &remainingBytes))
 		require.True(t, bucket.isTruncated)
 		require.InDelta(t, appliedCount, len(bucket.cells), 1)

@@ -73,15 +73,28 @@ func getURLDomain(domains *domain.Resolver, url string) string {
 
 // AddLink records a link between different domains. delta is 1 for a new link and -1 for a removed one.
 func (u *Updates) AddLink(sourceDomain, targetDomain string, target, anchor []byte, rel crawl.Rel, delta int64) {
-	bucket, tag := getBucket(targetDomain), byte(linkRecord)
+	bucket := getBucket(targetDomain)
+	u.endRecord(bucket, appendLinkRecord(u.buffers[bucket], sourceDomain, target, anchor, rel, delta))
+}
+
+// ReplaceLink records a change of the anchor or the flags of a link. Its two records share a
+// cell, so that no snapshot lacks the link.
+func (u *Updates) ReplaceLink(sourceDomain, targetDomain string, target, oldAnchor, newAnchor []byte, oldRel, newRel crawl.Rel) {
+	bucket := getBucket(targetDomain)
+	removal := appendLinkRecord(u.buffers[bucket], sourceDomain, target, oldAnchor, oldRel, -1)
+	u.endRecord(bucket, appendLinkRecord(removal, sourceDomain, target, newAnchor, newRel, 1))
+}
+
+func appendLinkRecord(records []byte, sourceDomain string, target, anchor []byte, rel crawl.Rel, delta int64) []byte {
+	tag := byte(linkRecord)
 	if delta < 0 {
 		tag |= removalFlag
 	}
 	if IsFollowed(rel) {
 		tag |= followedFlag
 	}
-	record := appendString(append(u.buffers[bucket], tag), schema.AliasString(target))
-	u.endRecord(bucket, appendString(appendString(record, sourceDomain), schema.AliasString(anchor)))
+	records = appendString(append(records, tag), schema.AliasString(target))
+	return appendString(appendString(records, sourceDomain), schema.AliasString(anchor))
 }
 
 // MovePage records the new state of url, whose domain is domainName.
@@ -109,7 +122,7 @@ func (u *Updates) addAmount(targetDomain string, quantity Quantity, amount int64
 	u.endRecord(bucket, binary.AppendVarint(appendString(record, quantity.Subkey), amount))
 }
 
-// endRecord replaces the buffer of bucket by extended, which has one more record.
+// endRecord replaces the buffer of bucket by extended, which has further records.
 func (u *Updates) endRecord(bucket int, extended []byte) {
 	u.byteCount += len(extended) - len(u.buffers[bucket])
 	if u.buffers[bucket] = extended; len(extended) >= maxUpdateCellBytes {
