@@ -58,7 +58,6 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		RequestHeartbeat:    func() { queue.Signal(s.heartbeatSignal) },
 		MayBeLastCopy:       s.mayBeLastCopy,
 		DescribePeers:       s.describePeers,
-		IsLost:              s.IsLost,
 		RaiseClusterVersion: n.RaiseClusterVersion,
 		CheckTransferTarget: s.checkTransferTarget,
 		FetchStoredReplica: func(ctx context.Context, nodeID uint64, shard *pb.ShardDescriptor) (*pb.StoredReplica, error) {

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"sync"
 	"testing"
@@ -164,8 +165,16 @@ func TestCollectionBetweenAttemptsOfTransferRevivesNothing(t *testing.T) {
 func (f *fixture) receiveLargeRunList(state *pb.ShardState) error {
 	state = state.CloneVT()
 	state.Shard.Membership.Members = append(state.Shard.Membership.Members, &pb.Member{NodeId: f.node.GetID() + 2, ReplicaId: 3})
-	f.replicas.IsLost = isolatedOwner{}.IsLost
-	f.replicas.DescribePeers = func(*pb.ShardDescriptor) map[uint64][]*pb.ReplicaDescription { return nil }
+	// Both peers have the snapshot's entries.
+	f.replicas.DescribePeers = func(shard *pb.ShardDescriptor) map[uint64][]*pb.ReplicaDescription {
+		replicasByNodeID := map[uint64][]*pb.ReplicaDescription{}
+		for _, member := range shard.Membership.Members {
+			if member.NodeId != f.node.GetID() {
+				replicasByNodeID[member.NodeId] = []*pb.ReplicaDescription{{State: state, LastTerm: math.MaxUint64}}
+			}
+		}
+		return replicasByNodeID
+	}
 	sink, err := f.offerSnapshot(&multiraft.Snapshot{State: pb.MustMarshal(state)})
 	require.NoError(f.t, err)
 	defer sink.Close()

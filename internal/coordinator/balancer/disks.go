@@ -32,9 +32,9 @@ func (b *Balancer) addDiskSpace(stores []placement.Store, shards []placement.Sha
 	}
 	for index := range stores {
 		if store, disk := &stores[index], disks[stores[index].ID]; disk != nil {
-			store.SpareBytes, store.IsFull = new(disk.SpareBytes), disk.Level > pb.DiskStatus_LOW
+			store.SpareBytes = new(disk.SpareBytes)
 			// A store that the cluster does not wait for may soon be unable to append.
-			store.IsSlow = store.IsSlow || (store.IsFull && admission.CompareFullness(disk, limiting) > 0)
+			store.IsSlow = store.IsSlow || (disk.Level > pb.DiskStatus_LOW && admission.CompareFullness(disk, limiting) > 0)
 		}
 	}
 }

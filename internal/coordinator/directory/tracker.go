@@ -153,8 +153,10 @@ func (t *Tracker) GetStoreState(store *pb.StoreRecord) placement.StoreState {
 // ListPlacementStores returns all stores with their states.
 func (t *Tracker) ListPlacementStores() []placement.Store {
 	var stores []placement.Store
-	for _, store := range t.term.State.GetDirectory().GetStores() {
-		stores = append(stores, placement.Store{ID: store.NodeId, FailureDomain: store.FailureDomain, State: t.GetStoreState(store)})
+	records := t.term.State.GetDirectory().GetStores()
+	domains := resolvePlacementDomains(records)
+	for index, store := range records {
+		stores = append(stores, placement.Store{ID: store.NodeId, FailureDomain: domains[index], State: t.GetStoreState(store)})
 	}
 	return stores
 }

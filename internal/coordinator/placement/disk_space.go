@@ -18,7 +18,7 @@ func (p *round) hasSpace(s *shardView, to storeIndex, limit int) bool {
 }
 
 // planDiskRelief moves replicas off the stores that are low on space, until they no longer are.
-// A shard gives up a failure domain only for a disk that is full.
+// A shard never gives up a failure domain for that: a full disk refuses writes instead.
 func (p *round) planDiskRelief() {
 	for i := range p.shards {
 		s := &p.shards[i]
@@ -31,7 +31,7 @@ func (p *round) planDiskRelief() {
 				from = voter
 			}
 		}
-		if p.stores[from].spareBytes < 0 && (p.stores[from].isFull || p.hasTarget(s, from, p.countConflicts(s, from, from), maxUrgentMoveCost)) {
+		if p.stores[from].spareBytes < 0 && p.hasTarget(s, from, p.countConflicts(s, from, from), maxUrgentMoveCost) {
 			p.planReplacement(s, from, maxUrgentMoveCost)
 		}
 	}

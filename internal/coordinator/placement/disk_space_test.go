@@ -55,6 +55,4 @@ func TestLowDiskNeitherCostsFailureDomainNorCausesEndlessMoves(t *testing.T) {
 	}
 	require.Empty(t, planMoves(stores, spareBytes, newShard(1, 1, 2, 3)), "no store with space improves the diversity")
 	require.Empty(t, planMoves(stores, spareBytes, newShard(1, 1, 3, 5)), "the low store is the only one in its domain")
-	stores[4].IsFull = true
-	require.Equal(t, []Operation{{Kind: MoveReplica, Shard: 1, From: 5, To: 2}}, planMoves(stores, spareBytes, newShard(1, 1, 3, 5)))
 }

@@ -16,7 +16,6 @@ type storeView struct {
 	state        StoreState
 	domain       int
 	isSlow       bool
-	isFull       bool
 	spareBytes   int64
 	replicaCount int64
 	sizeBytes    int64
@@ -80,7 +79,7 @@ func newRound(stores []Store, shards []Shard, running []Operation, replicaCount 
 			domains[store.FailureDomain] = domain
 		}
 		index := p.addStore(store.ID, store.State, domain)
-		p.stores[index].isSlow, p.stores[index].isFull = store.IsSlow, store.IsFull
+		p.stores[index].isSlow = store.IsSlow
 		p.stores[index].isBalancingSuspended = store.IsBalancingSuspended
 		if store.SpareBytes != nil {
 			p.stores[index].spareBytes = *store.SpareBytes

@@ -34,8 +34,6 @@ type Store struct {
 	// SpareBytes is the disk space for further replicas, or nil for no limit. Replicas
 	// move off a store where it is negative.
 	SpareBytes *int64
-	// IsFull lets those replicas move even to a failure domain that their shard already uses.
-	IsFull bool
 }
 
 // Replica is a member of a shard's Raft group. A replica on a store that the

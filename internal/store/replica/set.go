@@ -42,8 +42,6 @@ type Config struct {
 	MayBeLastCopy func(stale *Replica, replacement *pb.ShardDescriptor) bool
 	// DescribePeers returns, by node ID, the replicas of each other member of shard that responds.
 	DescribePeers func(shard *pb.ShardDescriptor) map[uint64][]*pb.ReplicaDescription
-	// IsLost is that method of multiraft.Owner.
-	IsLost func(nodeID uint64) bool
 	// CheckTransferTarget implements multiraft.GroupConfig.CheckTransferTarget for r.
 	CheckTransferTarget func(ctx context.Context, r *Replica, nodeID, commitIndex uint64) error
 	// FetchStoredReplica returns the result of ReadStoredReplica on the store nodeID.

@@ -31,20 +31,15 @@ func (s *Set) FreeSpaceForSnapshot(state *pb.ShardState, lackingBytes int64) {
 
 // isHeldByOtherQuorum reports whether a quorum without this store has the data of a snapshot with state.
 //
-// A quorum has committed the snapshot's entries without this replica, so a member that does not respond
-// counts unless it is lost. It may lack the files of an import, though, whose entry it acknowledges
-// without them. After an import, a member counts only once it has applied the import's end.
+// Only a member that responds is a copy: a silent one may have lost its disk since it acknowledged the
+// entries. It must also have applied the end of an import, whose entry it acknowledges without the files.
 func (s *Set) isHeldByOtherQuorum(state *pb.ShardState) bool {
 	if IsRestoring(state) {
 		return false
 	}
 	replicasByNodeID := s.DescribePeers(state.Shard)
 	return state.Shard.Membership.HasQuorum(func(nodeID uint64) bool {
-		replicas, hasResponded := replicasByNodeID[nodeID]
-		if !hasResponded {
-			return nodeID != s.NodeID && !s.IsLost(nodeID) && state.Restore == nil
-		}
-		return slices.ContainsFunc(replicas, func(peer *pb.ReplicaDescription) bool {
+		return slices.ContainsFunc(replicasByNodeID[nodeID], func(peer *pb.ReplicaDescription) bool {
 			last := raftlog.Position{Term: peer.LastTerm, Index: peer.LastIndex}
 			return peer.State.Shard.Id == state.Shard.Id && last.IsAtLeast(multiraft.GetAppliedPosition(state)) && peer.State.Restore.EqualVT(state.Restore)
 		})

@@ -17,14 +17,16 @@ func TestShardElectsLeaderAfterSnapshotWithoutSpaceWhileStoreIsDown(t *testing.T
 		leader, stopped, lagging := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
 		f.TransferLeader(fixture.LeftRow, leader)
 		f.StopWithOutdatedFiles(lagging)
-		stopped.Stop()
+		resumeFiles := f.AddFilter(func(m fixture.Message) bool { return m.From == lagging.Name && m.FileRequest != nil })
 
 		f.StartWithSpaceForOneCopy(lagging)
 		require.Nil(t, f.GetLocalShard(lagging, fixture.LeftRow))
+		stopped.Stop()
 		leader.Stop()
 		// Nothing in the store's memory may be needed to recreate the replica.
 		fixture.RestartWithDisk(lagging, lagging.Disk)
 		fixture.AddDiskSpace(lagging)
+		resumeFiles()
 		leader.Start()
 		errorWhileStopped := f.ReadWithTimeout(fixture.LeftRow, 30*time.Second)
 
@@ -42,7 +44,6 @@ func TestShardCommitsOnFullDisksAfterRestartOfSnapshotSenderWhileStoreIsDown(t *
 		leader, stopped, lagging := f.StoreNodes[0], f.StoreNodes[1], f.StoreNodes[2]
 		f.TransferLeader(fixture.LeftRow, leader)
 		f.StopWithOutdatedFiles(lagging)
-		stopped.Stop()
 		setFreeBytes(disks, 0)
 		require.NoError(t, disks[2].SetAvailableBytes(fixture.OneCopyAvailableBytes))
 
@@ -50,6 +51,7 @@ func TestShardCommitsOnFullDisksAfterRestartOfSnapshotSenderWhileStoreIsDown(t *
 		lagging.Start()
 		f.WaitForMessages("the lagging store requests files", 1, func(m fixture.Message) bool { return m.From == lagging.Name && m.FileRequest != nil })
 		require.Nil(t, f.GetLocalShard(lagging, fixture.LeftRow))
+		stopped.Stop()
 		fixture.RestartWithDisk(leader, leader.Disk)
 		resumeFiles()
 		startTime := time.Now()

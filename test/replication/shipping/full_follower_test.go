@@ -66,6 +66,22 @@ func TestFullFollowerDeletesReplicaOnceOtherFollowerHasImportedFiles(t *testing.
 	})
 }
 
+// Failure: the full follower counts the silent store as a copy, so only the leader has the rows.
+func TestFullFollowerKeepsReplicaWhileOtherFollowerIsSilent(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{LogRetentionBytes: fixture.SmallLogRetentionBytes})
+		silent, full := f.StoreNodes[1], f.StoreNodes[2]
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+		f.StopWithOutdatedFiles(full)
+		silent.Stop()
+		silent.Disk = vfs.NewCrashableMem()
+		f.StartWithSpaceForOneCopy(full)
+		require.NotNil(t, f.GetLocalShard(full, fixture.LeftRow))
+		fixture.AddDiskSpace(full)
+		f.RequireLastMissedRow()
+	})
+}
+
 // Failure: the full follower deletes the second copy of the writes that it has acknowledged.
 func TestFullFollowerKeepsReplicaIfOtherFollowerHasLostWrites(t *testing.T) {
 	for _, isDiskEmpty := range []bool{false, true} {
