@@ -71,6 +71,8 @@ type Cluster struct {
 	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on. Zero
 	// selects the number of stores that ran at RebuildCoordinators, or 1. A negative value omits the flag.
 	RebuildStoreCount int
+	// RebuildClusterID, unless zero, is the --rebuild-cluster-id of the coordinators that start from now on.
+	RebuildClusterID uint64
 	// LostCoordinators has the addresses that a coordinator gets as --declare-lost, with --accept-data-loss, at its start.
 	LostCoordinators []string
 
@@ -122,6 +124,14 @@ func Start(t testing.TB, options Options) *Cluster {
 func (c *Cluster) AddStore() *Node {
 	n := c.newNode(fmt.Sprintf("store-%d", len(c.StoreNodes)+1), c.runStore)
 	c.StoreNodes = append(c.StoreNodes, n)
+	n.Start()
+	return n
+}
+
+// AddCoordinator starts one more coordinator. Other nodes learn its address when they restart.
+func (c *Cluster) AddCoordinator() *Node {
+	n := c.newNode(fmt.Sprintf("coordinator-%d", len(c.CoordinatorNodes)+1), c.runCoordinator)
+	c.CoordinatorNodes = append(c.CoordinatorNodes, n)
 	n.Start()
 	return n
 }
@@ -204,7 +214,7 @@ func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error 
 		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock, AcceptsDataLoss: len(c.LostCoordinators)+len(c.formerCoordinators) > 0,
 		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
-		FailureDomain: c.options.FailureDomains[config.Name],
+		FailureDomain: c.options.FailureDomains[config.Name], RebuildClusterID: c.RebuildClusterID,
 	})
 }
 

@@ -3,8 +3,10 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -89,6 +91,12 @@ it is the only coordinator.`,
 	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; bootstrap a group that takes over their stores")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "allow --rebuild-from and --declare-lost, which can drop commits, and start a new timeline")
 	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
+	command.Flags().Func("rebuild-cluster-id", "hexadecimal `ID` of the cluster that a rebuild takes over, if the stores belong to several", func(value string) (err error) {
+		if config.RebuildClusterID, err = strconv.ParseUint(value, 16, 64); err != nil || config.RebuildClusterID == 0 {
+			return errors.New("expected 1 to 16 hexadecimal digits, as in the message `belongs to cluster`")
+		}
+		return nil
+	})
 	addStatefulNodeFlags(command, &config.Node)
 	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the zone, during whose maintenance this coordinator does not lead")
 	addIntegerFlag(command, &config.ReplicaCount, 1, "replicas", "replicas of each shard (default 3)")
@@ -111,7 +119,7 @@ func newStoreCommand() *cobra.Command {
 		return store.Run(ctx, config)
 	})
 	addStatefulNodeFlags(command, &config.Node)
-	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the rack or zone; replicas of a shard go to different ones (default: its own)")
+	command.Flags().StringVar(&config.FailureDomain, "failure-domain", "", "`name` of the rack or zone; replicas of a shard go to different ones (default: the host of its address)")
 	addStoreTuningFlags(command, &config.SplitBytes, &config.Node.LogRetentionBytes, &config.MaxBacklog)
 	return command
 }

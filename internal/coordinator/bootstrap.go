@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -79,6 +80,15 @@ func (c *coordinator) checkPeersAreEmpty(peers []membership.Peer) error {
 		}
 	}
 	return nil
+}
+
+// getRebuildClusterID returns the Config.RebuildClusterID of this coordinator, or else that of a peer.
+func (c *coordinator) getRebuildClusterID() uint64 {
+	clusterID := c.config.RebuildClusterID
+	for _, p := range c.peers.ListPeers() {
+		clusterID = cmp.Or(clusterID, p.Identity.GetRebuildClusterId())
+	}
+	return clusterID
 }
 
 // getRebuildStoreCount returns the greatest Config.RebuildStoreCount of the coordinators.

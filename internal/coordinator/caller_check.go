@@ -2,6 +2,8 @@ package coordinator
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +25,8 @@ const (
 	peerClusterHeader = "cutwater-peer-cluster"
 	// mismatchDuration outlasts the interval of such calls.
 	mismatchDuration = 4 * membership.PollInterval
+	// maxStoreClusterCount bounds the cluster IDs that each heartbeat response repeats.
+	maxStoreClusterCount = 16
 )
 
 var errClusterIDMismatch = status.Error(codes.Unavailable, "cluster ID mismatch: this coordinator has bootstrapped a separate cluster at an address of another group; start it with an empty data directory and that group's --coordinators")
@@ -33,10 +37,32 @@ type callerCheck struct {
 	coordinator *coordinator
 	// mismatchTime is when another group last called this coordinator as its peer.
 	mismatchTime atomic.Pointer[time.Time]
+
+	mutex sync.Mutex
+	// storeClusterIDs has the first maxStoreClusterCount values of routing.StoreClusterHeader.
+	storeClusterIDs []uint64
+}
+
+func (k *callerCheck) recordStoreCluster(clusterID uint64) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if len(k.storeClusterIDs) < maxStoreClusterCount && !slices.Contains(k.storeClusterIDs, clusterID) {
+		k.storeClusterIDs = append(k.storeClusterIDs, clusterID)
+	}
+}
+
+// listOtherStoreClusters returns the value of pb.HeartbeatResponse.RejectedClusterIds.
+func (k *callerCheck) listOtherStoreClusters(ownClusterID uint64) []uint64 {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(k.storeClusterIDs), func(clusterID uint64) bool { return clusterID == ownClusterID })
 }
 
 // interceptCall is a grpc.UnaryServerInterceptor.
 func (k *callerCheck) interceptCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if storeClusterID := rpc.GetHeaderID(ctx, routing.StoreClusterHeader); storeClusterID != 0 {
+		k.recordStoreCluster(storeClusterID)
+	}
 	c, clusterID := k.coordinator, k.coordinator.getKnownStoreClusterID()
 	if clusterID == 0 {
 		return handle(ctx, request)

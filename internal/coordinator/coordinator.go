@@ -39,6 +39,8 @@ type Config struct {
 	// RebuildStoreCount is how many stores with data a rebuild waits for. No rebuild ends while it
 	// is zero on every coordinator.
 	RebuildStoreCount int
+	// RebuildClusterID, unless zero, is the only cluster whose stores a rebuild takes over.
+	RebuildClusterID uint64
 	// AcceptsDataLoss allows RebuildFrom and LostPeers, and lets a restarted coordinator recover
 	// without the voters for which Peers has no address left. Each starts a new timeline.
 	AcceptsDataLoss bool
@@ -157,7 +159,9 @@ func (c *coordinator) run() (err error) {
 	c.node.AttachHost(c.host)
 	c.node.StartHealthMonitor(c.ctx, &c.tasks, c.host, c.sampleHealth)
 	c.tasks.Go(func() { c.node.AwaitReadiness(c.ctx, c.checkCaughtUp) })
-	c.tasks.Go(func() { c.node.ReportRecoveryWaits(c.ctx, c.host, c.recovery.DescribeMissingPeer) })
+	c.tasks.Go(func() {
+		c.node.ReportRecoveryWaits(c.ctx, c.host, c.recovery.DescribeMissingPeer, c.recovery.ListQuorumWaits)
+	})
 	c.publishMetrics()
 	c.node.Logger.Info("coordinator started", "address", c.node.AdvertiseAddress)
 

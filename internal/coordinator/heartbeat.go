@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/coordinator/directory"
+	"github.com/cutwater/cutwater/internal/coordinator/leadership"
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -19,6 +20,16 @@ func (s server) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.
 	if err != nil {
 		return nil, s.attachGroup(err)
 	}
+	response, err := s.handleHeartbeat(l, request)
+	// The handler may wait for the disk, a mutex or a commit until after the term. The state then has
+	// entries of the next leader, and the verdicts and the response are not those of l.
+	if l.term.Context.Err() != nil {
+		return nil, s.attachGroup(leadership.ErrNotLeader)
+	}
+	return response, err
+}
+
+func (s server) handleHeartbeat(l *leader, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
 	if version, build := l.term.State.GetClusterVersion(), request.Usage.GetBuild(); migration.ResolveClusterVersion(build.GetMaxClusterVersion()) < version {
 		return nil, status.Errorf(codes.FailedPrecondition, "the cluster is finalized at version %d, and release %s of store %q supports versions up to %d; upgrade this node",
 			version, build.GetRelease(), request.Store.GetName(), build.GetMaxClusterVersion())
@@ -43,7 +54,12 @@ func (s server) Heartbeat(_ context.Context, request *pb.HeartbeatRequest) (*pb.
 		return nil, err
 	}
 	l.oracle.RecordStoredLimit(request.Barriers.GetTimestampLimit())
-	return l.buildHeartbeatResponse(request), nil
+	response := l.buildHeartbeatResponse(request)
+	// A rebuilt group has replaced no cluster by accident.
+	if l.term.State.GetRebuild() == nil {
+		response.RejectedClusterIds = s.callers.listOtherStoreClusters(response.ClusterId)
+	}
+	return response, nil
 }
 
 // admitStore registers the sender of request, unless it or this group is of another cluster or outdated.

@@ -41,6 +41,7 @@ type leader struct {
 
 // startLeader runs the background work of a term until leader.cancel is called.
 func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
+	mayFollowRollback := c.peers.MayFollowRollback(c.ctx, r.State.GetMembership())
 	ctx, cancel := context.WithCancel(c.ctx)
 	term := leadership.NewTerm(ctx, termNumber, leadership.Config{
 		ClusterID: c.node.GetClusterID(), Group: r.Group, State: r.State, Router: c.router, Logger: c.node.Logger, Clock: c.config.Clock, Fail: c.node.Fail,
@@ -56,8 +57,8 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 		}
 		return c.checkReportedPosition(term, position)
 	})
-	l.rebuilder = rebuild.New(term, l.stores, l.directory, l.generation, rebuild.Config{NodeName: c.node.Name, GetStoreCount: c.getRebuildStoreCount})
-	l.oracle = oracle.New(term, l.stores, l.rebuilder.WaitUntilServing, c.peers.MayFollowRollback(r.State.GetMembership()))
+	l.rebuilder = rebuild.New(term, l.stores, l.directory, l.generation, rebuild.Config{NodeName: c.node.Name, GetStoreCount: c.getRebuildStoreCount, GetClusterID: c.getRebuildClusterID})
+	l.oracle = oracle.New(term, l.stores, l.rebuilder.WaitUntilServing, mayFollowRollback)
 	l.collector = gc.NewCollector(term, l.oracle, c.config.Retention)
 	l.balancer = balancer.New(term, l.stores, placement.Config{ReplicaCount: c.config.ReplicaCount, SplitLoad: c.config.SplitLoad, MergeDelay: c.config.MergeDelay})
 	l.recorder = recorder.New(term)

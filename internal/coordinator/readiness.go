@@ -28,6 +28,9 @@ func (c *coordinator) checkServing() error {
 		return err
 	}
 	if r := c.replica.Load(); r == nil || r.Group.GetLeaderNodeID() == 0 {
+		if waits := c.node.ListRecoveryWaits(); len(waits) > 0 {
+			return errors.New(waits[0].Describe())
+		}
 		return errors.New("the coordinator has received no leader heartbeat within the election timeout")
 	}
 	return nil

@@ -15,6 +15,10 @@ import (
 // stateFileName holds a pb.CoordinatorState followed by its CRC-32.
 const stateFileName = "STATE"
 
+// legacyAnnouncementCeiling is the timestamp ceiling of the command without effect that a leader of
+// release v0.4.0 proposes before a membership change. It is not a command of the oracle.
+const legacyAnnouncementCeiling = 1
+
 // replica is this node's multiraft.StateMachine. Its state lives in memory, and is written
 // to a file before the log that leads up to it is truncated.
 type replica struct {
@@ -82,7 +86,7 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 		}
 		r.State.Apply(entry, &command)
 		// The oracle of a running term has a timeline that follows any rollback of this directory.
-		if command.TimestampCeiling != 0 && entry.Position.Term == r.Group.GetLastLeaderTerm() {
+		if command.TimestampCeiling > legacyAnnouncementCeiling && entry.Position.Term == r.Group.GetLastLeaderTerm() {
 			if err := r.coordinator.node.RestartRecord.ClearPossibleRollback(); err != nil {
 				return err
 			}

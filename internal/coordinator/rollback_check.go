@@ -31,14 +31,22 @@ func (c *coordinator) checkReportedPosition(term *leadership.Term, position *pb.
 	if position == nil || position.Generation != term.State.GetRebuild().GetGeneration() {
 		return nil
 	}
-	if hasEntry, err := c.hasReportedEntry(term, position); err != nil {
-		c.node.Fail(err)
-		return leadership.ErrNotLeader
-	} else if hasEntry {
-		return nil
+	hasEntry, err := c.hasReportedEntry(term, position)
+	if err == nil && !hasEntry {
+		// A deposed leader may lack the entry without any loss. So may a current one whose followers
+		// have committed it first, until the confirmation has waited for its own log and state.
+		if err := term.ConfirmLeadership(); err != nil {
+			return err
+		}
+		hasEntry, err = c.hasReportedEntry(term, position)
 	}
-	// A deposed leader may lack the entry without any loss.
-	if term.ConfirmLeadership() == nil {
+	switch {
+	case err != nil:
+		c.node.Fail(err)
+	case hasEntry:
+		return nil
+	case term.Context.Err() == nil:
+		// After the term, a snapshot may have replaced the replica that term refers to.
 		c.node.FailWithLostWrites(fmt.Errorf("a store has seen the commit of entry %d in term %d, which the coordinators have forgotten; rebuild them with --rebuild-from and --accept-data-loss",
 			position.Index, position.Term))
 	}

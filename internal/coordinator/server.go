@@ -31,7 +31,10 @@ func (s server) callLeader(call func(*leader) error) (*pb.Empty, error) {
 func (s server) Identify(context.Context, *pb.Empty) (*pb.IdentifyResponse, error) {
 	identity := s.identity.Load().CloneVT()
 	identity.Usage = rpc.ReadUsage()
-	identity.IsTimelineProven = s.replica.Load() != nil && !s.node.RestartRecord.HasPossibleRollback()
+	hasReplica := s.replica.Load() != nil
+	identity.IsReplicaStarting = !hasReplica && len(identity.FounderNodeIds) > 0
+	identity.IsTimelineProven = hasReplica && !s.node.RestartRecord.HasPossibleRollback()
+	identity.RebuildClusterId = s.config.RebuildClusterID
 	identity.StoreClusterId = s.getKnownStoreClusterID()
 	identity.PeerAddresses, identity.RebuildStoreCount = s.config.Peers, uint32(s.config.RebuildStoreCount)
 	identity.ClusterVersion, identity.FailureDomain = s.node.GetClusterVersion(), s.config.FailureDomain

@@ -130,8 +130,9 @@ func (g *Group) runApplyTask(task *replica.ApplyTask, membership *pb.Membership)
 		} else {
 			entry.Result = ErrRejected
 		}
-		// The owner may announce the change, so its commit index must be written first.
-		if err := g.host.writeAndWait(nil); err != nil {
+		// The owner may announce the change, so its commit index must be written first. Without
+		// a registry, only the logs have the membership after a power loss, so it must be synced too.
+		if err := g.host.submitWrite(replica.LogWrite{MustSync: g.host.config.CommitRegistry == nil}); err != nil {
 			return nil, err
 		}
 		if err := g.stateMachine.Apply(entries[appliedCount : index+1]); err != nil {

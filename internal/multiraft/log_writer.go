@@ -37,9 +37,14 @@ func (h *Host) flushWrites(isTick bool) {
 
 // writeAndWait waits for all earlier writes, and for update if it is not nil.
 func (h *Host) writeAndWait(update *raftlog.Update) error {
+	return h.submitWrite(replica.LogWrite{Update: update})
+}
+
+// submitWrite returns the result of write. Without an update, its MustSync applies to the earlier writes.
+func (h *Host) submitWrite(write replica.LogWrite) error {
 	result := make(chan error, 1)
 	h.events.Push(func() {
-		h.pendingWrites = append(h.pendingWrites, logWrite{LogWrite: replica.LogWrite{Update: update}, result: result})
+		h.pendingWrites = append(h.pendingWrites, logWrite{LogWrite: write, result: result})
 	})
 	return <-result
 }
@@ -59,15 +64,17 @@ func (h *Host) runLogWriter() {
 		writes := h.writes.Take()
 		mustSync, mustMarkTail := false, false
 		for _, write := range writes {
+			// A state machine may wait for a sync without an update. Raft asks for one only with its update.
+			mustSync = mustSync || (write.MustSync && (write.Update != nil || write.result != nil))
 			if write.Update != nil {
-				updates, mustSync = append(updates, *write.Update), mustSync || write.MustSync
+				updates = append(updates, *write.Update)
 				mustMarkTail = mustMarkTail || write.MustMarkTail
 				for _, entry := range write.Update.Entries {
 					bytesSinceCheckpoint += int64(len(entry.Data) + transport.EntryOverheadBytes)
 				}
 			}
 		}
-		if err == nil && len(updates) > 0 {
+		if err == nil && (len(updates) > 0 || mustSync) {
 			if err = h.writeUpdates(updates, mustSync, mustMarkTail); err != nil {
 				err = fmt.Errorf("write the Raft log: %w", err)
 				h.config.Owner.Fail(err)

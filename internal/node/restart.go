@@ -97,7 +97,8 @@ func (n *Node) ListRecoveryWaits() []*pb.RecoveryWait {
 
 // ReportRecoveryWaits logs and publishes the silent nodes for which replicas of host wait,
 // until ctx ends. describeNode returns the fields of the same names in a pb.RecoveryWait.
-func (n *Node) ReportRecoveryWaits(ctx context.Context, host *multiraft.Host, describeNode func(nodeID uint64) (missingNode, remedy string)) {
+// Any results of listQuorumWaits, which may be nil, replace those waits, whose remedies would not help.
+func (n *Node) ReportRecoveryWaits(ctx context.Context, host *multiraft.Host, describeNode func(nodeID uint64) (missingNode, remedy string), listQuorumWaits func() []*pb.RecoveryWait) {
 	n.Monitor.AddSource(func(scrape monitor.Scrape) {
 		for _, wait := range n.ListRecoveryWaits() {
 			scrape.AddGauge("recovery_waiting_replicas", "Restarted replicas that wait until missing_node responds or remedy is applied.",
@@ -107,14 +108,21 @@ func (n *Node) ReportRecoveryWaits(ctx context.Context, host *multiraft.Host, de
 	logTimes := map[string]time.Time{}
 	for rpc.Sleep(ctx, recoveryWaitPollInterval) == nil {
 		var waits []*pb.RecoveryWait
-		for nodeID, replicaCount := range host.CountWaitingReplicas() {
-			wait := &pb.RecoveryWait{WaitingNode: n.Name, ReplicaCount: uint32(replicaCount)}
-			wait.MissingNode, wait.Remedy = describeNode(nodeID)
-			waits = append(waits, wait)
+		if listQuorumWaits != nil {
+			waits = listQuorumWaits()
+		}
+		if len(waits) == 0 {
+			for nodeID, replicaCount := range host.CountWaitingReplicas() {
+				wait := &pb.RecoveryWait{WaitingNode: n.Name, ReplicaCount: uint32(replicaCount)}
+				wait.MissingNode, wait.Remedy = describeNode(nodeID)
+				waits = append(waits, wait)
+			}
+		}
+		for _, wait := range waits {
 			if time.Since(logTimes[wait.MissingNode]) >= recoveryWaitLogInterval {
 				logTimes[wait.MissingNode] = time.Now()
 				n.Logger.Warn("restarted replicas wait for a node that does not answer", "missing_node", wait.MissingNode,
-					"replica_count", replicaCount, "action", pb.DescribeRemedy(wait.MissingNode, wait.Remedy))
+					"replica_count", wait.ReplicaCount, "action", pb.DescribeRemedy(wait.MissingNode, wait.Remedy))
 			}
 		}
 		slices.SortFunc(waits, func(first, second *pb.RecoveryWait) int { return cmp.Compare(first.MissingNode, second.MissingNode) })

@@ -42,6 +42,16 @@ func (n *Node) CheckReadiness() error {
 	return errors.New("the node is starting")
 }
 
+// SetStartupWait makes cause the result of CheckReadiness, or restores the initial one if cause is nil.
+// It must precede AwaitReadiness.
+func (n *Node) SetStartupWait(cause error) {
+	if cause == nil {
+		n.readiness.Store(nil)
+	} else {
+		n.readiness.Store(&cause)
+	}
+}
+
 // AwaitReadiness repeats check, for CheckReadiness, until it succeeds or ctx ends. Call
 // it once the node serves.
 func (n *Node) AwaitReadiness(ctx context.Context, check func() error) {

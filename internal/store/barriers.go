@@ -67,6 +67,7 @@ func (h *heartbeater) writeBarriers() error {
 	stored, response := h.barriers.stored.Load(), h.barriers.lastResponse.Load()
 	next := mergeBarriers(stored, response.GetTimestampLimit(), h.router.GetDirectory().Stores)
 	next.CoordinatorGroup, next.RebuildAttempts = h.barriers.coordinatorGroup.Load(), stored.RebuildAttempts.Merge(response.GetRebuildAttempts())
+	next.RejectedClusterIds = pb.MergeIDs(stored.RejectedClusterIds, response.GetRejectedClusterIds())
 	// The position changes with most heartbeats, so it waits for another change, such as the next limit.
 	if next.CoordinatorPosition = stored.CoordinatorPosition; next.EqualVT(stored) {
 		return nil
@@ -144,7 +145,7 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 	if h.reported == nil {
 		return stored, nil
 	}
-	return &pb.Barriers{TimestampLimit: stored.TimestampLimit, FencedNodeIds: stored.FencedNodeIds, RebuildAttempts: stored.RebuildAttempts}, nil
+	return &pb.Barriers{TimestampLimit: stored.TimestampLimit, FencedNodeIds: stored.FencedNodeIds, RebuildAttempts: stored.RebuildAttempts, RejectedClusterIds: stored.RejectedClusterIds}, nil
 }
 
 // describeBarriers adds the durable barriers to description.

@@ -16,6 +16,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"google.golang.org/grpc"
+
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/multiraft"
@@ -98,7 +100,7 @@ func Run(ctx context.Context, config Config) error {
 		if capacityBytes := n.Disk.GetCapacityBytes(); n.GetClusterID() == 0 && capacityBytes < diskspace.MinStoreCapacityBytes {
 			return fmt.Errorf("data directory %s has %d MiB of disk space available, and a new store needs %d MiB", n.DataDirectory, capacityBytes>>20, diskspace.MinStoreCapacityBytes>>20)
 		}
-		router, err := routing.New(config.Coordinators, n.DialOptions)
+		router, err := routing.New(config.Coordinators, append([]grpc.DialOption{routing.WithStoreCluster(n.GetClusterID)}, n.DialOptions...))
 		if err != nil {
 			return err
 		}
@@ -151,7 +153,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(s.engine.RunScrubber)
 		s.tasks.Go(s.snapshots.ExpireStagedFiles)
 		s.tasks.Go(func() { s.node.AwaitReadiness(s.ctx, s.checkCaughtUp) })
-		s.tasks.Go(func() { s.node.ReportRecoveryWaits(s.ctx, s.host, s.describeMissingStore) })
+		s.tasks.Go(func() { s.node.ReportRecoveryWaits(s.ctx, s.host, s.describeMissingStore, nil) })
 		s.node.StartHealthMonitor(s.ctx, &s.tasks, s.host, s.sampleHealth)
 		s.node.Logger.Info("store started", "name", s.node.Name, "address", s.node.AdvertiseAddress)
 	}

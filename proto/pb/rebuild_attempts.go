@@ -8,12 +8,13 @@ func (a *RebuildAttempts) Merge(other *RebuildAttempts) *RebuildAttempts {
 		return a
 	}
 	return &RebuildAttempts{
-		StartedGroupIds:    mergeIDs(a.GetStartedGroupIds(), other.StartedGroupIds),
-		SupersededGroupIds: mergeIDs(a.GetSupersededGroupIds(), other.SupersededGroupIds),
+		StartedGroupIds:    MergeIDs(a.GetStartedGroupIds(), other.StartedGroupIds),
+		SupersededGroupIds: MergeIDs(a.GetSupersededGroupIds(), other.SupersededGroupIds),
 	}
 }
 
-func mergeIDs(first, second []uint64) []uint64 {
+// MergeIDs returns the union of first and second, in ascending order.
+func MergeIDs(first, second []uint64) []uint64 {
 	ids := slices.Concat(first, second)
 	slices.Sort(ids)
 	return slices.Compact(ids)

@@ -16,9 +16,16 @@ const MissingUnnamedStores = "stores that no report names"
 // membership of the coordinators than the waiting one and its peers.
 const MissingCurrentCoordinators = "the current coordinators"
 
+// MissingOriginalCluster is RecoveryWait.MissingNode while a rebuild cannot tell which cluster to take over.
+const MissingOriginalCluster = "the stores of the original cluster"
+
+// MissingCoordinatorQuorum is RecoveryWait.MissingNode while empty nodes have the addresses of half or more of the voters.
+const MissingCoordinatorQuorum = "a majority of the coordinators"
+
 // DescribeRemedy tells an operator how to end a RecoveryWait, and when that is safe.
 func DescribeRemedy(missingNode, remedy string) string {
-	if missingNode == MissingShardRecovery || missingNode == MissingStoreAnswers || missingNode == MissingUnnamedStores || missingNode == MissingCurrentCoordinators {
+	switch missingNode {
+	case MissingShardRecovery, MissingStoreAnswers, MissingUnnamedStores, MissingCurrentCoordinators, MissingOriginalCluster, MissingCoordinatorQuorum:
 		return remedy
 	}
 	return fmt.Sprintf("start %s or, only if no data directory was restored from a copy, %s", missingNode, remedy)

@@ -52,8 +52,10 @@ func (m *Manager) CreateFirstShard() error {
 		return nil
 	}
 	shard := &pb.ShardDescriptor{Id: 1, End: rowcodec.MaxRow, Epoch: 1, Membership: pb.NewMembership(nodeIDs)}
+	command := &pb.CoordinatorCommand{FirstShard: shard}
 	if version := m.term.State.GetClusterVersion(); version >= migration.ClusterVersion8 {
-		shard.InitialClusterVersion = version
+		// With a complete record in the commit registry, the replicas need not wait for all their peers.
+		shard.InitialClusterVersion, command.CompletesShardCommits = version, true
 	}
-	return m.term.Propose(&pb.CoordinatorCommand{FirstShard: shard})
+	return m.term.Propose(command)
 }

@@ -23,7 +23,7 @@ func (r *Reconfigurer) announceMembershipChange() error {
 	announced := r.term.State.DescribeGroup()
 	announced.IsChanging = true
 	// The command has no effect. Whoever acknowledges it has stored that the membership is committed.
-	if err := r.term.Propose(&pb.CoordinatorCommand{TimestampCeiling: 1}); err != nil {
+	if err := r.term.Propose(&pb.CoordinatorCommand{}); err != nil {
 		return err
 	}
 	directory := r.term.State.GetDirectory()

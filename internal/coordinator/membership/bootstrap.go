@@ -22,6 +22,8 @@ func DeriveClusterID(founderNodeIDs []uint64) uint64 {
 // A cluster is bootstrapped only when every peer answers and none has a cluster, so a
 // coordinator whose disk was wiped joins as a new member.
 func (t *PeerTracker) WaitForCluster(ctx context.Context, checkPeers func([]Peer) error) (initialMemberIDs []uint64, clusterID uint64, err error) {
+	wait := newStartupWait(t.node)
+	defer wait.clearCause()
 	for clusterID == 0 {
 		if err := rpc.Sleep(ctx, startupPollInterval/5); err != nil {
 			return nil, 0, err
@@ -30,7 +32,9 @@ func (t *PeerTracker) WaitForCluster(ctx context.Context, checkPeers func([]Peer
 		if err := checkPeers(peers); err != nil {
 			return nil, 0, err
 		}
-		initialMemberIDs, clusterID = selectCluster(t.node.GetID(), peers)
+		if initialMemberIDs, clusterID = selectCluster(t.node.GetID(), peers); clusterID == 0 {
+			wait.reportCause(describeClusterWait(peers))
+		}
 	}
 	return initialMemberIDs, clusterID, nil
 }
@@ -39,27 +43,35 @@ func (t *PeerTracker) WaitForCluster(ctx context.Context, checkPeers func([]Peer
 // another. The disk of a cluster with one coordinator would otherwise elect itself, and serve that
 // cluster's timestamps.
 func (t *PeerTracker) WaitForOwnCluster(ctx context.Context) error {
+	wait := newStartupWait(t.node)
+	defer wait.clearCause()
 	for {
-		if clusterID := findPeerCluster(t.ListPeers(), len(t.config.Addresses)); clusterID != 0 {
+		peers := t.ListPeers()
+		if clusterID := findPeerCluster(peers, len(t.config.Addresses)); clusterID != 0 {
 			return t.node.JoinCluster(clusterID)
 		}
+		wait.reportCause(describeClusterWait(peers))
 		if err := rpc.Sleep(ctx, startupPollInterval/5); err != nil {
 			return err
 		}
 	}
 }
 
-// findPeerCluster returns the cluster of a majority of addressCount addresses, or zero. Half of four
-// or more suffice if no peer has another cluster, so that a group can double its size.
+// findPeerCluster returns the cluster of a majority of addressCount addresses, or zero. Half of them
+// suffice if no peer has another cluster, so that a group can double its size. For one of two, the
+// other must have responded, since a single directory may be that of any cluster.
 func findPeerCluster(peers []Peer, addressCount int) uint64 {
-	peerCounts := map[uint64]int{}
+	peerCounts, runningCount := map[uint64]int{}, 0
 	for _, p := range peers {
+		if p.IsUp {
+			runningCount++
+		}
 		if clusterID := p.Identity.GetClusterId(); clusterID != 0 {
 			peerCounts[clusterID]++
 		}
 	}
 	for clusterID, peerCount := range peerCounts {
-		if 2*peerCount > addressCount || (2*peerCount == addressCount && peerCount > 1 && len(peerCounts) == 1) {
+		if 2*peerCount > addressCount || (2*peerCount == addressCount && (peerCount > 1 || runningCount == addressCount) && len(peerCounts) == 1) {
 			return clusterID
 		}
 	}

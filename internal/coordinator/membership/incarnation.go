@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -109,21 +110,59 @@ func (i *Incarnations) getWitness(p Peer) restart.Witness {
 	}
 }
 
-// RegisterSelf resolves the claim of the restart record, once the peers that have
-// answered form a majority with this one. It then registers with each peer in the background.
-func (i *Incarnations) RegisterSelf(tasks *sync.WaitGroup) error {
-	witnessed := map[uint64]uint64{}
-	for i.node.RestartRecord.IsClaimPending() && len(witnessed) < len(i.peers.config.Addresses)/2 {
+// fetchWitnessedIncarnations returns, by node ID, what the peers hold for this node, once that
+// decides the claim of the restart record.
+func (i *Incarnations) fetchWitnessedIncarnations() (map[uint64]uint64, error) {
+	witnessed, addressCount := map[uint64]uint64{}, len(i.peers.config.Addresses)
+	wait := newStartupWait(i.node)
+	defer wait.clearCause()
+	for startTime := time.Now(); i.node.RestartRecord.IsClaimPending() && addressCount > 1; {
 		if err := rpc.Sleep(i.ctx, startupPollInterval/5); err != nil {
-			return err
+			return nil, err
 		}
-		for _, p := range i.peers.ListPeers() {
+		peers := i.peers.ListPeers()
+		for _, p := range peers {
 			if witness := i.getWitness(p); witness != nil {
 				if incarnation, err := witness(0); err == nil {
 					witnessed[p.Identity.NodeId] = incarnation
 				}
 			}
 		}
+		if !hasWitnessQuorum(peers, witnessed) {
+			wait.reportCause(describeClusterWait(peers))
+			continue
+		}
+		// A member that joined while this node was down knows none of its runs, which disproves nothing.
+		isDecided := slices.ContainsFunc(slices.Collect(maps.Values(witnessed)), i.node.RestartRecord.IsClaimDecidedBy)
+		if isDecided || len(witnessed) == addressCount-1 || time.Since(startTime) >= pollTimeout {
+			break
+		}
+	}
+	return witnessed, nil
+}
+
+// hasWitnessQuorum reports whether this node and the witnessed ones are a majority of peers, and also
+// of the peers that are not empty. An empty node has witnessed no run that took part in Raft.
+func hasWitnessQuorum(peers []Peer, witnessed map[uint64]uint64) bool {
+	memberCount, witnessCount := 0, 0
+	for _, p := range peers {
+		if p.isEmpty() {
+			continue
+		}
+		memberCount++
+		if _, hasResponded := witnessed[p.Identity.GetNodeId()]; hasResponded {
+			witnessCount++
+		}
+	}
+	return len(witnessed) >= len(peers)/2 && witnessCount >= memberCount/2
+}
+
+// RegisterSelf resolves the claim of the restart record, once the peers that have
+// answered form a majority with this one. It then registers with each peer in the background.
+func (i *Incarnations) RegisterSelf(tasks *sync.WaitGroup) error {
+	witnessed, err := i.fetchWitnessedIncarnations()
+	if err != nil {
+		return err
 	}
 	if err := i.node.ResolveRestartClaim(slices.Collect(maps.Values(witnessed))...); err != nil {
 		return err

@@ -148,16 +148,3 @@ func (t *PeerTracker) GetMaxPeerCount() int {
 func hasPeer(peers []Peer, nodeID uint64) bool {
 	return slices.ContainsFunc(peers, func(p Peer) bool { return p.Identity.GetNodeId() == nodeID })
 }
-
-// discardProofs makes MayFollowRollback ignore the responses so far. An election can precede the next
-// poll, and the last responses may be of runs that have ended.
-func (t *PeerTracker) discardProofs() { t.proofGeneration.Add(1) }
-
-// MayFollowRollback reports whether a leader must start a new timeline: neither it nor peers that
-// intersect every quorum of membership can prove that the current one has lost no commit.
-func (t *PeerTracker) MayFollowRollback(membership *pb.Membership) bool {
-	peers := slices.DeleteFunc(t.ListPeers(), func(p Peer) bool { return p.proofGeneration != t.proofGeneration.Load() })
-	return t.node.RestartRecord.HasPossibleRollback() && membership.HasMajorityOfAnySet(func(member *pb.Member) bool {
-		return !slices.ContainsFunc(peers, func(p Peer) bool { return p.IsUp && p.Identity.NodeId == member.NodeId && p.Identity.IsTimelineProven })
-	})
-}

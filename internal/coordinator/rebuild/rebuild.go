@@ -40,6 +40,8 @@ type Config struct {
 	NodeName string
 	// GetStoreCount returns how many stores with data the survey waits for, or zero if that is unknown.
 	GetStoreCount func() int
+	// GetClusterID returns the cluster that the operator has selected, or zero.
+	GetClusterID func() uint64
 }
 
 // Rebuilder is one term's part in a rebuild. In a group that needs none, it is complete from the
@@ -62,11 +64,13 @@ type Rebuilder struct {
 	mutex sync.Mutex
 	// rebuildAttempts is the union of those in the heartbeats of this term.
 	rebuildAttempts *pb.RebuildAttempts
+	// candidates has, by node ID, the stores that have reported before the group had a cluster.
+	candidates map[uint64]candidate
 }
 
 // New returns the Rebuilder of a term.
 func New(term *leadership.Term, stores *directory.Tracker, manager *directory.Manager, generation *GenerationCheck, config Config) *Rebuilder {
-	r := &Rebuilder{config: config, term: term, stores: stores, directory: manager, generation: generation}
+	r := &Rebuilder{config: config, term: term, stores: stores, directory: manager, generation: generation, candidates: map[uint64]candidate{}}
 	if r.isComplete.Store(!term.State.IsRebuilding()); !r.IsComplete() {
 		r.surveyWaits.Store(new([]*pb.RecoveryWait))
 	}
@@ -84,7 +88,7 @@ func (r *Rebuilder) WaitUntilServing() error {
 	return r.generation.waitUntilCurrent()
 }
 
-// AdoptCluster binds a rebuilt group to the cluster of the first store that has one. That store
+// AdoptCluster binds a rebuilt group to the cluster that selectCluster returns. Its first store
 // may have missed earlier groups, so until the rebuild ends, the generation is raised to
 // generationMargin above that of any other group that a store has followed.
 func (r *Rebuilder) AdoptCluster(request *pb.HeartbeatRequest) error {
@@ -96,6 +100,10 @@ func (r *Rebuilder) AdoptCluster(request *pb.HeartbeatRequest) error {
 		case rebuild.Generation == 0 && request.ClusterId == 0:
 			return errRebuilding
 		case rebuild.Generation == 0:
+			r.recordCandidate(request)
+			if clusterID, _ := r.selectCluster(); clusterID != request.ClusterId {
+				return errRebuilding
+			}
 		case request.ClusterId != rebuild.ClusterId || request.Generation == rebuild.Generation || request.Generation+generationMargin <= rebuild.Generation:
 			return nil
 		default:

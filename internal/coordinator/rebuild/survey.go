@@ -79,6 +79,11 @@ func (r *Rebuilder) CheckSurveyIsComplete() error {
 
 // attemptSurvey returns what the survey still lacks.
 func (r *Rebuilder) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
+	if r.term.State.GetRebuild().GetGeneration() == 0 {
+		if _, remedy := r.selectCluster(); remedy != "" {
+			return []*pb.RecoveryWait{{WaitingNode: r.config.NodeName, MissingNode: pb.MissingOriginalCluster, ReplicaCount: 1, Remedy: remedy}}, nil
+		}
+	}
 	// The heartbeats have the bars and the timestamp limits. They are read before the
 	// directory, which so has every store and bar that they have reported.
 	heartbeats := r.copyCurrentHeartbeats()
@@ -91,6 +96,10 @@ func (r *Rebuilder) attemptSurvey() (waits []*pb.RecoveryWait, err error) {
 	shards, stores := r.term.State.Registry.ListShards(), r.term.State.GetDirectory().GetStores()
 	for _, nodeID := range listNamedStores(stores, shards, descriptions) {
 		if store := metadata.FindStore(stores, nodeID); descriptions[nodeID] == nil && !store.GetIsLost() {
+			if r.isReplacedByCandidate(store) {
+				// It fails while the store is running, or may be.
+				_ = r.directory.RetireStore(&pb.RetireStoreRequest{Name: metadata.FormatNodeID(nodeID), IsLost: true})
+			}
 			waits = append(waits, r.newStoreWait(nodeID, store))
 		}
 	}

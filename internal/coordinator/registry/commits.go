@@ -59,8 +59,12 @@ func (r *Registry) ApplyCommits(command *pb.CoordinatorCommand, lastShardID uint
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	request := command.Commits
-	if command.AllocatesShardId && command.CompletesShardCommits && r.commits[lastShardID] == nil {
-		r.commits[lastShardID] = &pb.ShardCommit{ShardId: lastShardID, IsComplete: true}
+	newShardID := command.FirstShard.GetId()
+	if command.AllocatesShardId {
+		newShardID = lastShardID
+	}
+	if newShardID != 0 && command.CompletesShardCommits && r.commits[newShardID] == nil {
+		r.commits[newShardID] = &pb.ShardCommit{ShardId: newShardID, IsComplete: true}
 	}
 	for _, registration := range request.GetRegistrations() {
 		if stored := r.commits[registration.ShardId]; stored.Admits(registration) {

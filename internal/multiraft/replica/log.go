@@ -19,12 +19,12 @@ type Log interface {
 
 // HasPosition reports whether the log of the replica id holds the entry, or begins after it.
 func HasPosition(log Log, id raftlog.ID, position raftlog.Position) bool {
-	state, exists := log.GetState(id)
-	if !exists || position.Index <= state.Base.Index {
-		return exists
+	if term, err := log.GetTerm(id, position.Index); err == nil && (term == position.Term || position.Term == 0) {
+		return true
 	}
-	term, err := log.GetTerm(id, position.Index)
-	return err == nil && (term == position.Term || position.Term == 0)
+	// The base is read second, so it includes a truncation that has just removed the entry.
+	state, exists := log.GetState(id)
+	return exists && position.Index <= state.Base.Index
 }
 
 // EntryRead asks for entries that a lagging follower needs, and that are only on the disk.

@@ -170,6 +170,13 @@ func (r *Record) IsClaimPending() bool {
 	return r.isClaimPending
 }
 
+// IsClaimDecidedBy reports whether a witness that holds incarnation knows the recorded run or a later one.
+func (r *Record) IsClaimDecidedBy(incarnation uint64) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return incarnation >= r.incarnation
+}
+
 // ResolveClaim completes or rejects the proof. witnessed has the incarnations that
 // witnesses hold for the node, read since this process started. Every run of the node that
 // took part in Raft must have been registered with one of those witnesses.

@@ -1,0 +1,77 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// startAccidentalCluster commits a row, and restarts the coordinators, the third store and further
+// stores with empty disks. It returns the stores that have the row, which have stopped.
+func startAccidentalCluster(f *fixture.Fixture, emptyStoreCount int, hasRunningSurvivors bool) (survivors []*clustertest.Node) {
+	f.SetCell(fixture.LeftRow, "committed")
+	f.Workload.VerifyReplicas()
+	survivors, emptied := f.StoreNodes[:2], slices.Concat(f.CoordinatorNodes, f.StoreNodes[2:])
+	if !hasRunningSurvivors {
+		fixture.StopNodes(survivors)
+	}
+	fixture.StopNodes(emptied)
+	for _, node := range emptied {
+		fixture.RestartWithDisk(node, vfs.NewCrashableMem())
+	}
+	for range emptyStoreCount - 1 {
+		f.AddStore()
+	}
+	if hasRunningSurvivors {
+		for _, store := range survivors {
+			require.ErrorContains(f.T, f.WaitForExit(store), "belongs to cluster")
+		}
+	}
+	f.AdvanceTime(fixture.ElectionDuration)
+	return survivors
+}
+
+// rebuildBeforeSurvivorsStart expects that the stores of the accidental cluster exit.
+func rebuildBeforeSurvivorsStart(f *fixture.Fixture, survivors []*clustertest.Node, expectedWait string) {
+	f.RebuildStoreCount = len(survivors)
+	f.RebuildCoordinators()
+	f.AdvanceTime(fixture.ElectionDuration)
+	f.ConnectClients()
+	f.RequireRebuildWait(expectedWait)
+	fixture.StartNodes(survivors)
+	for _, store := range f.StoreNodes[2:] {
+		require.ErrorContains(f.T, f.WaitForExit(store), "belongs to cluster")
+	}
+}
+
+// Failure: the rebuild takes over the empty cluster, and the stores that have the data exit.
+func TestRebuildTakesOverClusterThatAnotherHasDisplaced(t *testing.T) {
+	t.Parallel()
+	for _, emptyStoreCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint("emptyStoreCount=", emptyStoreCount), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+				survivors := startAccidentalCluster(f, emptyStoreCount, true)
+				rebuildBeforeSurvivorsStart(f, survivors, "--rebuild-cluster-id")
+				require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
+			})
+		})
+	}
+}
+
+func TestRebuildTakesOverSelectedCluster(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		f.RebuildClusterID = f.GetStatus().History.ClusterId
+		survivors := startAccidentalCluster(f, 3, false)
+		rebuildBeforeSurvivorsStart(f, survivors, fmt.Sprintf("--rebuild-cluster-id %x", f.RebuildClusterID))
+		fixture.RestartWithDisk(f.StoreNodes[2], vfs.NewCrashableMem())
+		require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
+	})
+}
