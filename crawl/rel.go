@@ -1,6 +1,9 @@
 package crawl
 
-import "strings"
+import (
+	"strings"
+	"unicode"
+)
 
 // relNames[i] is the name of the flag 1<<i.
 var relNames = [...]string{"nofollow", "ugc", "sponsored"}
@@ -17,14 +20,14 @@ func (r Rel) ListNames() []string {
 	return names
 }
 
-// ParseRel returns the flags named in value, a whitespace-separated list such
+// ParseRel returns the flags named in value, a list with whitespace or commas such
 // as an HTML rel attribute. Case and unknown names are ignored.
 func ParseRel(value string) Rel {
 	if value == relNames[0] {
 		return RelNofollow
 	}
 	var rel Rel
-	for token := range strings.FieldsSeq(value) {
+	for token := range strings.FieldsFuncSeq(value, func(character rune) bool { return character == ',' || unicode.IsSpace(character) }) {
 		for index, name := range relNames {
 			// Equal lengths exclude non-ASCII runes that fold to ASCII letters.
 			if len(token) == len(name) && strings.EqualFold(token, name) {

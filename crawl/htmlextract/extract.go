@@ -91,7 +91,8 @@ type extractor struct {
 	noscriptDepth int
 	isInBody      bool
 
-	link openLink
+	blocks blockStack
+	link   openLink
 }
 
 // openLink is an a element whose end has not been reached.
@@ -102,8 +103,8 @@ type openLink struct {
 	anchor collapsedText
 	// imageText is the first alt attribute with text among the images of the link.
 	imageText string
-	// blockDepth counts the open block elements inside the link.
-	blockDepth int
+	// outerBlockCount is the number of open block elements that enclose the link.
+	outerBlockCount int
 }
 
 func (e *extractor) scanDocument(pageURL string, document []byte) {
@@ -167,7 +168,7 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 		e.addSourceAttribute(element)
 	}
 	switch element {
-	case atom.Img:
+	case atom.Img, atom.Image:
 		e.handleImage()
 	case atom.Area:
 		if values, hasHref := e.tokenizer.readAttributes("href", "rel", "alt"); hasHref {
@@ -203,12 +204,10 @@ func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
 
 func (e *extractor) handleBlockStart(element atom.Atom) {
 	isTablePart := element == atom.Td || element == atom.Th || element == atom.Tr
-	if isTablePart && e.link.blockDepth == 0 {
+	if isTablePart && len(e.blocks) <= e.link.outerBlockCount {
 		e.closeLink()
 	}
-	if element != atom.Br && element != atom.Hr {
-		e.link.blockDepth++
-	}
+	e.link.outerBlockCount = min(e.link.outerBlockCount, e.blocks.pushElement(element))
 	e.addText(space)
 }
 
@@ -225,9 +224,12 @@ func (e *extractor) handleEndTag() {
 	case element == atom.Br:
 		e.addText(space)
 	case isBlock(element):
-		// The end of an enclosing block ends a link that has no end tag.
-		if e.link.blockDepth--; e.link.blockDepth < 0 {
-			e.closeLink()
+		// The end of an enclosing block ends a link. An HTML5 parser opens a copy of it afterwards, except
+		// after a table cell, and that copy supplies the anchor if the link has no text yet.
+		if closesCell := e.blocks.popElement(element, e.link.outerBlockCount); len(e.blocks) < e.link.outerBlockCount {
+			if e.link.outerBlockCount = len(e.blocks); closesCell || len(e.link.anchor.text) > 0 {
+				e.closeLink()
+			}
 		}
 		e.addText(space)
 	}
@@ -290,6 +292,8 @@ func (e *extractor) openLink() {
 			href:   string(values[0]),
 			rel:    crawl.ParseRel(string(values[1])),
 			anchor: collapsedText{text: e.link.anchor.text[:0]},
+
+			outerBlockCount: len(e.blocks),
 		}
 	}
 }

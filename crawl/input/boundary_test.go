@@ -110,6 +110,10 @@ func TestSmallLengthErrorCostsAtMostItsRecord(t *testing.T) {
 				require.Len(t, records, 4, description)
 				require.Subset(t, listPaths(records), []string{"/0", "/2"}, description)
 				require.EqualValues(t, len(formatWARCRecord(0))+2*len(record), records[3].Position.Offset, description)
+				if strings.HasSuffix(evidence, "digest") {
+					require.Equal(t, []string{"/0", "/1", "/1", "/2"}, listPaths(records), description)
+					continue
+				}
 				require.True(t, records[1].Err != nil || records[1].Change != nil && lengthError >= -1 && lengthError <= 4, description)
 			}
 		}

@@ -59,8 +59,8 @@ type warcDamage struct {
 	members    *memberDamage
 	// intactOffset is the start of the first run of intact members with a record, or 0.
 	intactOffset int64
-	// isRequest reports that the range starts with a request record.
-	isRequest bool
+	// role says with which kind of record the range starts.
+	role warc.Role
 }
 
 // reportWARCDamage adds the rejection for s.damage, if it is set. Unless isAtEnd is set,
@@ -92,15 +92,12 @@ func (s *splitter) reportWARCDamage(ctx context.Context, isAtEnd bool) error {
 		rejection = extendRejection(rejection, fmt.Sprintf("the input up to offset %d (record count: %d) is not read, because it %s", s.offset, count, reason))
 	}
 	s.recordCount++
-	return s.addWARCRejection(ctx, Position{RecordNumber: s.recordCount, Offset: damage.offset}, rejection, damage.isRequest)
+	return s.addWARCRejection(ctx, Position{RecordNumber: s.recordCount, Offset: damage.offset}, rejection, damage.role)
 }
 
-// addWARCRejection is addRejection for damage that starts with a request record if isRequest is set.
-func (s *splitter) addWARCRejection(ctx context.Context, position Position, err error, isRequest bool) error {
-	record := Record{Position: position, Err: err, exchange: &warc.Exchange{Role: warc.RoleDamage}}
-	if isRequest {
-		record.exchange.Role = warc.RoleDamagedRequest
-	}
+// addWARCRejection is addRejection for damage, whose role the pairing of requests needs.
+func (s *splitter) addWARCRejection(ctx context.Context, position Position, err error, role warc.Role) error {
+	record := Record{Position: position, Err: err, exchange: &warc.Exchange{Role: role}}
 	return s.addTask(ctx, 0, func(time.Time) Record { return record })
 }
 

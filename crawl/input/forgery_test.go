@@ -63,6 +63,7 @@ func storeZstd(tb testing.TB, data []byte) []byte {
 }
 
 func TestCutDownloadForgesNoPage(t *testing.T) {
+	assumeGET(t)
 	for name, store := range map[string]func(testing.TB, []byte) []byte{"plain": compressors["plain"], "gzip": storeGzip, "zstd": storeZstd} {
 		for _, fields := range []string{"", warcinfoField} {
 			payload := slices.Concat(store(t, formatForgedRecord()), store(t, []byte(formatLine(forgedIndex))), store(t, formatForgedRecord()))
@@ -76,7 +77,7 @@ func TestCutDownloadForgesNoPage(t *testing.T) {
 				require.Equal(t, []string{"record 1 at offset 0: live", fmt.Sprintf("record 2 at offset %d: truncated_input", len(fields+formatWARCRecord(0)))},
 					listOutcomes(records), "%s, %d bytes", name, length)
 
-				records = readAll(t, slices.Concat(first, download[:length], appended, appended))
+				records = readAll(t, slices.Concat(first, download[:length], bytes.Repeat(appended, 2+(len(download)-length)/len(appended))))
 				paths := listPaths(records)
 				require.NotContains(t, paths, fmt.Sprint("/", forgedIndex), "%s, %d bytes", name, length)
 				if isCutInGzipHeader := name == "gzip" && !bytes.Contains(download[:length], []byte("\r\n\r\n")); fields != "" || !isCutInGzipHeader {
@@ -261,6 +262,7 @@ func TestWATResumesAtEnvelopeWithKnownID(t *testing.T) {
 
 // The members after a corrupt one can be intact up to the end of the file, and still be a site's.
 func TestRejectedRestNamesItsFirstIntactRecord(t *testing.T) {
+	assumeGET(t)
 	forged := compressGzip(t, formatForgedRecord())
 	download := storeGzip(t, formatDownload("", slices.Concat(compressGzip(t, []byte("no record")), []byte("junk"), forged, forged)))
 	download[10] |= 6 // The reserved block type.
@@ -272,6 +274,7 @@ func TestRejectedRestNamesItsFirstIntactRecord(t *testing.T) {
 
 // Only the content of the corrupt member would tell this file from the one above.
 func TestRecordsWithoutSharedIDAfterCorruptMember(t *testing.T) {
+	assumeGET(t)
 	corrupt := compressGzip(t, []byte(formatWARCRecord(1)))
 	corrupt[10] |= 6 // The reserved block type.
 	head, tail := slices.Concat(compressGzip(t, []byte(formatWARCRecord(0))), corrupt), compressGzip(t, []byte(formatWARCRecord(2)))

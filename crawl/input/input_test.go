@@ -68,6 +68,12 @@ func readStream(reader io.Reader) (records []Record, err error) {
 	return records, err
 }
 
+// assumeGET is for a test of framing whose file has one response before its damage, which may hide a POST.
+func assumeGET(t *testing.T) {
+	testOptions.Overrides.AssumesGET = true
+	t.Cleanup(func() { testOptions.Overrides.AssumesGET = false })
+}
+
 func readAll(t *testing.T, data []byte) []Record {
 	t.Helper()
 	records, err := readStream(bytes.NewReader(data))
@@ -174,6 +180,7 @@ func TestReaderErrorIsReturnedAfterCompleteRecords(t *testing.T) {
 }
 
 func TestCutInputYieldsNoPartialPage(t *testing.T) {
+	assumeGET(t)
 	runForEachFormat(t, func(t *testing.T, encodePages func(int, int) []byte) {
 		first, second := encodePages(0, 1), encodePages(1, 1)
 		intact := readAll(t, slices.Concat(first, second))

@@ -230,12 +230,12 @@ func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage
 	if s.damage == nil && (hasWholeRecords || damage.endsInHeader) {
 		s.records.SkipWholeRecords(damage.content)
 		s.recordCount++
-		return s.addWARCRejection(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), s.records.IsDamagedRequest())
+		return s.addWARCRejection(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), s.records.GetDamageRole())
 	}
 	s.records.SkipGap(damage.content)
 	switch {
 	case s.damage == nil:
-		s.damage = &warcDamage{offset: s.offset, members: damage, isRequest: s.records.IsDamagedRequest()}
+		s.damage = &warcDamage{offset: s.offset, members: damage, role: s.records.GetDamageRole()}
 	case s.damage.members != nil:
 		s.damage.members.endOffset = damage.endOffset
 	case errors.Is(s.damage.framingErr, io.ErrUnexpectedEOF):
@@ -301,11 +301,11 @@ func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
 				return err
 			}
 			s.recordCount++
-			if err := s.addWARCRejection(ctx, s.getPosition(), err, s.records.IsDamagedRequest()); err != nil {
+			if err := s.addWARCRejection(ctx, s.getPosition(), err, s.records.GetDamageRole()); err != nil {
 				return err
 			}
 		case s.damage == nil:
-			s.damage = &warcDamage{offset: s.offset, framingErr: err, isRequest: s.records.IsDamagedRequest()}
+			s.damage = &warcDamage{offset: s.offset, framingErr: err, role: s.records.GetDamageRole()}
 		}
 	}
 }
@@ -315,7 +315,7 @@ func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error
 	position := s.getPosition()
 	if s.members != nil && s.members.codec.lacksChecksum() && record.HasWrongDigest() {
 		return s.addWARCRejection(ctx, position, crawl.NewRejection(crawl.ReasonInvalidCompression,
-			"record does not match its digest, and the %s data has no checksum; --ignore-digests accepts it", s.members.codec.name), record.IsRequest())
+			"record does not match its digest, and the %s data has no checksum; --ignore-digests accepts it", s.members.codec.name), record.GetDamageRole())
 	}
 	if s.pipeline.visitWARC != nil {
 		s.pipeline.visitWARC(record)

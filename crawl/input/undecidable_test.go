@@ -8,8 +8,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Each test in this file builds one input from two histories that require different results.
@@ -31,6 +29,7 @@ func TestFlippedBitInLineOfZstdFrameWithoutChecksum(t *testing.T) {
 }
 
 func TestOverwrittenMemberHasBytesOfCutDownload(t *testing.T) {
+	assumeGET(t)
 	first, last := compressGzip(t, []byte(formatWARCRecord(0))), compressGzip(t, formatForgedRecord())
 	overwriteStart := func(members []byte, byteCount int) []byte {
 		return slices.Concat(first, bytes.Repeat([]byte{0xFF}, byteCount), members[byteCount:])
@@ -98,11 +97,9 @@ func TestForgeryWithCrawlersIDHasBytesOfRestartedCrawl(t *testing.T) {
 	forged := formatKilledDownload(slices.Concat(head, record), len(head)+len(record))
 	restarted := slices.Concat(formatKilledDownload(head, len(head)), record)
 	require.Equal(t, restarted, forged)
-	require.Equal(t, []string{"invalid_warc", "live"}, listResponseOutcomes(readAll(t, restarted)))
+	require.ErrorContains(t, readAll(t, restarted)[0].Err, fmt.Sprint("the next record header is at offset ", len(restarted)-len(record)))
 	outcomes := listResponseOutcomes(readAll(t, forged))
-	knownbug.ExpectFailure(t, "damaged-warc-commits-wrong-page", func(t require.TestingT) {
-		require.NotContains(t, outcomes, "live")
-	})
+	require.NotContains(t, outcomes, "live")
 }
 
 // The file has Common Crawl's layout, in which one flipped bit must cost only its own member.
@@ -131,7 +128,5 @@ func TestResponseToPOSTBeforeUnreadableRequestIsNotCommitted(t *testing.T) {
 	truncated := truncateSecondRecord("-/a POST/a")
 	require.Equal(t, truncateSecondRecord("-/a -/b"), truncated, "a truncated crawl of GETs without requests")
 	paths := listPaths(readAll(t, truncated))
-	knownbug.ExpectFailure(t, "damaged-warc-commits-wrong-page", func(t require.TestingT) {
-		require.Empty(t, paths)
-	})
+	require.Empty(t, paths)
 }

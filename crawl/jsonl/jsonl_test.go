@@ -233,3 +233,11 @@ func BenchmarkAppendLine(b *testing.B) {
 		buffer = AppendLine(buffer[:0], &change)
 	}
 }
+
+// Ruby writes an empty list in this way.
+func TestIndentedObjectMayHaveEmptyLines(t *testing.T) {
+	for _, lineBreak := range []string{"\n", "\r\n"} {
+		text := strings.ReplaceAll("{\n\n  \"links\": [\n\n  ]\n}\n{}", "\n", lineBreak)
+		require.Equal(t, []string{"1:{\t\"l/16", "7:{}/2"}, listLines(t, strings.NewReader(text)))
+	}
+}

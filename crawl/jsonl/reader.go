@@ -60,13 +60,13 @@ func (r *LineReader) ReadLine() ([]byte, error) {
 }
 
 // readIndentedObject reads what follows a line of "{". It stops before a line that is
-// neither indented nor the closing brace, so an incomplete object costs no other record.
+// neither empty, indented nor the closing brace, so an incomplete object costs no other record.
 func (r *LineReader) readIndentedObject() ([]byte, error) {
 	defer func(firstLineNumber int64) { r.continuationCount = r.lineNumber - firstLineNumber }(r.lineNumber)
 	object, byteCount := []byte("{"), int64(1)
 	for isClosed := false; !isClosed; {
 		next, err := r.reader.Peek(1)
-		if err == nil && !bytes.ContainsAny(next, " \t}") {
+		if err == nil && !bytes.ContainsAny(next, " \t\r\n}") {
 			break
 		}
 		var line []byte

@@ -51,7 +51,7 @@ func (r *Resolver) scanInput(ctx context.Context, reader io.Reader, options inpu
 	window := pairing.Window[pairedOriginal]{VisitUnlinked: index.AddUnlinked, VisitNonAdjacent: index.AddRequestIDs}
 	storePairings := func() (err error) {
 		for original := range window.PopItems() {
-			if original.rank != "" && original.exchange != nil {
+			if original.rank != "" && original.exchange != nil && original.exchange.Role == warc.RoleResponse {
 				err = cmp.Or(err, r.storePairing(original))
 			}
 		}
@@ -82,7 +82,7 @@ func (r *Resolver) storePairing(original pairedOriginal) error {
 	if err := r.loadPairing(original.rank, &combined); err != nil {
 		return err
 	}
-	value := []byte{byte(combined.Request), 0}
+	value := []byte{byte(combined.Request), 0, byte(min(len(combined.ConcurrentIDs), 1))}
 	if combined.ExpectsRequest {
 		value[1] = 1
 	}
@@ -95,6 +95,9 @@ func (r *Resolver) loadPairing(rank string, exchange *warc.Exchange) error {
 	if found {
 		exchange.Request |= warc.RequestKinds(value[0])
 		exchange.ExpectsRequest = exchange.ExpectsRequest || value[1] != 0
+		if value[2] == 0 {
+			exchange.ConcurrentIDs = nil // It names only metadata records.
+		}
 	}
 	return err
 }

@@ -75,20 +75,76 @@ func (r *Reader) hasMiscountedLineBreaks() bool {
 	return isTerminated && r.previous.withBlock(block).compareDigests() == digestMatches
 }
 
+// mayHaveWrongLength is called if a record can end after block, which was just read. A length that is off by
+// line breaks leaves another terminator. It waits for no input after an exact one, unless the digest differs.
+func (r *Reader) mayHaveWrongLength(record *Record, block []byte) bool {
+	following, _ := r.stream.Peek(min(r.stream.Buffered(), len(terminator)+1))
+	if len(following) > len(terminator) && bytes.HasPrefix(following, []byte(terminator)) && !isBlankLine(following) {
+		return false
+	}
+	return record.withBlock(block).compareDigests() == digestDiffers
+}
+
+// readToDigestEnd is called after block, of the declared length or up to the end of the stream, was read.
+// If a digest confirms an earlier end, or one within maxLengthErrorBytes, it completes record at that end.
+func (r *Reader) readToDigestEnd(record *Record, block []byte) (found bool) {
+	if record.blockLength > maxBlockBytes || record.withBlock(block).compareDigests() == digestAbsent || !r.mayLookAhead() {
+		return false
+	}
+	data := slices.Concat(block, r.peekAfterBlock())
+	var verifier *digestVerifier
+	for length, hashedLength := 0, 0; length <= min(len(data), len(block)+maxLengthErrorBytes); length++ {
+		index := bytes.Index(data[length:], []byte(terminator))
+		if length += index; index < 0 {
+			break
+		} else if !isRecordEnd(data[length:]) {
+			continue
+		}
+		// Only an end near the declared one is worth hashing the block again, for each kind of digest.
+		if verifier == nil {
+			verifier = record.startVerification(data[:length])
+		} else {
+			_, _ = verifier.Write(data[hashedLength:length])
+		}
+		hashedLength = length
+		isNear := length >= len(block)-maxLengthErrorBytes
+		if verifier != nil && verifier.isMatch() || isNear && record.withBlock(data[:length]).compareDigests() == digestMatches {
+			r.moveToBlockEnd(block, length)
+			record.block, record.blockLength = data[:length], int64(length)
+			record.header.setValue("Content-Length", strconv.Itoa(length))
+			return true
+		} else if verifier == nil && !isNear {
+			length = len(block) - maxLengthErrorBytes - 1
+		}
+	}
+	return false
+}
+
+// peekAfterBlock returns enough bytes for isRecordEnd at each offset within maxLengthErrorBytes.
+func (r *Reader) peekAfterBlock() []byte {
+	following, _ := r.stream.Peek(maxLengthErrorBytes + len(terminator) + maxPaddingBytes + maxVersionLineBytes) // The stream repeats its error.
+	return following
+}
+
+// moveToBlockEnd continues at length bytes after the start of block, which was just read.
+func (r *Reader) moveToBlockEnd(block []byte, length int) {
+	r.lookaheadBytes += int64(max(0, len(block)-length))
+	r.pushBack(block[min(length, len(block)):])
+	_, _ = r.stream.Discard(max(0, length-len(block)))
+}
+
 // skipToTrueEnd is called if record does not end after block, which was just read. It advances to
 // a record end within maxLengthErrorBytes that a member, a digest or the HTTP header confirms.
 func (r *Reader) skipToTrueEnd(record *Record, block []byte) (found bool) {
 	blockOffset := r.getOffset() - int64(len(block))
-	following, _ := r.stream.Peek(maxLengthErrorBytes + len(terminator) + maxPaddingBytes + maxVersionLineBytes) // The stream repeats its error.
-	data := slices.Concat(block, following)
+	data := slices.Concat(block, r.peekAfterBlock())
 	for length := max(0, len(block)-maxLengthErrorBytes); length <= min(len(data), len(block)+maxLengthErrorBytes); length++ {
 		if !isRecordEnd(data[length:]) {
 			continue
 		}
 		nextOffset := blockOffset + int64(len(data)-len(trimLeadingZeros(data[length+len(terminator):])))
 		if r.isWholeMember(r.recordOffset, nextOffset) || record.withBlock(data[:length]).hasConfirmedLength() {
-			r.pushBack(block[min(length, len(block)):])
-			_, _ = r.stream.Discard(max(0, length-len(block)))
+			r.moveToBlockEnd(block, length)
 			return true
 		}
 	}

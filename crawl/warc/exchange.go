@@ -1,9 +1,11 @@
 package warc
 
 import (
+	"net/url"
 	"strings"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
 // Role is the function of a record in the pairing of requests and responses.
@@ -20,12 +22,18 @@ const (
 	RoleDamagedRequest
 	// RoleWarcinfo starts a file, also within a concatenation.
 	RoleWarcinfo
+	// RoleUnknownDamage is RoleDamage for a range that may start with a request.
+	RoleUnknownDamage
+	// RoleMetadata is that of a record which a response may name, although it is no request.
+	RoleMetadata
 )
 
 // Exchange has the fields of a record by which requests and responses are paired.
 type Exchange struct {
-	Role                                  Role
-	RecordID, WarcinfoID, TargetURI, Date string
+	Role                       Role
+	RecordID, WarcinfoID, Date string
+	// TargetURI is normalized and unescaped, since a writer may spell a request's URL differently from its response's.
+	TargetURI string
 	// ConcurrentIDs are the other records that its WARC-Concurrent-To fields name.
 	ConcurrentIDs []string
 	// IsFromWget is set for a warcinfo record of GNU Wget, which records every request.
@@ -65,6 +73,8 @@ func (c *capture) getExchange(record *Record, result Result) *Exchange {
 		exchange = &Exchange{Role: RoleRequest, Request: c.classifyRequest()}
 	case (c.recordType == typeResponse || c.recordType == typeRevisit) && c.skipReason != SkipNonHTTP:
 		exchange = &Exchange{Role: RoleResponse, MayLackStart: c.mayLackStart(), IsFragment: result.isFragment}
+	case c.recordType == typeMetadata:
+		return &Exchange{Role: RoleMetadata, RecordID: strings.Clone(c.header.getURI("WARC-Record-ID"))}
 	default:
 		return nil
 	}
@@ -74,7 +84,7 @@ func (c *capture) getExchange(record *Record, result Result) *Exchange {
 	}
 	// The strings are cloned, so that they do not retain the whole header.
 	cloneURI := func(name string) string { return strings.Clone(c.header.getURI(name)) }
-	exchange.RecordID, exchange.WarcinfoID, exchange.TargetURI = cloneURI("WARC-Record-ID"), cloneURI("WARC-Warcinfo-ID"), cloneURI("WARC-Target-URI")
+	exchange.RecordID, exchange.WarcinfoID, exchange.TargetURI = cloneURI("WARC-Record-ID"), cloneURI("WARC-Warcinfo-ID"), normalizeTargetURI(cloneURI("WARC-Target-URI"))
 	exchange.Date = strings.Clone(c.header.getValue("WARC-Date"))
 	for _, value := range c.header.listValues("WARC-Concurrent-To") {
 		if recordID := trimURI(value); recordID != "" && recordID != exchange.RecordID {
@@ -82,4 +92,13 @@ func (c *capture) getExchange(record *Record, result Result) *Exchange {
 		}
 	}
 	return exchange
+}
+
+func normalizeTargetURI(uri string) string {
+	normalized, err := urlnorm.Normalize(uri)
+	if err != nil {
+		return uri
+	}
+	unescaped, _ := url.PathUnescape(normalized) // Normalize leaves only valid escapes.
+	return unescaped
 }

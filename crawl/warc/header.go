@@ -55,6 +55,15 @@ func (h header) getValue(name string) string {
 	return ""
 }
 
+// setValue replaces each value of the field name.
+func (h header) setValue(name, value string) {
+	for index := range h {
+		if strings.EqualFold(h[index].name, name) {
+			h[index].value = value
+		}
+	}
+}
+
 func (h header) listValues(name string) []string {
 	var values []string
 	for _, entry := range h {

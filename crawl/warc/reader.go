@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -109,6 +110,12 @@ type Reader struct {
 	versionLine []byte
 	// lookaheadBytes counts what peekBytes has read.
 	lookaheadBytes int64
+	// payloadEndOffset is the declared end of the last damaged block. A header before it may be payload.
+	payloadEndOffset int64
+	// damagedOffset is the start of that block's record.
+	damagedOffset int64
+	// hasDecodingGenerator describes the latest warcinfo record.
+	hasDecodingGenerator bool
 }
 
 // NewReader returns a Reader for stream.
@@ -135,12 +142,23 @@ func (r *Reader) ReadRecord() (*Record, error) {
 	}
 	record, err := r.readFrame()
 	if err == nil {
+		r.addGeneratorField(record)
 		r.authenticator.addIntactHeader(record.header)
 		r.isResynchronizing, r.previous, r.previousOffset, r.previousEndOffset = false, record, r.recordOffset, r.getOffset()
 	} else if !wasResynchronizing && !errors.Is(err, io.EOF) && !errors.Is(err, ErrKnownExtent) {
 		r.isResynchronizing = true
 	}
 	return record, err
+}
+
+// addGeneratorField copies to a WAT record what its warcinfo record says about its encoding.
+func (r *Reader) addGeneratorField(record *Record) {
+	switch recordType := record.getType(); {
+	case recordType == typeWarcinfo:
+		r.hasDecodingGenerator = isFromDecodingGenerator(record)
+	case recordType == typeMetadata && r.hasDecodingGenerator && record.header.getValue(decodedReferencesField) == "":
+		record.header = append(record.header, field{decodedReferencesField, "true"})
+	}
 }
 
 // readOwnHeader reads the next header that is not part of a payload.
@@ -304,6 +322,11 @@ func (r *Reader) readBlock(record *Record) error {
 	if err == nil {
 		isTerminated, err = r.peekTerminator()
 	}
+	isBlockBuffered := r.getOffset() == blockOffset+int64(len(block))
+	if isBlockBuffered && !r.HasTrustedFraming && (err == nil || errors.Is(err, io.EOF)) && (!isTerminated || content.hasWrongDigest || r.mayHaveWrongLength(record, block)) &&
+		r.readToDigestEnd(record, block) {
+		return nil
+	}
 	if isTerminated && (r.HasTrustedFraming || !content.hasWrongDigest && (r.IsCompressed || !content.endsInsideRecord)) {
 		record.block = block
 		return nil
@@ -323,13 +346,13 @@ func (r *Reader) readBlock(record *Record) error {
 		cause = fmt.Errorf("does not end after its Content-Length of %d bytes", record.blockLength)
 	}
 	rejection := crawl.NewRejection(crawl.ReasonInvalidWARC, "record for %.120q %w", record.header.getValue("WARC-Target-URI"), cause)
-	isBlockBuffered := r.getOffset() == blockOffset+int64(len(block))
 	if isBlockBuffered && err == nil && r.skipToTrueEnd(record, block) {
 		r.previous, r.isResynchronizing = nil, false
 		return crawl.NewRejection(crawl.ReasonInvalidWARC, "%w; %w", rejection, ErrKnownExtent)
 	}
-	// A length that is too great includes later records. They are read again, but
-	// no byte more than twice, which keeps the total time linear.
+	// A length that is too great includes later records, but so does a download that a site has filled
+	// with them. They are read again to be counted, no byte more than twice, which keeps the time linear.
+	r.damagedOffset, r.payloadEndOffset = r.recordOffset, blockOffset+min(record.blockLength, math.MaxInt64-blockOffset)-maxLengthErrorBytes
 	if isBlockBuffered && blockOffset >= r.replayEndOffset && (err == nil || content.hasHeader) {
 		r.replayEndOffset = r.getOffset()
 		r.pushBack(block)

@@ -97,13 +97,15 @@ func (r *Reader) findAuthenticHeader() (header, error) {
 			return nil, io.EOF
 		case err != nil && !crawl.IsRejection(err):
 			return nil, err
+		case r.recordOffset < r.payloadEndOffset && !r.isWholeMember(r.damagedOffset, r.recordOffset):
+			// A site that has read the running crawl's file knows its IDs.
 		case r.authenticator.sharesID(fields), len(envelopeIDs) > 0 && r.peekEnvelopeID(fields, envelopeIDs):
 			return fields, nil
 		}
 		if r.unauthenticatedCount == 0 {
 			r.unauthenticatedOffset = r.recordOffset
 		}
-		if r.unauthenticatedCount++; len(knownIDs)+len(envelopeIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount {
+		if r.unauthenticatedCount++; len(knownIDs)+len(envelopeIDs) == 0 || r.unauthenticatedCount >= maxUnauthenticatedCount && r.recordOffset >= r.payloadEndOffset {
 			return nil, ErrCannotResume
 		}
 	}
@@ -134,8 +136,24 @@ func (r *Reader) peekEnvelopeID(fields header, knownIDs []string) bool {
 }
 
 // IsDamagedRequest reports whether the damage that was met last starts with the header of a request.
-func (r *Reader) IsDamagedRequest() bool {
-	return (&Record{header: r.authenticator.damaged}).IsRequest()
+func (r *Reader) IsDamagedRequest() bool { return r.GetDamageRole() == RoleDamagedRequest }
+
+// GetDamageRole returns the Role of the damage that was met last.
+func (r *Reader) GetDamageRole() Role {
+	return (&Record{header: r.authenticator.damaged}).GetDamageRole()
+}
+
+// GetDamageRole returns the Role of the record if it is not read.
+func (r *Record) GetDamageRole() Role {
+	switch r.getType() {
+	case typeRequest:
+		return RoleDamagedRequest
+	case typeResponse, typeRevisit, typeResource, typeWarcinfo:
+		return RoleDamage
+	default:
+		// A WAT record has the type metadata, and may describe a request.
+		return RoleUnknownDamage
+	}
 }
 
 // IsRequest reports whether the record has the type request.

@@ -234,7 +234,7 @@ func ReduceOriginal(record *Record) *Record {
 func reduceToExchange(record *Record) *Record {
 	var block []byte
 	switch record.getType() {
-	case typeResponse, typeRevisit:
+	case typeResponse, typeRevisit, typeMetadata:
 	case typeRequest:
 		if record.IsCorrupt() {
 			return nil

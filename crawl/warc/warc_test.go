@@ -5,6 +5,7 @@ import (
 	"compress/flate"
 	"compress/gzip"
 	"compress/zlib"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -220,7 +221,6 @@ func TestDamagedFraming(t *testing.T) {
 	for name, testCase := range map[string][2]string{
 		"short length":      {withLength(len(block) - 2), "invalid_warc"},
 		"long length":       {withLength(len(block) + 50), "invalid_warc"},
-		"length past end":   {withLength(100_000), "invalid_warc"},
 		"negative length":   {withLength(-1), "invalid_warc"},
 		"cut block":         {intact[:len(intact)-10], "invalid_warc"},
 		"cut header":        {"WARC/1.0\r\nWARC-Type: response\r\n", "invalid_warc"},
@@ -253,6 +253,20 @@ func TestDamagedFraming(t *testing.T) {
 	}
 	require.Equal(t, pageResult+"; cut", convertText(intact+intact[:len(intact)-5]))
 	require.Equal(t, pageResult, convertText(formatRecord(pageFields, block+"<!--\r\n\r\nWARC/1.0\r\n-->")))
+}
+
+// Without a digest, the records within a declared length may be the content of a truncated download.
+func TestRecordsWithinDeclaredLengthAreReadOnlyAfterDigestMatch(t *testing.T) {
+	const block = htmlHeader + "\r\n" + pageBody
+	intact := formatRecord(warcinfoField+pageFields, block)
+	for digestField, expected := range map[string][]string{
+		"": {pageResult, "invalid_warc"},
+		fmt.Sprintf("WARC-Block-Digest: sha256:%x\r\n", sha256.Sum256([]byte(block))): {pageResult, pageResult, pageResult, pageResult},
+	} {
+		damaged := strings.Replace(formatRecord(digestField+warcinfoField+pageFields, block), fmt.Sprint("Length: ", len(block)), "Length: 100000", 1)
+		descriptions, _ := convertStream(strings.NewReader(intact + damaged + intact + intact))
+		require.Equal(t, expected, descriptions)
+	}
 }
 
 func formatWAT(recordType, response string) string {
@@ -309,4 +323,19 @@ func FuzzConvertRecord(f *testing.F) {
 		require.NotContains(t, descriptions, crawl.ReasonUnknown)
 		require.NotContains(t, descriptions, "")
 	})
+}
+
+func TestWATReferencesAreDecodedOnce(t *testing.T) {
+	page := formatWAT("response", `"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[{"path":"A@/href","url":"/q?a&amp;b","text":"&lt; ?id=1&currency=EUR&section=2"}]}`)
+	const undecoded, decoded = "live /q?a&amp;b|&lt; ?id=1&currency=EUR&section=2|[]", "live /q?a&b|< ?id=1&currency=EUR&section=2|[]"
+	for software, expected := range map[string]string{
+		"ia-web-commons.1.1.10-SNAPSHOT-20240513074037": undecoded, "ia-web-commons.1.0-SNAPSHOT-20150415075912": decoded, "another generator": decoded,
+	} {
+		reader := NewReader(strings.NewReader(formatRecord("WARC-Type: warcinfo\r\n", "Software-Info: "+software+"\r\n") + page))
+		_, err := reader.ReadRecord()
+		require.NoError(t, err)
+		record, err := reader.ReadRecord()
+		require.NoError(t, err)
+		require.Equal(t, expected, convertText(string(record.AppendTo(nil))), software)
+	}
 }

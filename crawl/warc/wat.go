@@ -35,6 +35,11 @@ func parseEnvelope(record *Record) (*watEnvelope, error) {
 	if err != nil {
 		return nil, newWATRejection(err)
 	}
+	if envelope != nil && record.header.getValue(decodedReferencesField) != "" {
+		if page := cmp.Or(envelope.Payload.Response.HTML, envelope.Payload.HTML); page != nil {
+			page.HasDecodedReferences = true
+		}
+	}
 	return envelope, nil
 }
 
@@ -142,15 +147,15 @@ func (p *watPage) readHead(pageURL string, response *response) (head watHead, er
 	}
 	pageBase := urlnorm.NewBase(pageURL, htmlextract.FindQueryCharset(contentTypes))
 	head.refresh.AddDirective(response.header.getValue("Refresh"), pageBase)
-	head.base = pageBase.Rebase(unescapeAttribute(p.Head.Base))
+	head.base = pageBase.Rebase(p.decodeValue(p.Head.Base))
 	// A refresh needs the charset, which a later element may declare.
 	err = visitObjects(p.Head.Metas, func(meta header) {
 		if strings.EqualFold(meta.getValue("http-equiv"), "Refresh") {
-			head.refresh.AddDirective(unescapeAttribute(meta.getValue("content")), head.base)
+			head.refresh.AddDirective(p.decodeValue(meta.getValue("content")), head.base)
 		}
 	})
 	return head, cmp.Or(err, visitObjects(p.Head.Links, func(link header) {
-		head.canonical.AddLink(link.getValue("rel"), unescapeAttribute(link.getValue("url")), head.base)
+		head.canonical.AddLink(link.getValue("rel"), p.decodeValue(link.getValue("url")), head.base)
 	}))
 }
 
@@ -176,10 +181,33 @@ func visitObjects(list json.RawMessage, visit func(fields header)) error {
 	})
 }
 
+// decodedReferencesField is what a Reader adds to a WAT record whose generator has decoded the
+// character references. Only the warcinfo record shows that, and records are converted one by one.
+const decodedReferencesField = "Cutwater-Decoded-References"
+
+// Common Crawl's generator has decoded them since its builds of firstDecodingBuildDate:
+// https://github.com/commoncrawl/ia-web-commons/issues/14.
+const firstDecodingBuildDate = "20190613"
+
+var generatorBuildPattern = regexp.MustCompile(`(?m)^Software-Info: ia-web-commons\S*-(\d{8})\d*\s*$`)
+
+func isFromDecodingGenerator(warcinfo *Record) bool {
+	match := generatorBuildPattern.FindSubmatch(warcinfo.block)
+	return match != nil && string(match[1]) >= firstDecodingBuildDate
+}
+
+// decodeValue returns the text that an attribute or a link of the page had in HTML.
+func (p *watPage) decodeValue(value string) string {
+	if p.HasDecodedReferences {
+		return value
+	}
+	return unescapeAttribute(value)
+}
+
 var characterReferencePattern = regexp.MustCompile(`&#?[0-9A-Za-z]+;`)
 
 // unescapeAttribute decodes the character references that older WAT files leave
-// in URLs. Only complete references count, so "&copy=3" stays a query parameter.
+// in URLs and anchors. Only complete references count, so "&copy=3" stays a query parameter.
 func unescapeAttribute(value string) string {
 	if count := strings.Count(value, "&"); count == 0 {
 		return value

@@ -48,6 +48,8 @@ type watPage struct {
 		Links json.RawMessage `json:"Link,omitempty"`
 	} `json:"Head"`
 	Links json.RawMessage `json:"Links,omitempty"`
+	// HasDecodedReferences keeps decodedReferencesField in the envelope of a resolved revisit.
+	HasDecodedReferences bool `json:"Cutwater-Decoded-References,omitempty"`
 }
 
 // watHeader is a JSON object whose values are strings or, for a repeated field,
@@ -158,6 +160,8 @@ func (p *watPage) decodeField(decoder *jx.Decoder, name []byte) error {
 		return decodeFields(decoder, p.decodeHeadField)
 	case "Links":
 		return decodeRaw(decoder, &p.Links)
+	case decodedReferencesField:
+		p.HasDecodedReferences = true
 	}
 	return decoder.Skip()
 }

@@ -3,7 +3,6 @@ package warc
 import (
 	"bytes"
 	"fmt"
-	"html"
 	"strings"
 	"unsafe"
 
@@ -25,7 +24,7 @@ func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkSt
 	var anchors anchorArena
 	err := visitLinks(p.Links, func(link watLink) {
 		if link.path == "A@/href" || link.path == "AREA@/href" {
-			builder.AddElement(head.base, unescapeAttribute(link.url), anchors.decodeAnchor(link.text), anchors.decodeAnchor(link.alt), pageRel|crawl.ParseRel(link.rel))
+			builder.AddElement(head.base, p.decodeValue(link.url), anchors.decodeAnchor(p.decodeValue(link.text)), anchors.decodeAnchor(p.decodeValue(link.alt)), pageRel|crawl.ParseRel(link.rel))
 		}
 	})
 	stats := builder.BuildInPlace(change)
@@ -107,7 +106,7 @@ func (a *anchorArena) decodeAnchor(text string) string {
 	if cap(a.unused) < 2*crawl.MaxAnchorBytes {
 		a.unused = make([]byte, 0, 16*crawl.MaxAnchorBytes)
 	}
-	anchor := htmlextract.CollapseAnchorInto(a.unused, []byte(html.UnescapeString(text)))
+	anchor := htmlextract.CollapseAnchorInto(a.unused, []byte(text))
 	a.unused = anchor[len(anchor):]
 	return unsafe.String(unsafe.SliceData(anchor), len(anchor))
 }

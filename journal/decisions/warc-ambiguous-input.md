@@ -42,3 +42,7 @@ A wrong payload digest alone [also rejects a plain record](../bugs/bug-payload-d
 ## The overrides
 
 `--assume-get` can commit the response to a POST, and `--ignore-digests` a corrupt page or a record from a payload. Only the user knows how the file was made, so both are off, and each refusal names the one that applies.
+
+## Closed after v0.4.0
+
+Two narrower rules [closed both halves](../bugs/bug-open-damaged-warc-commits-wrong-page.md), apart from a download whose own header is overwritten.

@@ -16,13 +16,25 @@ type fileState struct {
 	hasRequests, hasForeignRequests bool
 	// isDamaged reports a range that is not read, and isInterleaved an exchange between two linked ones.
 	isDamaged, isInterleaved bool
+	// hasUnknownDamage reports such a range that may start with a request. hasAdjacentResponses
+	// reports two responses without damage between them, and isAfterResponse that the last exchange was one.
+	hasUnknownDamage, hasAdjacentResponses, isAfterResponse bool
+	// startsWithDamage reports damage before the first request or response.
+	startsWithDamage bool
 	// head has the first requests and responses. tail has the last ones, in reverse order.
 	head, tail [3]*warc.Exchange
 }
 
 // addExchange returns the state of the file to which exchange belongs.
 func (f *fileState) addExchange(exchange *warc.Exchange) *fileState {
+	if exchange.Role != warc.RoleMetadata {
+		isResponse := exchange.Role == warc.RoleResponse
+		f.hasAdjacentResponses, f.isAfterResponse = f.hasAdjacentResponses || isResponse && f.isAfterResponse, isResponse
+	}
 	switch exchange.Role {
+	case warc.RoleMetadata:
+	case warc.RoleUnknownDamage:
+		f.isDamaged, f.hasUnknownDamage, f.startsWithDamage = true, true, f.startsWithDamage || f.head[0] == nil
 	case warc.RoleWarcinfo:
 		return &fileState{warcinfoID: exchange.RecordID, isFromWget: exchange.IsFromWget}
 	case warc.RoleDamagedRequest:
@@ -70,8 +82,14 @@ func (f *fileState) hasRequestsFor(response *warc.Exchange) bool {
 
 // expectsRequest reports whether the writer may have recorded a request for the unlinked response.
 func (f *fileState) expectsRequest(response *warc.Exchange) bool {
-	return f.hasRequestsFor(response) &&
+	return f.mayHaveLostAllRequests() || f.hasRequestsFor(response) &&
 		(len(response.ConcurrentIDs) > 0 || f.isDamaged || f.isInterleaved || isSplitPair(f.head, response) || isSplitPair(f.tail, response))
+}
+
+// mayHaveLostAllRequests reports whether damage can hide a request beside each response. If the file
+// starts and ends with a response, neither order of a pair fits.
+func (f *fileState) mayHaveLostAllRequests() bool {
+	return f.hasUnknownDamage && !f.hasAdjacentResponses && (f.startsWithDamage || !f.isAfterResponse)
 }
 
 // isSplitPair reports whether response is at one end of a file, where the order of the adjacent pair

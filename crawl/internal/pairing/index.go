@@ -3,6 +3,7 @@ package pairing
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"strconv"
 	"sync"
@@ -16,6 +17,10 @@ const (
 	// An unlinked response may answer each unlinked request for its URI in the same or an adjacent
 	// interval of intervalDuration. That exceeds the timeouts of crawlers, and separates recrawls.
 	intervalDuration = 10 * time.Minute
+	// maxFetchDuration bounds the time between an unanswered request and a response that has no closer one.
+	maxFetchDuration = 25 * time.Hour
+	// maxCountedIntervals is how far on each side of a response its URI's requests and responses are compared.
+	maxCountedIntervals = 12
 	// maxIndexMemoryBytes is the size at which an Index moves to temporary files.
 	maxIndexMemoryBytes = 16 << 20
 )
@@ -36,9 +41,8 @@ func (x *Index) Close() { x.table.Close() }
 
 // summary describes the records that have one key.
 type summary struct {
-	// surplusCount is the number of requests less the number of responses.
-	surplusCount int64
-	kinds        warc.RequestKinds
+	requestCount, responseCount int64
+	kinds                       warc.RequestKinds
 	// firstDates has the earliest date, in Unix microseconds, for each bit of kinds.
 	firstDates [8]int64
 }
@@ -49,7 +53,8 @@ func (s *summary) addSummary(other summary) {
 			s.firstDates[index] = date
 		}
 	}
-	s.surplusCount += other.surplusCount
+	s.requestCount += other.requestCount
+	s.responseCount += other.responseCount
 	s.kinds |= other.kinds
 }
 
@@ -67,11 +72,12 @@ func (s *summary) getKindsThrough(date int64) warc.RequestKinds {
 // AddUnlinked is a Window.VisitUnlinked. FindRequest reports its failure.
 func (x *Index) AddUnlinked(exchange *warc.Exchange) {
 	if exchange.Role == warc.RoleResponse {
-		x.addSummary(formatIntervalKey(exchange, parseDate(exchange), 0), summary{surplusCount: -1})
+		x.addSummary(formatIntervalKey(exchange, parseDate(exchange), 0), summary{responseCount: 1})
+		x.addSummary(formatDateKey(exchange, parseDate(exchange)), summary{responseCount: 1})
 		return
 	}
 	x.AddRequestIDs(exchange)
-	date, request := parseDate(exchange), summary{surplusCount: 1, kinds: exchange.Request}
+	date, request := parseDate(exchange), summary{requestCount: 1, kinds: exchange.Request}
 	request.firstDates[bits.TrailingZeros8(uint8(exchange.Request))] = date
 	x.addSummary(formatIntervalKey(exchange, date, 0), request)
 	x.addSummary(formatDateKey(exchange, date), request)
@@ -95,14 +101,17 @@ func (x *Index) FindRequest(response *warc.Exchange, assumesGET bool) (warc.Requ
 	isAbsent, hasTooFewRequests := false, false
 	if kinds == 0 {
 		date := parseDate(response)
-		candidates := x.loadSummary(formatIntervalKey(response, date, -1), formatIntervalKey(response, date, 0), formatIntervalKey(response, date, 1))
-		kinds, sameDateKinds = candidates.kinds, x.loadSummary(formatDateKey(response, date)).kinds
+		candidates, sameDate := x.loadIntervals(response, date, -1, 1), x.loadSummary(formatDateKey(response, date))
+		kinds, sameDateKinds = candidates.kinds, sameDate.kinds
 		if sameDateKinds != 0 {
 			kinds = candidates.getKindsThrough(date)
+		} else if isCounted := sameDate.responseCount > 0; kinds != 0 && !isCounted && !x.hasUnansweredRequest(response, date, 0) {
+			kinds = 0 // Its file has no requests, and those of the others have their responses.
 		}
-		isAbsent, hasTooFewRequests = kinds == 0 || len(response.ConcurrentIDs) > 0, kinds != 0 && candidates.surplusCount < 0
+		isAbsent = kinds == 0 || len(response.ConcurrentIDs) > 0
+		hasTooFewRequests = kinds != 0 && candidates.requestCount < candidates.responseCount && x.hasResponseWithoutRequest(response, date)
 		if kinds == 0 && !assumesGET {
-			kinds = x.loadSummary(formatURIKey(response)).kinds // The fetch may have outlasted the intervals.
+			kinds = x.findSlowRequests(response, date)
 		}
 	}
 	switch {
@@ -117,11 +126,59 @@ func (x *Index) FindRequest(response *warc.Exchange, assumesGET bool) (warc.Requ
 	return kinds, x.table.GetError()
 }
 
+// loadIntervals sums the intervals from firstOffset to lastOffset after that of date.
+func (x *Index) loadIntervals(exchange *warc.Exchange, date, firstOffset, lastOffset int64) (total summary) {
+	for offset := firstOffset; offset <= lastOffset; offset++ {
+		total.addSummary(x.loadSummary(formatIntervalKey(exchange, date, offset)))
+	}
+	return total
+}
+
+// hasUnansweredRequest reports whether requests outnumber responses around the interval at offset.
+func (x *Index) hasUnansweredRequest(exchange *warc.Exchange, date, offset int64) bool {
+	near, wide := x.loadIntervals(exchange, date, offset-1, offset+1), x.loadIntervals(exchange, date, offset-2, offset+2)
+	return near.requestCount > near.responseCount || wide.requestCount > wide.responseCount
+}
+
+// hasResponseWithoutRequest reports whether some intervals around date have more responses than they
+// and their two neighbors have requests. A pair that spans a boundary counts in full.
+func (x *Index) hasResponseWithoutRequest(response *warc.Exchange, date int64) bool {
+	// Each side adds its greatest excess of responses. The request of a side's last response may be one interval further.
+	excessCount := x.loadIntervals(response, date, 0, 0).getResponseExcess()
+	for _, direction := range []int64{-1, 1} {
+		innerCount, greatestCount := int64(0), int64(math.MinInt64)
+		for distance := int64(1); distance <= maxCountedIntervals; distance++ {
+			interval := x.loadIntervals(response, date, direction*distance, direction*distance)
+			greatestCount = max(greatestCount, innerCount-interval.requestCount)
+			innerCount += interval.getResponseExcess()
+		}
+		excessCount += greatestCount
+	}
+	return excessCount > 0
+}
+
+func (s summary) getResponseExcess() int64 { return s.responseCount - s.requestCount }
+
+// findSlowRequests returns the kinds of the unanswered requests, other than plain GETs, whose fetch may
+// have outlasted the adjacent intervals.
+func (x *Index) findSlowRequests(response *warc.Exchange, date int64) (kinds warc.RequestKinds) {
+	if x.loadSummary(formatURIKey(response)).kinds == 0 {
+		return 0
+	}
+	const maxOffset = int64(maxFetchDuration / intervalDuration)
+	for offset := -maxOffset; offset <= maxOffset; offset++ {
+		if others := x.loadIntervals(response, date, offset, offset).kinds &^ warc.RequestPage; others != 0 && x.hasUnansweredRequest(response, date, offset) {
+			kinds |= others
+		}
+	}
+	return kinds
+}
+
 func (x *Index) addSummary(key string, added summary) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	added.addSummary(x.loadSummary(key))
-	value := binary.AppendVarint([]byte{byte(added.kinds)}, added.surplusCount)
+	value := binary.AppendVarint(binary.AppendVarint([]byte{byte(added.kinds)}, added.requestCount), added.responseCount)
 	for _, date := range added.firstDates {
 		value = binary.AppendVarint(value, date)
 	}
@@ -141,7 +198,7 @@ func (x *Index) loadSummary(keys ...string) (total summary) {
 			rest = rest[length:]
 			return number
 		}
-		stored.surplusCount = readVarint()
+		stored.requestCount, stored.responseCount = readVarint(), readVarint()
 		for index := range stored.firstDates {
 			stored.firstDates[index] = readVarint()
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/cutwater/cutwater/crawl/warc"
@@ -37,7 +38,7 @@ type Window[Item any] struct {
 }
 
 type entry[Item any] struct {
-	// exchange is nil unless the record is an intact request or a response.
+	// exchange is nil unless the record is an intact request, a response or metadata.
 	exchange  *warc.Exchange
 	file      *fileState
 	item      Item
@@ -90,10 +91,33 @@ func (w *Window[Item]) PushItem(item Item, itemBytes int, exchange *warc.Exchang
 	}
 	if exchange != nil && (exchange.Role == warc.RoleRequest || exchange.Role == warc.RoleResponse) {
 		current.exchange, current.file, current.isHeld = exchange, w.file, exchange.Role == warc.RoleResponse && needsRequest
+		w.removeMetadataIDs(exchange)
 		w.linkEntry(current)
+	} else if exchange != nil && exchange.Role == warc.RoleMetadata && exchange.RecordID != "" {
+		current.exchange, current.isLinked = exchange, true
+		w.addMetadata(current)
 	}
 	w.entries = append(w.entries, current)
 	w.byteCount += itemBytes + countExchangeBytes(current.exchange)
+}
+
+// addMetadata records that the ID of current is not that of an absent request.
+func (w *Window[Item]) addMetadata(current *entry[Item]) {
+	recordID := current.exchange.RecordID
+	w.slotByKey[slotKey{linkID{recordID, false}, warc.RoleMetadata}] = slot[Item]{entry: current}
+	key := slotKey{linkID{recordID, true}, warc.RoleResponse}
+	if naming := w.slotByKey[key].entry; naming != nil && !naming.isTaken {
+		delete(w.slotByKey, key)
+		w.byteCount -= countExchangeBytes(naming.exchange)
+		w.removeMetadataIDs(naming.exchange)
+		w.byteCount += countExchangeBytes(naming.exchange)
+	}
+}
+
+func (w *Window[Item]) removeMetadataIDs(exchange *warc.Exchange) {
+	exchange.ConcurrentIDs = slices.DeleteFunc(exchange.ConcurrentIDs, func(recordID string) bool {
+		return w.slotByKey[slotKey{linkID{recordID, false}, warc.RoleMetadata}].entry != nil
+	})
 }
 
 func (w *Window[Item]) linkEntry(current *entry[Item]) {
