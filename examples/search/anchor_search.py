@@ -3,6 +3,7 @@
 import argparse
 import json
 import math
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -13,6 +14,9 @@ from cutwater.types import LinkFeatures
 VIEW = "link_features"
 # No URL has this key. Its document holds the checkpoint, so that one commit stores both.
 CHECKPOINT_KEY = "checkpoint"
+# The features of any URL come with a snapshot.
+PROBE_URL = "https://example.com/"
+MIN_BATCH_INTERVAL_SECONDS = 1
 
 
 def open_index(directory: Path) -> tantivy.Index:
@@ -63,18 +67,28 @@ def read_checkpoint(index: tantivy.Index) -> str | None:
 def follow_feed(client: Client, index: tantivy.Index, feed_name: str) -> None:
     # The writer locks the directory, so no other consumer commits after the checkpoint is read.
     writer = index.writer(num_threads=1)
+    # A kill during a commit leaves files whose names the next commit may choose again.
+    writer.garbage_collect_files()
     checkpoint = read_checkpoint(index)
     if checkpoint is None:
-        checkpoint = client.create_feed(feed_name)["checkpoint"]
+        client.create_feed(feed_name)
+        # The client retries this query until the ranking views are complete, which they may not be at the feed's checkpoint.
+        checkpoint = client.get_features(PROBE_URL, fresh=True)["snapshot"]
+        client.acknowledge_feed(feed_name, checkpoint)
         for row in client.export_view(VIEW, checkpoint):
             upsert_features(writer, row)
         commit_checkpoint(writer, checkpoint)
-    for event in client.watch_changes(checkpoint, [VIEW]):
-        if event["type"] == "features":
-            upsert_features(writer, event)
-        elif event["type"] == "checkpoint":
-            commit_checkpoint(writer, event["checkpoint"])
-            client.acknowledge_feed(feed_name, event["checkpoint"])
+    while True:
+        # Each request has one batch, so a slow consumer gets larger batches instead of a queue of them.
+        next_request_time = time.monotonic() + MIN_BATCH_INTERVAL_SECONDS
+        for event in client.watch_changes(checkpoint, [VIEW], until="now"):
+            if event["type"] == "features":
+                upsert_features(writer, event)
+            elif event["type"] == "checkpoint":
+                checkpoint = event["checkpoint"]
+        commit_checkpoint(writer, checkpoint)
+        client.acknowledge_feed(feed_name, checkpoint)
+        time.sleep(max(0, next_request_time - time.monotonic()))
 
 
 def main() -> None:

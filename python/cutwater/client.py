@@ -7,6 +7,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Literal, Self, Unpack
 
 from cutwater import types
+from cutwater.ingest import ingest_lines
 from cutwater.transport import Backoff, CutwaterError, Transport
 
 DEFAULT_ENDPOINT = "http://127.0.0.1:7400"
@@ -14,17 +15,8 @@ PAGE_SIZE = 1000
 MAX_LOOKUP_URL_COUNT = 1000
 
 
-class RejectedRecordsError(CutwaterError):
-    """Some changes were invalid. The others are committed."""
-
-    def __init__(self, result: types.IngestResult) -> None:
-        first = result["rejections"][0]
-        super().__init__("rejected", f"{result['rejected']} invalid changes, first number {first['line']}: {first['cause']}")
-        self.result = result
-
-
 class Client:
-    """A thread-safe client of one gateway or load balancer.
+    """A client of one gateway or load balancer, which threads and forked processes may share.
 
     The first three arguments default to CUTWATER_ENDPOINT, CUTWATER_TOKEN and CUTWATER_CA_FILE. A call
     retries failovers and backpressure for retry_timeout_seconds, and then raises CutwaterError.
@@ -45,15 +37,14 @@ class Client:
         self._transport.pool.clear()
 
     def ingest_changes(self, changes: Iterable[Mapping[str, object]]) -> types.IngestResult:
-        """Commit changes, in the input format, in one request. Raise RejectedRecordsError if any is invalid."""
-        body = "".join(json.dumps(change) + "\n" for change in changes).encode()
-        result: types.IngestResult = self._transport.fetch_json("POST", "ingest", {}, body)
-        if result["rejected"]:
-            raise RejectedRecordsError(result)
-        return result
+        """Commit changes, in the input format. Raise RejectedRecordsError if any is invalid."""
+        return ingest_lines(self._transport, [json.dumps(change).encode() + b"\n" for change in changes])
 
     def wait_until_indexed(self, through: str | None = None) -> types.Snapshot:
         """Return once queries show all that was committed before the call, or up to the token through."""
+        if through is None:
+            # Without a token, each attempt would wait for a later timestamp. This lookup reads no shard.
+            through = self._transport.fetch_json("POST", "lookup", {"fresh": True}, b'{"urls":["-"],"views":["count"]}')["snapshot"]
         return self._transport.fetch_json("POST", "wait", {"through": through})
 
     def get_count(self, url: str, **options: Unpack[types.ReadOptions]) -> int:

@@ -3,6 +3,7 @@
 import contextlib
 import io
 import json
+import os
 import random
 import ssl
 import time
@@ -19,15 +20,22 @@ MAX_INLINE_QUERY_LENGTH = 4096
 # A gateway's own timeout, whose error names the cause, expires before that of the socket.
 SERVER_TIMEOUT = "30s"
 SOCKET_TIMEOUT = urllib3.Timeout(connect=10, read=90)
+# The timeout of a socket applies to one write, so an upload of small parts may take any time while it progresses.
+UPLOAD_PART_BYTES = 16 << 10
 MIN_RETRY_DELAY_SECONDS, MAX_RETRY_DELAY_SECONDS = 0.1, 2.0
 
 
 class CutwaterError(Exception):
     """code is an error code of the API, "unreachable", "tls_error", or "http_error" for the response of a proxy."""
 
-    def __init__(self, code: str, message: str, status: int | None = None) -> None:
+    def __init__(self, code: str, message: str, status: int | None = None, is_shard_outage: bool = False) -> None:
         super().__init__(f"{code}: {message}")
-        self.code, self.status = code, status
+        self.code, self.message, self.status = code, message, status
+        self.is_retryable = is_shard_outage or code in RETRYABLE_CODES or status in RETRYABLE_STATUSES
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A process pool pickles the error of a task."""
+        return type(self), (self.code, self.message, self.status), vars(self)
 
 
 class Backoff:
@@ -44,7 +52,7 @@ class Backoff:
     def wait_or_raise(self, error: CutwaterError) -> None:
         """Raise error if it is permanent, or if the timeout has passed since the first failure."""
         self._deadline = self._deadline or time.monotonic() + self._timeout_seconds
-        if (error.code not in RETRYABLE_CODES and error.status not in RETRYABLE_STATUSES) or time.monotonic() >= self._deadline:
+        if not error.is_retryable or time.monotonic() >= self._deadline:
             raise error
         time.sleep(self._delay_seconds * random.uniform(0.5, 1))
         self._delay_seconds = min(2 * self._delay_seconds, MAX_RETRY_DELAY_SECONDS)
@@ -53,8 +61,9 @@ class Backoff:
 def parse_error(body: bytes, status: int) -> CutwaterError:
     try:
         error = json.loads(body)["error"]
-        return CutwaterError(error["code"], error["message"], status)
-    except (ValueError, KeyError, TypeError):
+        blocked_rows = error.get("blocked_rows", [])
+        return CutwaterError(error["code"], error["message"], status, bool(blocked_rows) and not any(row.get("quarantined") for row in blocked_rows))
+    except (ValueError, KeyError, TypeError, AttributeError):
         return CutwaterError("http_error", f"HTTP status {status} with the body {body[:200]!r}", status)
 
 
@@ -63,9 +72,24 @@ class Transport:
         if not endpoint.startswith("https://" if token else ("http://", "https://")):
             raise ValueError(f"endpoint is {endpoint!r}, expected https://HOST or, without a token, http://HOST")
         self.retry_timeout_seconds = retry_timeout_seconds
-        self.pool = urllib3.PoolManager(ca_certs=ca_file, timeout=SOCKET_TIMEOUT, retries=False, maxsize=32)
+        if ca_file and endpoint.startswith("https://"):
+            try:
+                ssl.create_default_context(cafile=ca_file)
+            except OSError as error:
+                raise ValueError(f"ca_file is {ca_file!r}, expected a file of PEM certificates: {error}") from error
+        self._ca_file = ca_file
+        self._pools_by_process_id: dict[int, urllib3.PoolManager] = {}
         self._endpoint = endpoint.rstrip("/")
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+
+    @property
+    def pool(self) -> urllib3.PoolManager:
+        """The connections of this process. A forked one would read the responses of its parent from theirs."""
+        process_id = os.getpid()
+        if (pool := self._pools_by_process_id.get(process_id)) is None:
+            pool = urllib3.PoolManager(ca_certs=self._ca_file, timeout=SOCKET_TIMEOUT, retries=False, maxsize=32)
+            self._pools_by_process_id = {process_id: pool}
+        return pool
 
     @contextlib.contextmanager
     def _open_response(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None) -> Iterator[urllib3.BaseHTTPResponse]:
@@ -73,8 +97,12 @@ class Transport:
         headers = self._headers
         if body is None and len(query) > MAX_INLINE_QUERY_LENGTH:
             method, headers, body, query = "POST", headers | {"Cutwater-Query-Method": method}, query.encode(), ""
+        parts = None
+        if body is not None:
+            headers = headers | {"Content-Length": str(len(body))}
+            parts = (body[offset : offset + UPLOAD_PART_BYTES] for offset in range(0, len(body), UPLOAD_PART_BYTES))
         try:
-            with self.pool.request(method, f"{self._endpoint}/v1/{path}?{query}", body=body, headers=headers, preload_content=False) as response:
+            with self.pool.request(method, f"{self._endpoint}/v1/{path}?{query}", body=parts, headers=headers, preload_content=False) as response:
                 if response.status != 200:
                     raise parse_error(response.read(), response.status)
                 yield response
@@ -87,7 +115,7 @@ class Transport:
         backoff = Backoff(self.retry_timeout_seconds)
         while True:
             try:
-                with self._open_response(method, path, {**parameters, "timeout": SERVER_TIMEOUT}, body) as response:
+                with self._open_response(method, path, {"timeout": SERVER_TIMEOUT, **parameters}, body) as response:
                     return json.loads(response.read())
             except CutwaterError as error:
                 backoff.wait_or_raise(error)

@@ -58,7 +58,7 @@ class LinkFeatures(TypedDict):
     anchors: list[Anchor]
 
 
-class Features(LinkFeatures):
+class Features(LinkFeatures, Snapshot):
     inlinks: int
 
 

@@ -3,7 +3,9 @@
 import contextlib
 import http.server
 import json
+import multiprocessing
 import os
+import pickle
 import subprocess
 import sys
 import tempfile
@@ -13,6 +15,7 @@ import unittest
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from unittest import mock
 
 import tantivy
 from cutwater import Client, CutwaterError, RejectedRecordsError
@@ -59,6 +62,28 @@ def run_faulty_proxy(endpoint: str, byte_limits: list[int]) -> Iterator[str]:
             server.shutdown()
 
 
+@contextlib.contextmanager
+def run_recording_proxy(endpoint: str, respond: Callable[[str, bytes], tuple[int, object] | None]) -> Iterator[str]:
+    """Yield the endpoint of a proxy that forwards each POST for whose path and body respond returns no status and JSON value."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if (response := respond(self.path, body)) is None:
+                with urllib.request.urlopen(endpoint + self.path, body) as forwarded:
+                    response = forwarded.status, json.load(forwarded)
+            self.send_response_only(response[0])
+            self.end_headers()
+            self.wfile.write(json.dumps(response[1]).encode())
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
 class ClientTest(unittest.TestCase):
     cluster: Cluster
     client: Client
@@ -95,6 +120,117 @@ class ClientTest(unittest.TestCase):
             Client(self.cluster.endpoint, token="secret")
         with run_faulty_proxy(self.cluster.endpoint, [0]) as endpoint, self.assertRaisesRegex(CutwaterError, "HTTP status 502"):
             Client(endpoint, retry_timeout_seconds=0).get_count("http://valid.com/")
+
+    def test_forked_process_opens_its_own_connection(self) -> None:
+        client_ports = []
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def do_GET(self) -> None:
+                client_ports.append(self.client_address[1])
+                self.wfile.write(b'HTTP/1.1 200 OK\r\nContent-Length: 11\r\n\r\n{"count":1}')
+
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server, Client(f"http://127.0.0.1:{server.server_port}") as client:
+            threading.Thread(target=server.serve_forever).start()
+            self.addCleanup(server.shutdown)
+            client.get_count("http://a.com/")
+            child = multiprocessing.get_context("fork").Process(target=client.get_count, args=["http://a.com/"])
+            child.start()
+            child.join()
+            client.get_count("http://a.com/")
+        self.assertEqual([port == client_ports[0] for port in client_ports], [True, False, True])
+
+    def test_errors_can_be_passed_between_processes(self) -> None:
+        with self.assertRaises(RejectedRecordsError) as rejection:
+            self.client.ingest_changes([build_page("ftp://invalid.com/")])
+        for error in (rejection.exception, CutwaterError("unavailable", "no leader", 503)):
+            copy = pickle.loads(pickle.dumps(error))
+            self.assertEqual((type(copy), str(copy), vars(copy)), (type(error), str(error), vars(error)))
+
+    def test_missing_ca_file_is_reported_immediately(self) -> None:
+        with self.assertRaisesRegex(ValueError, "ca_file is 'absent.crt'"):
+            Client("https://127.0.0.1:1", ca_file="absent.crt")
+
+    def test_large_ingest_is_sent_in_small_requests_without_a_deadline(self) -> None:
+        ingest_sizes, lost_checks = [], [(410, {"error": {"code": "snapshot_too_old", "message": "rolled back"}})]
+
+        def respond(path: str, body: bytes) -> tuple[int, object] | None:
+            if path.startswith("/v1/ingest"):
+                ingest_sizes.append(len(body))
+                return (400, "the gateway counts the upload against a timeout") if "timeout" in path else None
+            return lost_checks.pop() if lost_checks else None
+
+        pages = [build_page(f"http://large.com/{index}", "http://large.org/") | {"metadata": "x" * 4000} for index in range(400)]
+        with run_recording_proxy(self.cluster.endpoint, respond) as endpoint, self.assertRaisesRegex(RejectedRecordsError, "number 400: ") as rejection:
+            Client(endpoint).ingest_changes([*pages[:-1], build_page("ftp://invalid.com/")])
+        result = rejection.exception.result
+        self.assertEqual((result["committed"], result["rejected"], result["rejected_by_reason"]), (399, 1, {"invalid_url": 1}))
+        self.assertEqual(self.client.get_count("http://large.org/", indexed_through=result["commit_timestamp"]), 399)
+        self.assertLess(max(ingest_sizes), 1 << 20)
+        self.assertGreater(sum(ingest_sizes), 2 * 399 * 4000, "the changes are sent again after a rollback")
+
+    def test_each_attempt_of_wait_has_the_same_token(self) -> None:
+        wait_paths = []
+        failures = [
+            (504, {"error": {"code": "timeout", "message": ""}}),
+            (409, {"error": {"code": "blocked", "message": "", "blocked_rows": [{"quarantined": False}]}}),
+        ]
+
+        def respond(path: str, _: bytes) -> tuple[int, object] | None:
+            if not path.startswith("/v1/wait"):
+                return None
+            wait_paths.append(path)
+            return failures.pop() if failures else None
+
+        with run_recording_proxy(self.cluster.endpoint, respond) as endpoint:
+            self.client.ingest_changes([build_page("http://waited.com/", "http://waited.org/")])
+            Client(endpoint).wait_until_indexed()
+            self.assertEqual((len(wait_paths), len(set(wait_paths)), self.client.get_count("http://waited.org/")), (3, 1, 1))
+            self.assertIn("through=", wait_paths[0])
+            failures.append((409, {"error": {"code": "blocked", "message": "", "blocked_rows": [{"quarantined": True}]}}))
+            with self.assertRaisesRegex(CutwaterError, "^blocked: "):
+                Client(endpoint).wait_until_indexed()
+
+    def follow_one_batch(self, index: tantivy.Index, feed_name: str) -> list[dict[str, object]]:
+        """Run the search consumer until it has committed one batch, and return the options of its feed requests."""
+        self.addCleanup(self.client.delete_feed, feed_name)
+        with mock.patch.object(self.client, "watch_changes", wraps=self.client.watch_changes) as watch_changes:
+
+            def stop_after_batch(*_: str) -> None:
+                if watch_changes.called:
+                    raise StopIteration
+
+            with mock.patch.object(self.client, "acknowledge_feed", stop_after_batch), contextlib.suppress(StopIteration):
+                anchor_search.follow_feed(self.client, index, feed_name)
+        return [call.kwargs for call in watch_changes.call_args_list]
+
+    def test_search_consumer_requests_each_batch_after_its_commit(self) -> None:
+        index = anchor_search.open_index(Path(self.enterContext(tempfile.TemporaryDirectory())))
+        self.assertEqual(self.follow_one_batch(index, "paced"), [{"until": "now"}])
+
+    def test_search_consumer_does_not_export_at_checkpoint_of_existing_feed(self) -> None:
+        """That checkpoint may precede the end of the ranking views' fill."""
+        created = self.client.create_feed("early")["checkpoint"]
+        with mock.patch.object(self.client, "export_view", wraps=self.client.export_view) as export_view:
+            self.follow_one_batch(anchor_search.open_index(Path(self.enterContext(tempfile.TemporaryDirectory()))), "early")
+        self.assertGreater(get_timestamp(export_view.call_args.args[1]), get_timestamp(created))
+
+    def test_search_consumer_starts_after_kill_in_commit(self) -> None:
+        directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.client.ingest_changes([build_page("http://killed.com/", "http://killed.org/")])
+        self.client.wait_until_indexed()
+        index = anchor_search.open_index(directory)
+        writer = index.writer(num_threads=1)
+        anchor_search.upsert_features(writer, self.client.get_features("http://killed.org/"))
+        anchor_search.commit_checkpoint(writer, self.client.create_feed("killed")["checkpoint"])
+        writer.wait_merging_threads()
+        # The kill precedes the replacement of meta.json, and so also the removal of any earlier file.
+        earlier_files = {path: path.read_bytes() for path in directory.iterdir() if not path.name.startswith(".")}
+        self.follow_one_batch(index, "killed")
+        for path, content in earlier_files.items():
+            path.write_bytes(content)
+        self.follow_one_batch(anchor_search.open_index(directory), "killed")
 
     def test_interrupted_batch_is_yielded_exactly_once(self) -> None:
         since = self.client.create_feed("interrupted")["checkpoint"]
