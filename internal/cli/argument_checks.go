@@ -18,10 +18,14 @@ import (
 var (
 	// selectorFlagNames has the flags of which a repetition looks like a list. For all others,
 	// the last value overrides, which lets a user append to a fixed command line.
-	selectorFlagNames = []string{"domain", "source-domain", "state", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir", "to", "from-backup"}
+	selectorFlagNames = []string{"domain", "source-domain", "state", "url-prefix", "prefix", "column", "partition", "input-dir", "output-dir", "to", "from-backup", "snapshot", "min-snapshot", "index-id", "not-seen-since"}
 	// nonzeroFlagNames has the flags for which an empty or zero value, as from an unset shell
 	// variable, would select the default.
-	nonzeroFlagNames = []string{"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag", "retain-changes"}
+	nonzeroFlagNames = []string{
+		"endpoint", "checkpoint", "run-id", "views", "interval", "gc-retention", "dead-store-timeout", "shutdown-timeout", "max-lag", "retain-changes",
+		"token-file", "ca-file", "snapshot", "min-snapshot", "index-id", "to", "base", "files", "kind", "column", "prefix", "end", "not-seen-since",
+		"name", "failure-domain", "rebuild-from", "declare-lost", "gateway-hosts", "coordinators", "data-dir",
+	}
 
 	// remotePathPattern matches "s3://", its cleaned form "s3:/", and "user@host:/". A scheme has at
 	// least two characters, unlike a drive letter.
@@ -31,12 +35,19 @@ var (
 // addArgumentChecks makes each command of root validate its flags and paths before it runs.
 func addArgumentChecks(root *cobra.Command) {
 	root.PersistentPreRunE = checkArguments
-	for _, command := range root.Commands() {
-		for _, name := range selectorFlagNames {
-			if flag := command.Flags().Lookup(name); flag != nil {
+	rejectRepeatedSelectors(root)
+}
+
+func rejectRepeatedSelectors(command *cobra.Command) {
+	for _, name := range selectorFlagNames {
+		if flag := command.Flags().Lookup(name); flag != nil {
+			if _, isList := flag.Value.(pflag.SliceValue); !isList {
 				flag.Value = &singleValue{Value: flag.Value}
 			}
 		}
+	}
+	for _, subcommand := range command.Commands() {
+		rejectRepeatedSelectors(subcommand)
 	}
 }
 

@@ -53,17 +53,23 @@ func TestBackupToRemoteLocationWritesNothing(t *testing.T) {
 func TestArgumentsThatWouldBeMisreadAreRejected(t *testing.T) {
 	t.Parallel()
 	for commandLine, expectedMessage := range map[string]string{
-		"backup --output-dir=~/backup":        "has not expanded",
-		"export --output-dir --json":          "not a flag",
-		"export --output-dir -":               "standard stream",
-		"watch --domain a.com --domain b.com": `already "a.com"`,
-		"restore --input-dir a --input-dir b": `already "a"`,
-		"expire --endpoint=":                  "--endpoint: the value is empty",
-		"ingest a.jsonl --checkpoint=":        "--checkpoint: the value is empty",
-		"watch --views=":                      "--views: the value is empty",
-		"up --gc-retention 0":                 "--gc-retention: the value is empty or zero",
-		"store --log-retention-bytes 1,5GiB":  "expected a positive size",
-		"store --memory 1,5GiB":               "expected a positive size",
+		"backup --output-dir=~/backup":             "has not expanded",
+		"export --output-dir --json":               "not a flag",
+		"export --output-dir -":                    "standard stream",
+		"watch --domain a.com --domain b.com":      `already "a.com"`,
+		"restore --input-dir a --input-dir b":      `already "a"`,
+		"backup prune --input-dir a --input-dir b": `already "a"`,
+		"block --token-file= https://a.com/":       "--token-file: the value is empty",
+		"count --snapshot 0 https://a.com/":        "--snapshot: the value is empty or zero",
+		"count --index-id 0 https://a.com/":        "--index-id: the value is empty or zero",
+		"export --files=":                          "--files: the value is empty",
+		"store --failure-domain=":                  "--failure-domain: the value is empty",
+		"expire --endpoint=":                       "--endpoint: the value is empty",
+		"ingest a.jsonl --checkpoint=":             "--checkpoint: the value is empty",
+		"watch --views=":                           "--views: the value is empty",
+		"up --gc-retention 0":                      "--gc-retention: the value is empty or zero",
+		"store --log-retention-bytes 1,5GiB":       "expected a positive size",
+		"store --memory 1,5GiB":                    "expected a positive size",
 	} {
 		require.ErrorContains(t, parseCommandLine(t, commandLine), expectedMessage, commandLine)
 	}

@@ -177,6 +177,15 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 		Send: func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
 			return sendIngestRequest(api.WithCheckpointCreation(ctx), connection, body, options)
 		},
+		GetBlockListVersion: func(ctx context.Context) string {
+			// An earlier release or an unavailable shard only causes files with blocked pages to be read again.
+			ctx, cancel := context.WithTimeout(ctx, blockListVersionTimeout)
+			defer cancel()
+			if list, err := connection.gateway.GetBlockListVersion(ctx); err == nil {
+				return list.Version
+			}
+			return ""
+		},
 		CheckCommits: func(ctx context.Context, checkpoint client.Token) error {
 			_, err := callGateway(ctx, connection, func(ctx context.Context) (*api.IngestCheckResponse, error) {
 				return connection.gateway.CheckIngestCheckpoint(ctx, checkpoint)
@@ -209,6 +218,9 @@ func ingestFiles(ctx context.Context, connection *connection, arguments []string
 	}
 	return errors.Join(describeIngestFailures(summary), printErr)
 }
+
+// blockListVersionTimeout bounds how long the shard of the block list delays the start of an ingest.
+const blockListVersionTimeout = 2 * time.Second
 
 // runLoader returns no summary if it has failed before it read any input.
 func runLoader(ctx context.Context, connection *connection, load *loader.Loader, options ingestOptions) (*loader.Summary, error) {

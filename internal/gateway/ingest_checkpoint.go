@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func (s *service) handleIngestCheck(ctx context.Context, incoming *request) (any, error) {
@@ -18,6 +19,15 @@ func (s *service) handleIngestCheck(ctx context.Context, incoming *request) (any
 		return nil, err
 	}
 	return api.IngestCheckResponse{IndexID: s.index.GetCreationTimestamp()}, nil
+}
+
+func (s *service) handleBlockListVersion(ctx context.Context, _ *request) (any, error) {
+	snapshot, err := s.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	version, err := linkindex.GetBlockListVersion(ctx, snapshot)
+	return api.BlockListVersion{Version: version.String()}, err
 }
 
 // ingestWithCheckpoint calls ingestBody, and then creates a checkpoint if the request asks for one.

@@ -101,6 +101,23 @@ paths:
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/blocks/version:
+    get:
+      operationId: getBlockListVersion
+      security: [{token: [write]}]
+      tags: [ingest]
+      summary: Get a value that changes with each block and unblock
+      description: A loader that read it before it sent blocked pages need not send them again while it is unchanged.
+      parameters:
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The version at a new snapshot.
+          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: string}}}}}
+        "429": {$ref: "#/components/responses/RetryableError"}
+        "503": {$ref: "#/components/responses/RetryableError"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/wait:
     post:
       operationId: waitUntilIndexed

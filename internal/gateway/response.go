@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -32,10 +33,23 @@ func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
 	}
 	writer.Header()["Content-Type"] = []string{"application/json"}
 	writer.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	// Both calls fail only if the connection is closed, and then nobody can be told.
-	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout))
 	writer.WriteHeader(statusCode)
-	_, _ = writer.Write(body)
+	// This fails only if the connection is closed, and then nobody can be told.
+	_, _ = writeWithIdleTimeout(writer, body)
+}
+
+// writeWithIdleTimeout fails once the client has not read writePartBytes in idleTimeout.
+func writeWithIdleTimeout(writer http.ResponseWriter, content []byte) (writtenCount int, _ error) {
+	const writePartBytes = 64 << 10
+	for {
+		if err := http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil && !errors.Is(err, http.ErrNotSupported) {
+			return writtenCount, err
+		}
+		byteCount, err := writer.Write(content[writtenCount:min(writtenCount+writePartBytes, len(content))])
+		if writtenCount += byteCount; err != nil || writtenCount == len(content) {
+			return writtenCount, err
+		}
+	}
 }
 
 // appendResponse encodes the long lists of frequent queries without reflection.

@@ -56,6 +56,7 @@ func listRoutes() []route {
 		{get, "/v1/ready", public, (*service).handleReady, nil, 0, nil},
 		{post, "/v1/ingest", write, (*service).handleIngest, []string{"priority", "create_checkpoint", "assume_get", "ignore_digests"}, 0, nil},
 		{post, "/v1/check-ingest", write, (*service).handleIngestCheck, []string{"checkpoint"}, 0, nil},
+		{get, "/v1/blocks/version", write, (*service).handleBlockListVersion, nil, queryTimeout, queries},
 		{post, "/v1/wait", read, (*service).handleWait, []string{"through", "index_id", "skip_ranking_views"}, 0, waits},
 		{get, "/v1/count", read, (*service).handleCount, reading("url", followRedirectsParameter), queryTimeout, queries},
 		{get, "/v1/inlinks", read, (*service).handleInlinks, reading("url", "limit", "cursor", followRedirectsParameter, "external", "source_domain", "per_domain"), queryTimeout, queries},

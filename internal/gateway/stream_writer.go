@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"sync"
-	"time"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
@@ -39,15 +38,11 @@ func (w *streamWriter) sendContent(content []byte) (int, error) {
 		transfer.DisableProxyBuffering(w.writer.Header())
 	}
 	// The deadline keeps a client that stops reading from holding the pin forever.
-	controller := http.NewResponseController(w.writer)
-	if err := controller.SetWriteDeadline(time.Now().Add(idleTimeout)); err != nil {
-		return 0, err
-	}
-	byteCount, err := w.writer.Write(content)
+	byteCount, err := writeWithIdleTimeout(w.writer, content)
 	if err != nil {
 		return byteCount, err
 	}
-	return byteCount, controller.Flush()
+	return byteCount, http.NewResponseController(w.writer).Flush()
 }
 
 // abortStream sends failure as the last line and closes the connection without

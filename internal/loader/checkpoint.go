@@ -26,7 +26,7 @@ const checkpointInterval = 5 * time.Second
 
 // readerVersion changes whenever the records of a file are counted or interpreted differently.
 // An entry of another version is ignored, since its count would skip other records.
-const readerVersion = 3
+const readerVersion = 4
 
 // checkpointHeader is the first line of a checkpoint file.
 type checkpointHeader struct {
@@ -51,6 +51,8 @@ type fileProgress struct {
 	IsComplete    bool  `json:"complete"`
 	// PendingRevisitCount counts the exceptions: revisits in the prefix that a later run must resolve.
 	PendingRevisitCount int64 `json:"pending_revisits,omitempty"`
+	// MayHaveBlocked reports that a request with records of the prefix has skipped a blocked page.
+	MayHaveBlocked bool `json:"blocked,omitempty"`
 }
 
 // addProgress extends p by the records of other.
@@ -59,6 +61,7 @@ func (p *fileProgress) addProgress(other fileProgress) {
 	p.RejectedCount += other.RejectedCount
 	p.PendingRevisitCount += other.PendingRevisitCount
 	p.IsComplete = p.IsComplete || other.IsComplete
+	p.MayHaveBlocked = p.MayHaveBlocked || other.MayHaveBlocked
 }
 
 // checkpointEntry is each later line. The last entry for a fileVersion counts.
@@ -66,6 +69,8 @@ type checkpointEntry struct {
 	fileVersion
 	fileProgress
 	ReaderVersion int `json:"reader_version"`
+	// BlockListVersion is that of the checkpoint.
+	BlockListVersion string `json:"block_list_version,omitempty"`
 	// ClusterCheckpoint covers the records of this entry and of all earlier ones.
 	ClusterCheckpoint client.Token `json:"cluster_checkpoint,omitzero"`
 }
@@ -81,15 +86,18 @@ type checkpoint struct {
 	// clusterCheckpoint is that of the pipeline. An index that accepts it
 	// has all recorded progress. The index ID cannot show that, since a rollback may keep it.
 	clusterCheckpoint client.Token
+	// blockListVersion precedes each request of this run, and is empty if it is unknown. An entry with
+	// blocked pages holds only for its own version, since a block may have been removed.
+	blockListVersion string
 }
 
 // openCheckpoint creates or loads the checkpoint file at path, and locks it.
-func openCheckpoint(path string, indexID client.Timestamp) (*checkpoint, error) {
+func openCheckpoint(path string, indexID client.Timestamp, blockListVersion string) (*checkpoint, error) {
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return nil, err
 	}
-	result := &checkpoint{file: file, progress: map[fileVersion]fileProgress{}, unsaved: map[*inputFile]struct{}{}, saveTime: time.Now()}
+	result := &checkpoint{file: file, progress: map[fileVersion]fileProgress{}, unsaved: map[*inputFile]struct{}{}, saveTime: time.Now(), blockListVersion: blockListVersion}
 	if !fileio.TryLock(file) {
 		err = errors.New("another ingest is using it; give each process its own")
 	} else {
@@ -118,8 +126,11 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	}
 	for err == nil {
 		line, err = lines.ReadBytes('\n')
-		// A crash can leave an incomplete line, and an earlier release a bare timestamp.
-		if entry := (checkpointEntry{}); json.Unmarshal(line, &entry) == nil && entry.ReaderVersion == readerVersion {
+		// A line can be incomplete or damaged, and one of an earlier release has no checksum.
+		if entry := (checkpointEntry{}); fileio.UnmarshalRecord(line, &entry) == nil && entry.ReaderVersion == readerVersion {
+			if entry.MayHaveBlocked && (c.blockListVersion == "" || entry.BlockListVersion != c.blockListVersion) {
+				entry.fileProgress = fileProgress{}
+			}
 			c.progress[entry.fileVersion] = entry.fileProgress
 			c.clusterCheckpoint = cmp.Or(entry.ClusterCheckpoint, c.clusterCheckpoint)
 		}
@@ -134,14 +145,15 @@ func (c *checkpoint) loadEntries(indexID client.Timestamp) error {
 	return err
 }
 
-// isHeaderPrefix reports whether text is what a crash or a full disk can leave of a header.
+// isHeaderPrefix reports whether text is what a crash, a power failure or a full disk can leave of a header.
 func isHeaderPrefix(text string) bool {
 	const start = `{"cutwater_index_id":`
+	text = strings.TrimRight(text, "\x00")
 	return strings.HasPrefix(start, text) || strings.HasPrefix(text, start)
 }
 
-// writeHeader replaces the content of the file. It syncs, since a file whose header a power
-// failure has turned into zeros is no longer recognized.
+// writeHeader replaces the content of the file. It syncs, since a file with entries after
+// a header that a power failure has turned into zeros is no longer recognized.
 func (c *checkpoint) writeHeader(indexID client.Timestamp) error {
 	if err := c.file.Truncate(0); err != nil {
 		return err
@@ -198,7 +210,11 @@ func (c *checkpoint) saveProgress() error {
 	c.saveTime = time.Now()
 	maps.DeleteFunc(c.unsaved, func(file *inputFile, _ struct{}) bool { return file.isModified.Load() || file.hasUnknownMethod.Load() })
 	for file := range c.unsaved {
-		if err := json.NewEncoder(c.file).Encode(checkpointEntry{file.version, file.progress, readerVersion, c.clusterCheckpoint}); err != nil {
+		line, err := fileio.MarshalRecord(checkpointEntry{file.version, file.progress, readerVersion, c.blockListVersion, c.clusterCheckpoint})
+		if err == nil {
+			_, err = c.file.Write(line)
+		}
+		if err != nil {
 			return fmt.Errorf("save checkpoint: %w", err)
 		}
 		delete(c.unsaved, file)

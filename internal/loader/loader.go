@@ -32,6 +32,8 @@ type Config struct {
 	DefersIndexCheck bool
 	// GetIndexID identifies the index that Send writes to. Only a checkpoint needs it.
 	GetIndexID func(context.Context) (client.Timestamp, error)
+	// GetBlockListVersion, unless nil, returns api.BlockListVersion.Version, or "" if that is unknown.
+	GetBlockListVersion func(context.Context) string
 	// CheckCommits fails unless the index has the records of the response whose
 	// api.IngestResponse.Checkpoint is the argument.
 	CheckCommits func(context.Context, client.Token) error
@@ -90,6 +92,8 @@ type Loader struct {
 	files                    []*inputFile
 	totalBytes, ignoredCount int64
 	resumed                  fileProgress
+	// resumedCheckpoint covers the commits of resumed.
+	resumedCheckpoint client.Token
 	// checkpoint may be nil.
 	checkpoint *checkpoint
 	pipeline   *pipeline
@@ -114,7 +118,7 @@ func Open(ctx context.Context, config Config) (*Loader, error) {
 	l.totalBytes, l.pipeline = sumInputBytes(l.files), newPipeline(config, l.checkpoint)
 	l.pipeline.indexID.Store(uint64(l.indexID))
 	if l.checkpoint != nil {
-		l.pipeline.clusterCheckpoint = l.checkpoint.clusterCheckpoint
+		l.pipeline.clusterCheckpoint, l.resumedCheckpoint = l.checkpoint.clusterCheckpoint, l.checkpoint.clusterCheckpoint
 	}
 	return l, nil
 }
@@ -138,7 +142,11 @@ func (l *Loader) resumeFromCheckpoint(ctx context.Context) (err error) {
 	if l.indexID, err = l.config.GetIndexID(ctx); err != nil {
 		return err
 	}
-	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, l.indexID); err == nil {
+	var blockListVersion string
+	if l.config.GetBlockListVersion != nil {
+		blockListVersion = l.config.GetBlockListVersion(ctx)
+	}
+	if l.checkpoint, err = openCheckpoint(l.config.CheckpointPath, l.indexID, blockListVersion); err == nil {
 		l.files, err = l.checkpoint.restoreProgress(l.files, l.config.Overrides.IgnoresDigests)
 	}
 	if err == nil && !l.checkpoint.clusterCheckpoint.IsZero() {
@@ -168,6 +176,10 @@ func (l *Loader) Run(ctx context.Context) (*Summary, error) {
 		return reader.readFiles(ctx, l.files)
 	})
 	summary.IgnoredFiles, summary.ResumedRecords, summary.RejectedEarlier = l.ignoredCount, l.resumed.RecordCount, l.resumed.RejectedCount
+	if l.resumed.RecordCount > 0 {
+		// The token must cover the records of the earlier runs too.
+		summary.CommitTimestamp = client.SelectLaterToken(summary.CommitTimestamp, l.resumedCheckpoint)
+	}
 	summary.Complete = err == nil && summary.UnreadableFiles == 0
 	summary.ElapsedSeconds = time.Since(l.startTime).Round(time.Millisecond).Seconds()
 	return summary, err

@@ -40,3 +40,13 @@ type IngestCheckResponse struct {
 func (c *Client) CheckIngestCheckpoint(ctx context.Context, checkpoint client.Token) (*IngestCheckResponse, error) {
 	return call[IngestCheckResponse](ctx, c, http.MethodPost, "/v1/check-ingest", url.Values{ParameterCheckpoint: {checkpoint.String()}}, nil)
 }
+
+// BlockListVersion changes with each step of a block or an unblock.
+type BlockListVersion struct {
+	Version string `json:"version"`
+}
+
+// GetBlockListVersion returns the version at a new snapshot.
+func (c *Client) GetBlockListVersion(ctx context.Context) (*BlockListVersion, error) {
+	return call[BlockListVersion](ctx, c, http.MethodGet, "/v1/blocks/version", nil, nil)
+}
