@@ -2,6 +2,7 @@ package linkindex
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,7 +56,7 @@ func (f *fixture) dropNotification(url string) {
 }
 
 // The earlier notification of another page holds the watermark below the lost one.
-func TestRepairNotifiesPagesThatAreHiddenBehindABacklog(t *testing.T) {
+func TestVerifyAndRepairFindLostNotificationBehindABacklog(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
 		f := openFixture(t, cluster)
@@ -63,9 +64,31 @@ func TestRepairNotifiesPagesThatAreHiddenBehindABacklog(t *testing.T) {
 		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
 		f.dropNotification(sourceA)
 		cluster.RebuildCoordinators()
-		require.EqualValues(t, 2, f.repairIndex().PendingPages)
+		report := f.verifyIndex()
+		require.Len(t, report.Differences, 1)
+		require.Equal(t, sourceA, report.Differences[0].Row)
+		require.EqualValues(t, 1, report.PendingPages)
+		require.EqualValues(t, 1, f.repairIndex().PendingPages)
 		f.startWorker()
 		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
 		require.Len(t, f.listVerifiedLinks(), 3)
+	})
+}
+
+func TestVerifyAcceptsInheritedPageThatIsIndexedAfterItsSnapshot(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		f := openFixture(t, cluster)
+		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
+		cluster.RebuildCoordinators()
+		verification, err := f.index.BeginVerification(t.Context())
+		require.NoError(t, err)
+		defer verification.Close()
+		f.startWorker()
+		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
+		report, err := verification.RunUntil(t.Context(), time.Time{})
+		require.NoError(t, err)
+		require.Empty(t, report.Differences)
+		require.EqualValues(t, 1, report.PendingPages)
 	})
 }

@@ -12,7 +12,8 @@ import (
 // Audit translates stored entries into quantities, one entry at a time and without a read. The
 // views are correct if, for each quantity, the stored amounts sum to the expected ones, which
 // include those that the caller recomputes from the pages. Applying an update leaves the
-// difference of the two sums unchanged, so a correction stays valid under load.
+// difference of the two sums unchanged, so a correction stays valid under load. That may fail for a
+// damaged row, so a repair applies its corrections and verifies again.
 type Audit struct {
 	// Domains may be nil for a caller that only sums the amounts of each Kind.
 	Domains *domain.Resolver

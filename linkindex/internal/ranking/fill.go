@@ -16,7 +16,7 @@ import (
 
 // An existing index is filled by its first stage, so that the fill conflicts with nothing. In
 // PhaseFilling, a run for a page without a cell in CountedColumn queues the whole indexed version
-// and sets that cell. Fill only notifies every page.
+// and sets that cell. Fill notifies every page, and counts only the quarantined ones itself.
 
 const (
 	// fillRowPrefix starts the rows of the fill's cursors in schema.MetadataTable.
@@ -103,9 +103,12 @@ func (v *Views) fillRanges(ctx context.Context, filling State) error {
 	if err != nil {
 		return err
 	}
+	if err := v.countRemainingPages(ctx); err != nil {
+		return err
+	}
 	now, err := v.cluster.AllocateTimestamp(ctx)
 	if err == nil {
-		err = v.waitForStages(ctx, now, 0, func(progress client.Progress) client.Timestamp { return progress.Processed })
+		err = v.waitForStage(ctx, v.Observer(), now, func(progress client.Progress) client.Timestamp { return progress.Processed })
 	}
 	if err != nil {
 		return err
@@ -147,24 +150,69 @@ func (v *Views) fillStep(ctx context.Context, cursorKey client.Key) (hasMore boo
 	if err != nil || !hasMore {
 		return false, err
 	}
-	return true, v.waitForStages(ctx, timestamp, maxFillLag, func(progress client.Progress) client.Timestamp { return progress.ProcessedExceptQuarantined })
+	if err := v.waitForStage(ctx, schema.NewObserver(nil), timestamp, getProcessedExceptQuarantined); err != nil {
+		return false, err
+	}
+	now, err := v.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return false, err
+	}
+	return true, v.waitForStage(ctx, v.Observer(), now-min(now, maxFillLag), getProcessedExceptQuarantined)
 }
 
-// waitForStages returns once getProcessed shows that both stages have processed the commits at or below through,
-// except for what the first stage has queued within maxLag.
-func (v *Views) waitForStages(ctx context.Context, through, maxLag client.Timestamp, getProcessed func(client.Progress) client.Timestamp) error {
-	for _, stage := range []observer.Observer{schema.NewObserver(nil), v.Observer()} {
-		err := indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {
-			progress, err := observer.GetProgress(ctx, v.cluster, stage)
-			return getProcessed(progress) >= through, err
-		})
-		if err == nil {
-			through, err = v.cluster.AllocateTimestamp(ctx)
-			through -= min(through, maxLag)
+func getProcessedExceptQuarantined(progress client.Progress) client.Timestamp {
+	return progress.ProcessedExceptQuarantined
+}
+
+// waitForStage returns once getProcessed shows that stage has processed the commits at or below through.
+func (v *Views) waitForStage(ctx context.Context, stage observer.Observer, through client.Timestamp, getProcessed func(client.Progress) client.Timestamp) error {
+	return indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {
+		progress, err := observer.GetProgress(ctx, v.cluster, stage)
+		return getProcessed(progress) >= through, err
+	})
+}
+
+// countRemainingPages waits until the first stage has processed the notified pages, and counts those
+// that it has quarantined. Only their source versions then wait for the end of the quarantine.
+func (v *Views) countRemainingPages(ctx context.Context) error {
+	through, err := v.cluster.AllocateTimestamp(ctx)
+	if err == nil {
+		err = v.waitForStage(ctx, schema.NewObserver(nil), through, getProcessedExceptQuarantined)
+	}
+	if err != nil {
+		return err
+	}
+	// The state of a notification does not matter: a new version or leader suspends a quarantine.
+	var lastRow string
+	for notification, err := range v.cluster.ScanNotifications(ctx, client.Range{Table: schema.PageTable, Column: schema.SourceColumn}) {
+		if err == nil && notification.Observer == schema.ObserverName && notification.Timestamp <= through && notification.Row != lastRow {
+			lastRow, err = notification.Row, v.countPage(ctx, notification.Row)
 		}
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// countPage queues the indexed version of the page in row, unless the page has a marker.
+func (v *Views) countPage(ctx context.Context, row string) error {
+	_, err := v.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		cells, err := schema.ReadVersions(ctx, transaction, []string{row})
+		if err == nil {
+			err = v.metadata.Refresh(ctx)
+		}
+		if err != nil {
+			return err
+		}
+		updates, err := v.BeginUpdates(ctx, transaction, cells)
+		if err == nil && updates != nil {
+			updates.Flush()
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("count page %s: %w", schema.GetRowURL(row), err)
 	}
 	return nil
 }

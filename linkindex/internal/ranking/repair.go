@@ -18,7 +18,8 @@ const checkBatchSize = 1024
 //
 //   - each summary whose overflow rows repeat one of its members, or outrank one of its anchors;
 //   - each ranked size that is not that of its cluster, unless an update of it is queued;
-//   - each cell of updates that was committed at or below processed, the observer's watermark.
+//   - each cell of updates that was committed at or below processed, the observer's watermark;
+//   - each cell of corrections. Until it is applied, earlier updates can spread the damage.
 func FindDefects(ctx context.Context, snapshot *client.Snapshot, domains *domain.Resolver, keys []client.Key, processed client.Timestamp) (defects []client.Key, _ error) {
 	staleClusters := clusterFilter{isRankable: map[string]bool{}, rankedSizes: map[string]int64{}}
 	for chunk := range slices.Chunk(keys, checkBatchSize) {
@@ -32,7 +33,7 @@ func FindDefects(ctx context.Context, snapshot *client.Snapshot, domains *domain
 			return nil, err
 		}
 		for _, cell := range updateCells {
-			if cell.Timestamp <= processed {
+			if cell.Timestamp <= processed || hasCorrections(cell.Value) {
 				defects = append(defects, cell.Key)
 			}
 		}
@@ -50,6 +51,11 @@ func FindDefects(ctx context.Context, snapshot *client.Snapshot, domains *domain
 		defects = append(defects, buildKey(clusterTable, contentHash))
 	}
 	return defects, err
+}
+
+// hasCorrections reports whether a cell of updates that starts with prefix has corrections other than of KindPageState.
+func hasCorrections(prefix []byte) bool {
+	return len(prefix) > 0 && Kind(prefix[0]) <= kindRankedURLs && Kind(prefix[0]) != KindPageState
 }
 
 // newRebuild returns a batch that changes no amount, and those of keys that are cells of updates.
@@ -143,12 +149,14 @@ type Correction struct {
 }
 
 // CorrectQuantities queues corrections as updates, so that it does not conflict with the second stage.
+// The views are right only after ApplyQueuedUpdates, and must then be verified again.
 func CorrectQuantities(ctx context.Context, transaction client.ReadWriter, domains *domain.Resolver, corrections []Correction) error {
 	if len(corrections) == 0 {
 		return nil
 	}
 	transaction.Set(repairKey, nil)
 	var indexRows []Quantity
+	var pageStates []Correction
 	updates := NewUpdates(transaction)
 	for _, correction := range corrections {
 		switch {
@@ -156,11 +164,17 @@ func CorrectQuantities(ctx context.Context, transaction client.ReadWriter, domai
 			indexRows = append(indexRows, correction.Quantity)
 		case correction.Kind == kindQueuedCells:
 			transaction.Add(buildKey(updateTable, correction.Key), correction.Amount)
+		case correction.Kind == KindPageState:
+			pageStates = append(pageStates, correction)
 		case correction.Kind.hasTargetKey():
 			updates.addAmount(getURLDomain(domains, correction.Key), correction.Quantity, correction.Amount)
 		default:
 			updates.addAmount(correction.Key, correction.Quantity, correction.Amount)
 		}
+	}
+	// These come last, since hasCorrections cannot tell them from the updates of the first stage.
+	for _, correction := range pageStates {
+		updates.addAmount(getURLDomain(domains, correction.Key), correction.Quantity, correction.Amount)
 	}
 	updates.Flush()
 	return correctIndexRows(ctx, transaction, domains, indexRows)

@@ -100,18 +100,19 @@ func (v *Views) getStateAt(ctx context.Context, reader client.Reader, timestamp 
 }
 
 // Configure ends PhaseUndecided, and has no effect in another phase or before the upgrade of the schema.
+// Views that have lost their phase in a recovery are enabled whatever isEnabled is.
 func (v *Views) Configure(ctx context.Context, isEnabled bool) error {
 	if state, err := v.GetState(ctx); err != nil || state.Phase.IsFinal() {
 		return err
 	}
 	_, err := v.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		cells, err := transaction.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.RankingPhaseKey})
-		if err != nil || string(cells[0].Value) != schema.SchemaVersion || Phase(cells[1].Value) != PhaseUndecided {
+		if isUndecided, err := isPhaseUndecided(ctx, transaction); err != nil || !isUndecided {
 			return err
 		}
 		phase := PhaseDisabled
-		if isEnabled {
-			phase, err = v.prepareTables(ctx, transaction)
+		hasRows, err := hasStoredRows(ctx, transaction)
+		if err == nil && (isEnabled || hasRows) {
+			phase, err = v.prepareTables(ctx, transaction, hasRows)
 		}
 		transaction.Set(schema.RankingPhaseKey, []byte(phase))
 		return err
@@ -126,7 +127,7 @@ func (v *Views) Configure(ctx context.Context, isEnabled bool) error {
 }
 
 // prepareTables returns the first phase of enabled views.
-func (v *Views) prepareTables(ctx context.Context, transaction client.ReadWriter) (Phase, error) {
+func (v *Views) prepareTables(ctx context.Context, transaction client.ReadWriter, hasRows bool) (Phase, error) {
 	// The first stage writes to updateTable, where it must not queue behind the second stage's entries.
 	for _, table := range []string{Tables[0], updateTable} {
 		if err := v.cluster.Split(ctx, table, ""); err != nil {
@@ -137,10 +138,34 @@ func (v *Views) prepareTables(ctx context.Context, transaction client.ReadWriter
 		return "", err
 	}
 	// A recovery may have lost the phase. A second fill would count each page twice.
-	if isEmpty, err := isTableEmpty(ctx, transaction, TargetTable, schema.ValueColumn); err != nil || !isEmpty {
-		return PhaseComplete, err
+	if hasRows {
+		return PhaseComplete, nil
 	}
 	return PhaseFilling, metadata.CreateCursors(ctx, v.cluster, transaction, fillRowPrefix)
+}
+
+// HasLostPhase reports whether the index is in PhaseUndecided although its ranking views have rows.
+func HasLostPhase(ctx context.Context, reader client.Reader) (bool, error) {
+	if isUndecided, err := isPhaseUndecided(ctx, reader); err != nil || !isUndecided {
+		return false, err
+	}
+	return hasStoredRows(ctx, reader)
+}
+
+// isPhaseUndecided is false before the upgrade of the schema.
+func isPhaseUndecided(ctx context.Context, reader client.Reader) (bool, error) {
+	cells, err := reader.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.RankingPhaseKey})
+	return err == nil && string(cells[0].Value) == schema.SchemaVersion && Phase(cells[1].Value) == PhaseUndecided, err
+}
+
+// hasStoredRows reads every table, since a recovery may have emptied some.
+func hasStoredRows(ctx context.Context, reader client.Reader) (bool, error) {
+	for _, table := range Tables {
+		if isEmpty, err := isTableEmpty(ctx, reader, table, schema.ValueColumn); err != nil || !isEmpty {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 func isTableEmpty(ctx context.Context, reader client.Reader, table, column string) (bool, error) {

@@ -310,7 +310,8 @@ func (b *batch) placeMembers(l *layout, change *summaryEdit) {
 			keptCount, overflowCount = keptCount+1, 0
 		}
 		switch {
-		case overflowCount == m.overflowCount:
+		// Only damage makes a count of a domain negative. It is dropped, and a repair restores the right one.
+		case overflowCount == m.overflowCount || l.overflowTable == "":
 			continue
 		case m.overflowCount == 0:
 			change.fields[overflowField]++

@@ -124,7 +124,7 @@ func (v *Views) Wait(ctx context.Context, through client.Timestamp) (observer.Wa
 		if err != nil && !client.IsTransient(err) {
 			return observer.Watermark{}, err
 		}
-		// That fails at once for a quarantined page, for which the fill would wait.
+		// That fails at once for a quarantined page.
 		if _, err := observer.Wait(ctx, v.cluster, schema.NewObserver(nil), through); err != nil && ctx.Err() == nil {
 			return observer.Watermark{}, err
 		}

@@ -8,10 +8,11 @@
 // takes one pass, in constant memory. A pass fails unless the reported ranges join to exactly the
 // whole tables. If buckets differ, further passes narrow them to 200,000 rows.
 //
-// A page differs if its source version at or below the watermark is not indexed, or if its indexed
-// version is malformed, has no source version, is newer than it, violates a block, or hides a link
-// that no block matches. A number of the ranking views is compared including its queued updates,
-// and corrected by one more update.
+// A page differs if its source version at or below the watermark is not indexed, if it is pending
+// without a notification, or if its indexed version is malformed, has no source version, is newer
+// than it, violates a block, or hides a link that no block matches. A number of the ranking views is
+// compared including its queued updates, and corrected by one more update. That counts as a
+// difference until it is applied, which the repair does before it verifies again.
 //
 // # Repair
 //

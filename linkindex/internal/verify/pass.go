@@ -116,6 +116,9 @@ func (r *passRun) scanFirstRows(ctx context.Context, rows *client.SizedRange) er
 		var defects []defect
 		r.sourceCheckSlots <- struct{}{}
 		defects, result.pendingPages, err = r.checkUnindexedSources(ctx, result.UnindexedRows, maxSourceCheckCount)
+		if err == nil {
+			err = r.checkNotifications(ctx, &result)
+		}
 		if <-r.sourceCheckSlots; err != nil {
 			return err
 		}

@@ -17,11 +17,34 @@ func (id rowID) findQuantity() (_ ranking.Quantity, isFound bool) {
 	return ranking.Quantity{Kind: kind, Key: id.key, Subkey: id.subkey}, isFound
 }
 
+// getRankingProgress returns none during a fill. An initial load imports the queue without notifications,
+// so the observer's watermark does not cover it.
 func (x *Verifier) getRankingProgress(ctx context.Context) (client.Progress, error) {
-	if state, err := x.ranking.GetState(ctx); err != nil || !state.Phase.IsEnabled() {
+	if state, err := x.ranking.GetState(ctx); err != nil || state.Phase != ranking.PhaseComplete {
 		return client.Progress{}, err
 	}
 	return observer.GetProgress(ctx, x.cluster, x.ranking.Observer())
+}
+
+// checkRankingPhase reports views that the scans would skip because a recovery has lost their phase.
+func (v *Verification) checkRankingPhase(ctx context.Context) error {
+	isLost, err := ranking.HasLostPhase(ctx, v.snapshot)
+	if isLost {
+		v.State.Report.addDifference(Difference{View: ViewRankingRows, Row: schema.RankingPhaseKey.String(), Expected: "the state of the ranking views"})
+	}
+	return err
+}
+
+// restoreRankingPhase decides nothing for an index whose ranking views have no rows.
+func (x *Verifier) restoreRankingPhase(ctx context.Context) error {
+	snapshot, err := x.cluster.NewSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if isLost, err := ranking.HasLostPhase(ctx, snapshot); err != nil || !isLost {
+		return err
+	}
+	return x.ranking.Configure(ctx, true)
 }
 
 func (s *rangeScan) beginRankingAudit(phase ranking.Phase) {
@@ -99,11 +122,14 @@ func (r *passRun) checkRankingRows(ctx context.Context, result *rangeResult) err
 	return err
 }
 
+func (d defect) isRankingRow() bool { return d.View == ViewRankingRows }
+
 // correctRankingDefects leaves the deletion of malformed rows to its caller.
 func (r *repairIteration) correctRankingDefects(ctx context.Context, transaction client.ReadWriter, defects []defect) error {
-	if !slices.ContainsFunc(defects, func(found defect) bool { return found.View == ViewRankingRows }) {
+	if !slices.ContainsFunc(defects, defect.isRankingRow) {
 		return nil
 	}
+	r.hasRankingCorrections = true
 	var keys []client.Key
 	for _, found := range defects {
 		if found.View == ViewRankingRows && found.Expected != "" {

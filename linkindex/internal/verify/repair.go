@@ -79,6 +79,9 @@ func (x *Verifier) beginRepairIteration(ctx context.Context) (*Verification, err
 	if err := blocklist.RestartSweepsAfterCorrections(ctx, x.cluster); err != nil {
 		return nil, err
 	}
+	if err := x.restoreRankingPhase(ctx); err != nil {
+		return nil, err
+	}
 	return x.BeginVerification(ctx)
 }
 
@@ -86,7 +89,12 @@ func (x *Verifier) beginRepairIteration(ctx context.Context) (*Verification, err
 // and adds them to result. It sets result.Report if there are none. It fails with
 // ErrRepairSuperseded if another repair has committed since that snapshot.
 func (x *Verifier) RepairVerification(ctx context.Context, verification *Verification, result *RepairReport) error {
-	return (&repairIteration{Verification: verification, indexer: x.indexer, result: result}).repairSnapshot(ctx)
+	iteration := &repairIteration{Verification: verification, indexer: x.indexer, result: result}
+	if err := iteration.repairSnapshot(ctx); err != nil || !iteration.hasRankingCorrections {
+		return err
+	}
+	// Only the next verification can tell what the corrections make of a damaged row.
+	return x.ranking.ApplyQueuedUpdates(ctx)
 }
 
 // repairIteration corrects the differences of one snapshot.
@@ -96,22 +104,27 @@ type repairIteration struct {
 	result  *RepairReport
 	// markerTimestamp is that of the marker at the snapshot, or of the iteration's last commit.
 	markerTimestamp client.Timestamp
+	// hasCoreDefects reports a defect outside the ranking views.
+	hasCoreDefects, hasRankingCorrections bool
 }
 
 // repairSnapshot sets r.result.Report if the snapshot has no difference. Defects come
 // first and have an iteration of their own, since correcting them changes the other differences.
+// Those of the ranking views do not: under load, wrong amounts cause new ones in every iteration.
 func (r *repairIteration) repairSnapshot(ctx context.Context) error {
 	marker, err := r.snapshot.Get(ctx, schema.RepairMarkerKey)
 	if err != nil {
 		return err
 	}
 	r.markerTimestamp = marker.Timestamp
-	if err := r.scanAndRepairDefects(ctx); err != nil || len(r.State.Report.Differences) > 0 {
+	if err := r.scanAndRepairDefects(ctx); err != nil || r.hasCoreDefects {
 		return err
 	}
 	filter := r.selectDifferingBuckets()
 	if len(filter.Prefixes) == 0 {
-		r.result.Report = &r.State.Report
+		if len(r.State.Report.Differences) == 0 {
+			r.result.Report = &r.State.Report
+		}
 		return nil
 	}
 	// If most buckets differ, so do most rows, and a finer digest would exclude few.
@@ -126,13 +139,14 @@ func (r *repairIteration) repairSnapshot(ctx context.Context) error {
 
 func (r *repairIteration) scanAndRepairDefects(ctx context.Context) error {
 	return r.continuePass(ctx, time.Time{}, func(result *rangeResult) error {
+		r.hasCoreDefects = r.hasCoreDefects || slices.ContainsFunc(result.Defects, func(found defect) bool { return !found.isRankingRow() })
 		return errors.Join(r.addResult(result), commitCorrections(ctx, r, result.Defects, r.correctDefects), r.notifyInheritedPages(ctx, result.pendingPages))
 	})
 }
 
 // notifyInheritedPages notifies those of pages that were written before the present history. A
-// restore or recovery may have lost their notifications, which no verification can tell while
-// an older notification holds the watermark below them.
+// restore or recovery may have lost their notifications, which no verification can tell
+// during a backfill or behind an older lock.
 func (r *repairIteration) notifyInheritedPages(ctx context.Context, pages []pendingPage) error {
 	historyStart := r.cluster.GetHistoryStart()
 	pages = slices.DeleteFunc(slices.Clone(pages), func(page pendingPage) bool { return page.timestamp > historyStart })

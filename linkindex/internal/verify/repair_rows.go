@@ -119,6 +119,7 @@ func (r *repairIteration) correctRows(ctx context.Context, transaction client.Re
 			}
 		}
 	}
+	r.hasRankingCorrections = r.hasRankingCorrections || len(corrections) > 0
 	if r.rankingPhase.IsEnabled() && len(resizedHashes) > 0 {
 		ranking.QueueClusterResizes(transaction, resizedHashes)
 	}

@@ -51,6 +51,8 @@ type State struct {
 	// RankingProcessed is the watermark of the second stage's own queue.
 	RankingProcessed client.Timestamp
 	RankingRowCount  int64
+	// NotifiedThrough is a timestamp up to which each pending page must have a notification.
+	NotifiedThrough client.Timestamp
 
 	PassNumber int
 	Pass       scanPass
@@ -78,7 +80,7 @@ func (x *Verifier) BeginVerification(ctx context.Context) (*Verification, error)
 	if err := x.metadata.RefreshInCurrentHistory(ctx); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	watermark, err := observer.GetWatermark(ctx, x.cluster, schema.NewObserver(nil))
+	progress, err := observer.GetProgress(ctx, x.cluster, schema.NewObserver(nil))
 	if err != nil {
 		return nil, fmt.Errorf("verify: read watermark: %w", err)
 	}
@@ -86,16 +88,20 @@ func (x *Verifier) BeginVerification(ctx context.Context) (*Verification, error)
 	if err != nil {
 		return nil, fmt.Errorf("verify: read the progress of the ranking views: %w", err)
 	}
-	// A timestamp allocated now is above watermark.Visible.
+	// A timestamp allocated now is above the commits that both results account for.
 	timestamp, err := x.cluster.AllocateTimestamp(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	v, err := x.openVerification(ctx, State{CreationTimestamp: x.metadata.GetCreationTimestamp(), Report: Report{Snapshot: timestamp, Processed: watermark.Processed}, RankingProcessed: rankingProgress.Processed})
+	v, err := x.openVerification(ctx, State{CreationTimestamp: x.metadata.GetCreationTimestamp(), Report: Report{Snapshot: timestamp, Processed: progress.Processed}, RankingProcessed: rankingProgress.Processed})
 	if err != nil {
 		return nil, err
 	}
-	if err := v.beginPass(ctx, scanPass{hashFilter{Seed: rand.Uint64(), Prefixes: []uint64{0}}, firstBucketBits}); err != nil {
+	// Only a restore or a recovery loses a notification, and a backfill stands for those that it has yet to write.
+	if !progress.IsBackfilling {
+		v.State.NotifiedThrough = min(x.cluster.GetHistoryStart(), progress.Stable)
+	}
+	if err := cmp.Or(v.checkRankingPhase(ctx), v.beginPass(ctx, scanPass{hashFilter{Seed: rand.Uint64(), Prefixes: []uint64{0}}, firstBucketBits})); err != nil {
 		v.Close()
 		return nil, fmt.Errorf("verify: %w", err)
 	}
