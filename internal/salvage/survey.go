@@ -36,6 +36,9 @@ func surveyCluster(ctx context.Context, router *routing.Router) (*survey, error)
 	if err := s.listReplicas(ctx); err != nil {
 		return nil, err
 	}
+	if len(s.stores) == 0 {
+		return nil, errors.New("the coordinators have admitted no store yet; start the stores, and see what cutwater status waits for")
+	}
 	if len(s.replicas) == 0 {
 		return nil, errors.New("no store has any replica; start a new cluster and restore a backup")
 	}

@@ -16,6 +16,9 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 	if err := m.checkHeartbeatsReceived(); err != nil {
 		return err
 	}
+	if m.term.State.IsRebuilding() && len(m.term.State.GetDirectory().GetStores()) == 0 {
+		return status.Error(codes.Unavailable, "the coordinators are rebuilding their state, and have admitted no store yet; cutwater status names what they wait for")
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var target *pb.StoreRecord
