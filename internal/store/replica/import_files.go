@@ -23,6 +23,9 @@ import (
 // it has stored a checkpoint at or after the entry. So a replica that lacks them finds either the
 // files or such a checkpoint on a peer.
 
+// fetchWarningInterval separates the warnings of a replica that finds neither.
+const fetchWarningInterval = 30 * time.Second
+
 // FetchRuns returns the durable partitions of list, which the caller must release. It reads the
 // files that this store lacks from nodeID.
 func (s *Set) FetchRuns(ctx context.Context, receiver *transfer.Receiver, list *pb.RunList, nodeID uint64) (lsm.Partitions, error) {
@@ -78,6 +81,7 @@ func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunLis
 	}()
 	checkpointReceiver := transfer.NewReceiver(a.set.ctx, a.set.Engine.Directory, 0)
 	defer checkpointReceiver.Close()
+	warningTime := time.Now().Add(fetchWarningInterval)
 	// A salvage accepts the loss of what only the other replicas had.
 	for backoff := (rpc.Backoff{Initial: 50 * time.Millisecond, Max: 2 * time.Second}); !a.isSalvageSource.Load(); {
 		for _, nodeID := range a.listPeers() {
@@ -88,7 +92,11 @@ func (a *applier) fetchImportedRuns(receiver *transfer.Receiver, list *pb.RunLis
 			if err == nil || (ctx.Err() == nil && !errors.Is(err, table.ErrIncompleteTransfer) && !errors.Is(err, diskspace.ErrNoSpace)) {
 				return partitions.ListRuns(), err
 			}
-			a.set.Logger.Debug("the files of an import were not fetched", "shard", a.ID.Group, "index", a.state.AppliedIndex, "error", err)
+			if time.Now().After(warningTime) {
+				warningTime = time.Now().Add(fetchWarningInterval)
+				a.set.Logger.Warn("the replica waits for the files of an import; start the shard's other stores with their current directories, or add disk space",
+					"shard", a.ID.Group, "index", a.state.AppliedIndex, "error", err)
+			}
 		}
 		if backoff.Wait(ctx) != nil {
 			return nil, multiraft.ErrStopped

@@ -108,7 +108,7 @@ var handlers = map[reflect.Type]handler{
 		return err
 	}},
 	reflect.TypeFor[*pb.Request_Restore](): {scopeShard, func(c call, _ *pb.Response) error {
-		return c.leader.Propose(&pb.Command{Effect: &pb.Command_Restore{Restore: c.GetRestore()}})
+		return c.server.Importer.ProposeRestoreStep(c.leader, c.GetRestore())
 	}},
 	reflect.TypeFor[*pb.Request_Import](): {scopeShard, func(c call, _ *pb.Response) error {
 		return c.server.Importer.ImportRows(c.leader, c.Call, c.GetImport())

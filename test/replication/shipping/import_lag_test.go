@@ -3,6 +3,7 @@ package shipping
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -71,6 +72,31 @@ func TestReplicaWithoutImportedFilesCompletesQuorumAfterMoves(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: the follower without the files acknowledges the end of the import, whose rows only the leader has.
+func TestImportDoesNotFinishWhileOnlyLeaderHasItsFiles(t *testing.T) {
+	runImportTest(t, func(t *testing.T, f *importFixture) {
+		resumeFiles := withholdFiles(f.Fixture, f.StoreNodes[2])
+		require.NoError(t, f.importBatches(1))
+		f.StoreNodes[1].Kill()
+		require.Error(t, f.admin.FinishRestore(f.NewDeadline(settleDuration), importID, nil))
+		resumeFiles()
+		f.finishAndReadRows()
+	})
+}
+
+// The quorum that has the entry and the one that has the files share only the leader, which is lost.
+func TestImportSurvivesLeaderIfOneFollowerHasEntryAndOtherHasFiles(t *testing.T) {
+	runImportTest(t, func(t *testing.T, f *importFixture) {
+		resumeEntries, resumeFiles := f.WithholdEntries(fixture.FirstShardID, f.StoreNodes[1]), withholdFiles(f.Fixture, f.StoreNodes[2])
+		require.NoError(t, f.importBatches(1))
+		f.StoreNodes[0].Kill()
+		f.CyclePower(rand.New(rand.NewPCG(1, 0)), f.StoreNodes[1:]...)
+		resumeEntries()
+		resumeFiles()
+		f.finishAndReadRows()
+	})
 }
 
 // Failure: the learner has the import's entry, and so replaces a voter that has its files too. Only the leader keeps them.
