@@ -15,6 +15,7 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/rebuild"
 	"github.com/cutwater/cutwater/internal/coordinator/recorder"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -65,6 +66,13 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 
 	c.tasks.Go(l.generation.Run)
 	c.tasks.Go(l.oracle.RunLimitCommits)
+	c.tasks.Go(func() {
+		rpc.Repeat(ctx, membership.PollInterval, func() {
+			if c.peers.HasUnprovenPeer() {
+				l.oracle.RepeatCeiling()
+			}
+		})
+	})
 	c.tasks.Go(func() {
 		if l.rebuilder.Finish(l.oracle.Advance) == nil {
 			c.tasks.Go(l.collector.Run)

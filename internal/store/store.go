@@ -39,8 +39,8 @@ import (
 type Config struct {
 	Node         node.Config
 	Coordinators []string
-	// FailureDomain groups the stores that can fail together. By default each
-	// store is its own.
+	// FailureDomain groups the stores that can fail together. By default, those are the stores whose
+	// advertised addresses have the same host, unless the whole cluster is on one.
 	FailureDomain string
 	// MemoryBytes is for the engine's memtables, indexes and filters. The default is at most
 	// half of Node.MemoryBudget.

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -58,6 +59,13 @@ func (t *PeerTracker) MayFollowRollback(ctx context.Context, membership *pb.Memb
 			return true
 		}
 	}
+}
+
+// HasUnprovenPeer reports whether a peer of this cluster has caught up, but has no proof of its timeline.
+func (t *PeerTracker) HasUnprovenPeer() bool {
+	return slices.ContainsFunc(t.ListPeers(), func(p Peer) bool {
+		return p.IsUp && p.Identity.ClusterId == t.node.GetClusterID() && p.Identity.IsReady && !p.Identity.IsTimelineProven
+	})
 }
 
 // fetchStartedIdentity returns the first response of a peer whose replica is not starting, or nil if ctx ends.

@@ -36,6 +36,17 @@ func (o *Oracle) ensureTimeline() error {
 	return nil
 }
 
+// RepeatCeiling commits the ceiling again, if the term has allocated in its timeline. A rebooted
+// follower regains its proof by such a command, and may find none in a truncated log.
+func (o *Oracle) RepeatCeiling() {
+	o.mutex.Lock()
+	ceiling := o.ceiling
+	o.mutex.Unlock()
+	if ceiling > o.initialCeiling && !o.needsTimeline() {
+		_ = o.term.Propose(&pb.CoordinatorCommand{TimestampCeiling: ceiling}) // An error ends the term.
+	}
+}
+
 // RaiseCheckpoints commits those of request, unless its timeline has ended.
 func (o *Oracle) RaiseCheckpoints(request *pb.Timeline) error {
 	// After a possible rollback, the allocation ends the timeline of the request.

@@ -51,3 +51,23 @@ func TestTimelineContinuesIfOneCoordinatorHasRebooted(t *testing.T) {
 		})
 	}
 }
+
+// While the timestamps are ahead of the clock, the oracle rarely commits a ceiling.
+// Failure: the last one is truncated, so no rebooted follower regains its proof.
+func TestTimelineContinuesAcrossRollingRebootWithStoppedClock(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 1, Clock: new(fixture.ManualClock).GetTime, LogRetentionBytes: fixture.SmallLogRetentionBytes})
+		timelineID := fetchTimelineID(f, f.CoordinatorNodes...)
+		for range 500 {
+			f.AllocateShardID()
+		}
+		f.AdvanceTime(fixture.ElectionDuration)
+		leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+		for _, node := range append(fixture.ExcludeNode(f.CoordinatorNodes, leader), leader) {
+			node.Shutdown()
+			fixture.RestartWithDisk(node, node.Disk)
+			f.AdvanceTime(fixture.ElectionDuration)
+		}
+		require.Equal(t, timelineID, fetchTimelineID(f, f.CoordinatorNodes...))
+	})
+}
