@@ -3,11 +3,27 @@ package fileio
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync/atomic"
 	"syscall"
 )
+
+// ErrLockHeld reports that another open file has the lock.
+var ErrLockHeld = errors.New("another process has locked the file")
+
+// LockFile locks file until it is closed, without waiting. It fails on a filesystem that cannot lock.
+func LockFile(file *os.File) error {
+	switch err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
+	case errors.Is(err, syscall.EWOULDBLOCK):
+		return ErrLockHeld
+	case err != nil:
+		return fmt.Errorf("cannot exclude a second writer of %s; use a filesystem that supports flock: %w", file.Name(), err)
+	default:
+		return nil
+	}
+}
 
 // TryLock locks file until it is closed. It returns false only if another holder
 // has the lock, since some filesystems cannot lock.

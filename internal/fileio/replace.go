@@ -2,6 +2,8 @@ package fileio
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 )
@@ -12,18 +14,35 @@ const TemporarySuffix = ".tmp"
 // ReplaceFile durably sets the content of path. After a crash the file has all of the old
 // or all of the new content.
 func ReplaceFile(path string, content []byte) error {
-	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+TemporarySuffix)
-	file, err := os.Create(temporaryPath)
+	root, err := os.OpenRoot(filepath.Dir(path))
 	if err != nil {
 		return err
+	}
+	defer func() { _ = root.Close() }()
+	temporaryName := "." + filepath.Base(path) + TemporarySuffix
+	file, err := RecreateFile(root, temporaryName)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = file.Write(content)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
+	directory, err := root.Open(".")
 	if err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(temporaryPath, path), directory.Sync(), directory.Close())
+	return errors.Join(root.Rename(temporaryName, filepath.Base(path)), directory.Sync(), directory.Close())
+}
+
+// RecreateFile opens a new file for writing. It removes an existing one, and so changes no target of a link.
+func RecreateFile(root *os.Root, name string) (*os.File, error) {
+	const flags, permissions = os.O_WRONLY | os.O_CREATE | os.O_EXCL, 0o666
+	if file, err := root.OpenFile(name, flags, permissions); !errors.Is(err, fs.ErrExist) {
+		return file, err
+	}
+	if err := root.Remove(name); err != nil {
+		return nil, err
+	}
+	return root.OpenFile(name, flags, permissions)
 }

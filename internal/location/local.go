@@ -3,10 +3,12 @@ package location
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cutwater/cutwater/internal/fileio"
 )
@@ -33,8 +35,10 @@ func (d Local) Lock(ctx context.Context) (context.Context, func(), error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if !fileio.TryLock(directory) {
+	if err := fileio.LockFile(directory); errors.Is(err, fileio.ErrLockHeld) {
 		return nil, nil, errors.Join(ErrLocked, directory.Close())
+	} else if err != nil {
+		return nil, nil, errors.Join(err, directory.Close())
 	}
 	return ctx, func() { _ = directory.Close() }, nil
 }
@@ -71,11 +75,15 @@ func resolvePath(path string) (string, error) {
 	return filepath.EvalSymlinks(path)
 }
 
-// ListEntries implements Directory. It follows no symbolic link.
+// ListEntries implements Directory. A symbolic link has the type and size of its target, if that exists.
 func (d Local) ListEntries(context.Context) (infos []fs.FileInfo, err error) {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
+		info, err := os.Stat(d.getPath(entry.Name()))
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ELOOP) {
+			info, err = entry.Info()
+		}
+		if err == nil {
 			infos = append(infos, info)
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -89,20 +97,41 @@ func (d Local) OpenFile(_ context.Context, name string) (File, error) {
 	return os.Open(d.getPath(name))
 }
 
-// WriteFile implements Directory. A crash can leave a file whose name ends in fileio.TemporarySuffix.
-func (d Local) WriteFile(_ context.Context, name string, content io.Reader) error {
-	path := d.getPath(name)
-	temporaryPath := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+fileio.TemporarySuffix)
-	if _, err := replaceFileTail(temporaryPath, 0, content); err != nil {
-		_ = os.Remove(temporaryPath)
+// changeFile calls change with a root, which neither a name nor a symbolic link can leave.
+func (d Local) changeFile(name string, change func(root *os.Root) error) error {
+	if !filepath.IsLocal(name) {
+		return fmt.Errorf("the name %q is outside %s", name, d)
+	}
+	root, err := os.OpenRoot(string(d))
+	if err != nil {
 		return err
 	}
-	return errors.Join(os.Rename(temporaryPath, path), syncParent(path))
+	return errors.Join(change(root), root.Close())
+}
+
+// WriteFile implements Directory. A crash can leave a file whose name ends in fileio.TemporarySuffix.
+func (d Local) WriteFile(_ context.Context, name string, content io.Reader) error {
+	if err := createDirectory(filepath.Clean(string(d))); err != nil {
+		return err
+	}
+	return d.changeFile(name, func(root *os.Root) error {
+		temporaryName := filepath.Join(filepath.Dir(name), "."+filepath.Base(name)+fileio.TemporarySuffix)
+		if _, err := replaceFileTail(root, temporaryName, 0, content); err != nil {
+			_ = root.Remove(temporaryName)
+			return err
+		}
+		return errors.Join(root.Rename(temporaryName, name), syncParent(d.getPath(name)))
+	})
 }
 
 // RemoveFile implements Directory.
-func (d Local) RemoveFile(_ context.Context, name string) error {
-	if err := os.Remove(d.getPath(name)); errors.Is(err, fs.ErrNotExist) {
+func (d Local) RemoveFile(_ context.Context, name string) (err error) {
+	if name == "" {
+		err = os.Remove(string(d))
+	} else {
+		err = d.changeFile(name, func(root *os.Root) error { return root.Remove(name) })
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err
@@ -110,22 +139,15 @@ func (d Local) RemoveFile(_ context.Context, name string) error {
 	return syncParent(d.getPath(name))
 }
 
-func (d Local) getStagedPath(name string) string {
-	return filepath.Join(string(d), StagingDirectoryName, name)
-}
-
-// AppendStaged implements Directory.
-func (d Local) AppendStaged(_ context.Context, name string, staged Staged, content io.Reader) (Staged, error) {
-	byteCount, err := replaceFileTail(d.getStagedPath(name), staged.ByteCount, content)
-	return Staged{ByteCount: staged.ByteCount + byteCount}, err
-}
-
 // replaceFileTail writes content in place of all from offset on, syncs it, and returns its size.
-func replaceFileTail(path string, offset int64, content io.Reader) (byteCount int64, err error) {
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return 0, err
+// It writes through no symbolic link at name.
+func replaceFileTail(root *os.Root, name string, offset int64, content io.Reader) (byteCount int64, err error) {
+	var file *os.File
+	if offset > 0 {
+		file, err = openExistingFile(root, name, os.O_WRONLY|os.O_APPEND, offset)
+	} else if err = createSubdirectory(root, filepath.Dir(name)); err == nil {
+		file, err = fileio.RecreateFile(root, name)
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return 0, err
 	}
@@ -138,18 +160,9 @@ func replaceFileTail(path string, offset int64, content io.Reader) (byteCount in
 	return byteCount, errors.Join(err, file.Close())
 }
 
-// HasStaged implements Directory.
-func (d Local) HasStaged(_ context.Context, name string, staged Staged) (bool, error) {
-	info, err := os.Stat(d.getStagedPath(name))
-	return err == nil && info.Size() >= staged.ByteCount, nil
-}
-
-// PublishStaged implements Directory.
-func (d Local) PublishStaged(_ context.Context, name string, _ Staged) error {
-	return errors.Join(os.Rename(d.getStagedPath(name), d.getPath(name)), syncParent(d.getPath(name)))
-}
-
-// DiscardStaged implements Directory.
-func (d Local) DiscardStaged(context.Context, []string) error {
-	return os.RemoveAll(d.getPath(StagingDirectoryName))
+func createSubdirectory(root *os.Root, name string) error {
+	if _, err := root.Stat(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(createSubdirectory(root, filepath.Dir(name)), root.MkdirAll(name, 0o777), syncParent(filepath.Join(root.Name(), name)))
 }

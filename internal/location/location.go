@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -21,7 +20,7 @@ type Directory interface {
 	// GetSubdirectory sends no request.
 	GetSubdirectory(name string) Directory
 	// Lock creates the directory, and excludes other callers until unlock or the end of the
-	// process. lockContext ends if the lock is lost.
+	// process. lockContext ends if the lock is lost, and no change under it then starts.
 	Lock(ctx context.Context) (lockContext context.Context, unlock func(), err error)
 	// ListEntries returns the files and subdirectories, by name.
 	ListEntries(ctx context.Context) ([]fs.FileInfo, error)
@@ -47,6 +46,8 @@ const StagingDirectoryName = ".cutwater-export"
 // Staged describes the start of an unpublished file. Another process can continue it.
 type Staged struct {
 	ByteCount int64
+	// Checksum is the CRC-32 of a local file.
+	Checksum uint32 `json:",omitempty"`
 	// UploadID and PartTags are those of a multipart upload to S3, and Tail is too short for a part.
 	UploadID string   `json:",omitempty"`
 	PartTags []string `json:",omitempty"`
@@ -105,7 +106,7 @@ func FormatReference(origin, target Directory) (string, error) {
 	targetPrefix, isTargetRemote := target.(*prefix)
 	originPrefix, isOriginRemote := origin.(*prefix)
 	if isTargetRemote && isOriginRemote && targetPrefix.bucket == originPrefix.bucket {
-		return filepath.Rel("/"+originPrefix.key, "/"+targetPrefix.key)
+		return originPrefix.formatReference(targetPrefix), nil
 	} else if isTargetRemote {
 		return target.String(), nil
 	}
@@ -125,10 +126,19 @@ func OpenReference(ctx context.Context, origin Directory, reference string) (Dir
 	if IsURL(reference) || filepath.IsAbs(reference) {
 		return Open(ctx, reference)
 	} else if remote, isRemote := origin.(*prefix); isRemote {
-		return remote.withKey(path.Join("/", remote.key, reference)[1:]), nil
+		return remote.openReference(ctx, reference)
 	}
 	originPath, err := resolvePath(origin.String())
 	return Local(filepath.Join(originPath, reference)), err
+}
+
+// ResolveLinks returns directory under a name that is absolute, and has no symbolic link.
+func ResolveLinks(directory Directory) (Directory, error) {
+	if local, isLocal := directory.(Local); isLocal {
+		path, err := resolvePath(string(local))
+		return Local(path), err
+	}
+	return directory, nil
 }
 
 // ReadFile returns the content of a file.

@@ -64,6 +64,7 @@ func TestS3TransfersSurviveFaults(t *testing.T) {
 	for name, fault := range map[string]s3test.Interceptor{
 		"throttling": s3test.RefuseRequest(http.StatusServiceUnavailable, "SlowDown"), "cut request": s3test.CutRequest,
 		"cut response": s3test.CutResponse, "corrupt upload": s3test.CorruptUpload,
+		"no result": s3test.AbandonRequest, "no body": s3test.CutAfterHeader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			server.SetInterceptor(s3test.FailFirstAttempts(fault))
@@ -148,4 +149,78 @@ func TestS3LockExcludesOtherWritersUntilItExpires(t *testing.T) {
 	unlock()
 	_, err = directory.OpenFile(t.Context(), lockObjectName)
 	require.ErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestS3UploadOfSeveralAppendsSurvivesLostCompletion(t *testing.T) {
+	server, content := s3test.Start(t), generateContent(minPartBytes+10)
+	directory := openTestPrefix(t, "staged")
+	require.NoError(t, WriteBytes(t.Context(), directory, "replacing", []byte("earlier")))
+	server.SetInterceptor(s3test.FailFirstAttempts(s3test.CutResponse))
+	for _, name := range []string{"new", "replacing"} {
+		staged, err := directory.AppendStaged(t.Context(), name, Staged{}, bytes.NewReader(content[:minPartBytes]))
+		require.NoError(t, err)
+		staged, err = directory.AppendStaged(t.Context(), name, staged, bytes.NewReader(content[minPartBytes:]))
+		require.NoError(t, err)
+		require.NoError(t, directory.PublishStaged(t.Context(), name, staged))
+		requireContent(t, directory, name, content)
+	}
+}
+
+func TestKeysKeepTheirEmptySegments(t *testing.T) {
+	keys := []string{"", "a/", "a/0/", "a//0/", "a//1/", "/a/", "a/./0/", "a/../0/", "b/0/"}
+	for _, originKey := range keys {
+		origin := &prefix{bucket: "bucket", key: originKey}
+		require.Equal(t, originKey+"/", origin.GetSubdirectory("").(*prefix).key)
+		for _, targetKey := range keys {
+			target := &prefix{bucket: "bucket", key: targetKey}
+			reference, err := FormatReference(origin, target)
+			require.NoError(t, err)
+			if reference != target.String() {
+				require.Equal(t, targetKey, origin.joinReference(reference).key, "from %q by %q", originKey, reference)
+			}
+		}
+	}
+	// Release v0.4.0 wrote this reference.
+	require.Equal(t, "a//0/", (&prefix{key: "a//1/"}).joinReference("../0").key)
+}
+
+func TestLocalDirectoryChangesNoFileOutside(t *testing.T) {
+	parent := t.TempDir()
+	outsidePath, directory := filepath.Join(parent, "outside"), Local(filepath.Join(parent, "directory"))
+	require.NoError(t, errors.Join(os.WriteFile(outsidePath, []byte("original"), 0o666), os.MkdirAll(directory.getPath(StagingDirectoryName), 0o777)))
+	for _, name := range []string{".file.tmp", StagingDirectoryName + "/new", StagingDirectoryName + "/continued"} {
+		require.NoError(t, os.Symlink(outsidePath, directory.getPath(name)))
+	}
+	require.NoError(t, os.Symlink(parent, directory.getPath("link")))
+	require.NoError(t, WriteBytes(t.Context(), directory, "file", []byte("written")))
+	_, err := directory.AppendStaged(t.Context(), "new", Staged{}, bytes.NewReader([]byte("staged")))
+	require.NoError(t, err)
+	requireContent(t, Local(parent), "outside", []byte("original"))
+
+	_, err = directory.AppendStaged(t.Context(), "continued", Staged{ByteCount: 1}, bytes.NewReader(nil))
+	require.Error(t, err)
+	for _, name := range []string{"../outside", "link/outside"} {
+		require.Error(t, WriteBytes(t.Context(), directory, name, nil), name)
+		require.Error(t, directory.PublishStaged(t.Context(), name, Staged{}), name)
+		require.Error(t, directory.RemoveFile(t.Context(), name), name)
+	}
+	requireContent(t, Local(parent), "outside", []byte("original"))
+}
+
+func TestLocalStagedFileIsRecognizedByItsContent(t *testing.T) {
+	directory := Local(t.TempDir())
+	var staged Staged
+	var err error
+	for _, content := range []string{"first ", "second"} {
+		staged, err = directory.AppendStaged(t.Context(), "file", staged, bytes.NewReader([]byte(content)))
+		require.NoError(t, err)
+	}
+	for _, content := range []string{"first", "first secomd", "first second", "first second and more"} {
+		require.NoError(t, os.WriteFile(directory.getPath(StagingDirectoryName+"/file"), []byte(content), 0o666))
+		isStaged, err := directory.HasStaged(t.Context(), "file", staged)
+		require.NoError(t, err)
+		require.Equal(t, bytes.HasPrefix([]byte(content), []byte("first second")), isStaged, content)
+	}
+	require.NoError(t, directory.PublishStaged(t.Context(), "file", staged))
+	requireContent(t, directory, "file", []byte("first second"))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
@@ -54,6 +55,7 @@ func openPrefix(ctx context.Context, url string) (*prefix, error) {
 	client := s3.NewFromConfig(settings, func(options *s3.Options) {
 		// A server other than AWS seldom has a DNS name for each bucket.
 		options.UsePathStyle, options.Retryer = options.BaseEndpoint != nil, newRetryer(cmp.Or(settings.RetryMaxAttempts, defaultAttemptCount))
+		options.APIOptions = append(options.APIOptions, addResultCheck, addLeaseCheck)
 	})
 	return (&prefix{client: client, bucket: bucket}).withKey(key), nil
 }
@@ -69,7 +71,7 @@ func newRetryer(attemptCount int) aws.Retryer {
 }
 
 func isCutResponse(err error) aws.Ternary {
-	if _, isCut := errors.AsType[*smithy.DeserializationError](err); isCut {
+	if _, isCut := errors.AsType[*smithy.DeserializationError](err); isCut || errors.Is(err, io.ErrUnexpectedEOF) {
 		return aws.TrueTernary
 	}
 	return aws.UnknownTernary
@@ -92,7 +94,9 @@ func (p *prefix) String() string { return strings.TrimSuffix(p.getURL(""), "/") 
 
 func (p *prefix) getURL(name string) string { return s3Scheme + p.bucket + "/" + p.key + name }
 
-func (p *prefix) GetSubdirectory(name string) Directory { return p.withKey(p.key + name) }
+func (p *prefix) GetSubdirectory(name string) Directory {
+	return &prefix{p.client, p.bucket, p.key + name + "/"}
+}
 
 // adviceByErrorCode says what to check after an error response.
 var adviceByErrorCode = map[string]string{
@@ -127,7 +131,7 @@ func isPreconditionFailure(err error) bool {
 
 func (p *prefix) ListEntries(ctx context.Context) ([]fs.FileInfo, error) {
 	entries, err := p.listObjects(ctx, aws.String("/"))
-	return slices.DeleteFunc(entries, func(entry fs.FileInfo) bool { return entry.Name() == lockObjectName }), err
+	return slices.DeleteFunc(entries, func(entry fs.FileInfo) bool { return entry.Name() == lockObjectName || entry.Name() == ownerObjectName }), err
 }
 
 // listObjects is recursive if delimiter is nil.
@@ -150,11 +154,6 @@ func (p *prefix) listObjects(ctx context.Context, delimiter *string) (entries []
 	}
 	slices.SortFunc(entries, func(first, second fs.FileInfo) int { return cmp.Compare(first.Name(), second.Name()) })
 	return entries, nil
-}
-
-func (p *prefix) RemoveFile(ctx context.Context, name string) error {
-	_, err := p.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
-	return p.wrapError("delete", name, err)
 }
 
 // objectInfo is the fs.FileInfo of an object or a prefix.

@@ -8,9 +8,8 @@ import (
 	"io"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
 
 	"github.com/cutwater/cutwater/internal/rpc"
 )
@@ -18,16 +17,24 @@ import (
 // The lock of a prefix is an object that its owner keeps rewriting with conditional requests.
 // Another process takes it once it has seen no change for leaseDuration, so no clocks are compared.
 const (
-	lockObjectName  = ".cutwater-lock"
+	lockObjectName = ".cutwater-lock"
+	// ownerObjectName is written once by each owner. Some servers accept If-Match for an absent object,
+	// so a late renewal does not prove that no other process has taken and released the lock.
+	ownerObjectName = ".cutwater-lock-owner"
 	renewalInterval = time.Second
 	leaseDuration   = 8 * renewalInterval
 )
+
+var errLockExpired = fmt.Errorf("the lock has expired: %w", ErrLocked)
 
 type lease struct {
 	parent  *prefix
 	ownerID string
 	// entityTag is that of the last known version of the object, or nil if there is none.
 	entityTag *string
+	// renewalTime precedes the request of the last renewal.
+	renewalTime atomic.Pointer[time.Time]
+	isLost      atomic.Bool
 }
 
 func (p *prefix) Lock(ctx context.Context) (context.Context, func(), error) {
@@ -35,26 +42,53 @@ func (p *prefix) Lock(ctx context.Context) (context.Context, func(), error) {
 	if err := l.acquire(ctx); err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
 	// A renewal that is canceled could still arrive after the removal.
 	renewalContext, cancelRenewal := context.WithCancel(context.WithoutCancel(ctx))
+	// Renewals outlast ctx, since a canceled command still saves its progress.
+	heldContext, release := context.WithCancel(renewalContext)
+	ctx, cancel := context.WithCancelCause(context.WithValue(ctx, leaseKey{}, l))
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
-		for rpc.Sleep(ctx, renewalInterval) == nil {
-			if err := l.writeObject(renewalContext); errors.Is(err, ErrLocked) {
-				cancel(fmt.Errorf("the lock has expired: %w", err))
+		for rpc.Sleep(heldContext, renewalInterval) == nil {
+			if errors.Is(l.renew(renewalContext), ErrLocked) {
+				cancel(errLockExpired)
+				l.isLost.Store(true)
+				return
 			}
 		}
 	})
-	return ctx, func() {
+	unlock := func() {
 		cancel(nil)
+		release()
 		defer cancelRenewal()
 		defer time.AfterFunc(cleanupTimeout, cancelRenewal).Stop()
 		renewal.Wait()
+		// A lock that remains expires.
 		if isOwned, _ := l.readObject(renewalContext); isOwned {
-			_ = p.RemoveFile(renewalContext, lockObjectName) // A lock that remains expires.
+			_ = p.RemoveFile(renewalContext, ownerObjectName)
+			_ = p.removeVersion(renewalContext, lockObjectName, objectVersion{entityTag: l.entityTag})
 		}
-	}, nil
+	}
+	return ctx, unlock, nil
+}
+
+// renew fails with ErrLocked if another process has had the lock.
+func (l *lease) renew(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, leaseDuration)
+	defer cancel()
+	startTime := time.Now()
+	if isWritten, err := l.writeObject(ctx); !isWritten {
+		return err
+	}
+	if !l.isValid() {
+		if ownerID, err := ReadFile(ctx, l.parent, ownerObjectName); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		} else if string(ownerID) != l.ownerID {
+			return ErrLocked
+		}
+	}
+	l.renewalTime.Store(&startTime)
+	return nil
 }
 
 func (l *lease) acquire(ctx context.Context) error {
@@ -71,7 +105,11 @@ func (l *lease) acquire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return l.writeObject(ctx)
+	l.renewalTime.Store(new(time.Now()))
+	if _, err := l.writeObject(ctx); err != nil {
+		return err
+	}
+	return WriteBytes(ctx, l.parent, ownerObjectName, []byte(l.ownerID))
 }
 
 // readObject updates l.entityTag.
@@ -92,22 +130,20 @@ func (l *lease) readObject(ctx context.Context) (isOwned bool, _ error) {
 }
 
 // writeObject fails with ErrLocked if another process has written the object since it was last seen.
-func (l *lease) writeObject(ctx context.Context) error {
+// Without an error, isWritten is false if the object has an earlier write of l whose response was lost.
+func (l *lease) writeObject(ctx context.Context) (isWritten bool, _ error) {
 	input := l.parent.newPutInput(lockObjectName, []byte(l.ownerID+" "+rand.Text()))
-	if input.IfMatch = l.entityTag; l.entityTag == nil {
-		input.IfNoneMatch = aws.String("*")
-	}
+	input.IfMatch, input.IfNoneMatch = objectVersion{entityTag: l.entityTag}.getConditions()
 	output, err := l.parent.client.PutObject(ctx, input, omitDefaultChecksum)
 	if err == nil {
 		l.entityTag = output.ETag
-		return nil
+		return true, nil
 	} else if wrapped := l.parent.wrapError("write", lockObjectName, err); !isPreconditionFailure(err) && !errors.Is(wrapped, fs.ErrNotExist) {
-		return wrapped
+		return false, wrapped
 	}
-	// An attempt whose response was lost may have succeeded.
 	isOwned, err := l.readObject(ctx)
 	if err == nil && !isOwned {
-		return ErrLocked
+		return false, ErrLocked
 	}
-	return err
+	return false, err
 }

@@ -59,7 +59,7 @@ func (p *prefix) WriteFile(ctx context.Context, name string, content io.Reader) 
 }
 
 func (p *prefix) AppendStaged(ctx context.Context, name string, staged Staged, content io.Reader) (Staged, error) {
-	result := Staged{ByteCount: staged.ByteCount - int64(len(staged.Tail)), UploadID: staged.UploadID, PartTags: slices.Clone(staged.PartTags)}
+	result := Staged{ByteCount: staged.ByteCount - int64(len(staged.Tail)), UploadID: staged.UploadID, PartTags: slices.Clone(staged.PartTags), Nonce: staged.Nonce}
 	err := p.uploadParts(ctx, name, &result, io.MultiReader(bytes.NewReader(staged.Tail), content))
 	if err != nil && result.UploadID != staged.UploadID {
 		p.abortUpload(ctx, name, result.UploadID)
@@ -149,8 +149,12 @@ func (p *prefix) HasStaged(ctx context.Context, name string, staged Staged) (boo
 
 func (p *prefix) PublishStaged(ctx context.Context, name string, staged Staged) error {
 	if staged.UploadID == "" {
-		_, err := p.client.PutObject(ctx, p.newPutInput(name, staged.Tail), omitDefaultChecksum)
-		return p.wrapError("upload", name, err)
+		return p.replaceObject(ctx, "upload", name, "", func(replaced objectVersion) error {
+			input := p.newPutInput(name, staged.Tail)
+			input.IfMatch, input.IfNoneMatch = replaced.getConditions()
+			_, err := p.client.PutObject(ctx, input, omitDefaultChecksum)
+			return err
+		})
 	}
 	key, tags := aws.String(p.key+name), aws.StringSlice(staged.PartTags)
 	if len(staged.Tail) > 0 {
@@ -164,14 +168,12 @@ func (p *prefix) PublishStaged(ctx context.Context, name string, staged Staged) 
 	for index, tag := range tags {
 		upload.Parts = append(upload.Parts, types.CompletedPart{PartNumber: aws.Int32(int32(index + 1)), ETag: tag})
 	}
-	_, err := p.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{Bucket: &p.bucket, Key: key, UploadId: &staged.UploadID, MultipartUpload: upload})
-	// An attempt whose response was lost may have completed the upload.
-	if err = p.wrapError("complete the upload of", name, err); errors.Is(err, fs.ErrNotExist) {
-		if head, headErr := p.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &p.bucket, Key: key}); headErr == nil && head.Metadata[nonceMetadataKey] == staged.Nonce {
-			return nil
-		}
-	}
-	return err
+	return p.replaceObject(ctx, "complete the upload of", name, staged.Nonce, func(replaced objectVersion) error {
+		input := &s3.CompleteMultipartUploadInput{Bucket: &p.bucket, Key: key, UploadId: &staged.UploadID, MultipartUpload: upload}
+		input.IfMatch, input.IfNoneMatch = replaced.getConditions()
+		_, err := p.client.CompleteMultipartUpload(ctx, input)
+		return err
+	})
 }
 
 func (p *prefix) newPartInput(name, uploadID string, partIndex int, content []byte) *s3.UploadPartInput {

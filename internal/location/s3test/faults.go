@@ -2,6 +2,7 @@ package s3test
 
 import (
 	"bytes"
+	"encoding/xml"
 	"fmt"
 	"io"
 	"maps"
@@ -40,6 +41,26 @@ func CutResponse(response http.ResponseWriter, request *http.Request, forward ht
 		_, _ = response.Write(recorder.Body.Bytes()[:recorder.Body.Len()/2])
 		_ = http.NewResponseController(response).Flush()
 	}
+	panic(http.ErrAbortHandler)
+}
+
+// AbandonRequest sends status 200 and no result, as S3 does if it fails after the status line.
+func AbandonRequest(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+	if request.Method == http.MethodDelete || (request.Method == http.MethodGet && !request.URL.Query().Has("list-type")) {
+		forward.ServeHTTP(response, request)
+		return
+	}
+	_, _ = io.Copy(io.Discard, request.Body)
+	_, _ = io.WriteString(response, xml.Header+"  ")
+}
+
+// CutAfterHeader closes the connection between the header and the body of the response.
+func CutAfterHeader(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+	recorder := httptest.NewRecorder()
+	forward.ServeHTTP(recorder, request)
+	maps.Copy(response.Header(), recorder.Header())
+	response.WriteHeader(recorder.Code)
+	_ = http.NewResponseController(response).Flush()
 	panic(http.ErrAbortHandler)
 }
 

@@ -1,0 +1,59 @@
+package location
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"github.com/cutwater/cutwater/internal/rpc"
+)
+
+const (
+	// validDuration is the part of leaseDuration on which the owner relies. The rest allows for clock rates.
+	validDuration     = leaseDuration - 2*renewalInterval
+	leasePollInterval = 50 * time.Millisecond
+)
+
+// leaseKey is the context key of the *lease that a request needs.
+type leaseKey struct{}
+
+// isValid reports whether no other process can have taken the lock.
+func (l *lease) isValid() bool {
+	// The monotonic clock stops while the machine is suspended, and the wall clock does not.
+	renewalTime := *l.renewalTime.Load()
+	return max(time.Since(renewalTime), time.Since(renewalTime.Round(0))) < validDuration
+}
+
+// waitUntilValid outlasts an outage of the server during which no other process takes the lock.
+func (l *lease) waitUntilValid(ctx context.Context) error {
+	for deadline := time.Now().Add(readTimeout); ; {
+		switch {
+		case l.isLost.Load():
+			return errLockExpired
+		case l.isValid():
+			return nil
+		case time.Now().After(deadline):
+			return fmt.Errorf("the lock %s was not renewed for %s", l.parent.getURL(lockObjectName), readTimeout)
+		}
+		if err := rpc.Sleep(ctx, leasePollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// addLeaseCheck delays each attempt to change an object until the lock of its context is valid.
+func addLeaseCheck(stack *middleware.Stack) error {
+	return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("CutwaterLeaseCheck", func(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
+		l, _ := ctx.Value(leaseKey{}).(*lease)
+		if request, ok := input.Request.(*smithyhttp.Request); ok && l != nil && request.Method != http.MethodGet && request.Method != http.MethodHead {
+			if err := l.waitUntilValid(ctx); err != nil {
+				return middleware.FinalizeOutput{}, middleware.Metadata{}, err
+			}
+		}
+		return next.HandleFinalize(ctx, input)
+	}), "Retry", middleware.After)
+}

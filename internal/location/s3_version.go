@@ -1,0 +1,90 @@
+package location
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net/http"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+)
+
+// A request can be delayed past the end of its lock. So each one that replaces or deletes an object
+// is conditional on the version that preceded it, and has no effect on that of a later writer.
+
+// objectVersion is zero for an absent object.
+type objectVersion struct {
+	entityTag *string
+	nonce     string
+}
+
+// getConditions returns the headers If-Match and If-None-Match.
+func (v objectVersion) getConditions() (ifMatch, ifNoneMatch *string) {
+	if v.entityTag == nil {
+		return nil, aws.String("*")
+	}
+	return v.entityTag, nil
+}
+
+// getVersion sends GET, since an error response to HEAD has no cause.
+func (p *prefix) getVersion(ctx context.Context, name string) (objectVersion, error) {
+	output, err := p.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
+	if err = p.wrapError("open", name, err); errors.Is(err, fs.ErrNotExist) {
+		return objectVersion{}, nil
+	} else if err != nil {
+		return objectVersion{}, err
+	}
+	_ = output.Body.Close()
+	return objectVersion{aws.String(aws.ToString(output.ETag)), output.Metadata[nonceMetadataKey]}, nil
+}
+
+// replaceObject repeats write until the version that it gets is current. nonce, unless it is
+// empty, is that of the new object.
+func (p *prefix) replaceObject(ctx context.Context, operation, name, nonce string, write func(replaced objectVersion) error) error {
+	var version objectVersion
+	for attemptNumber := 1; ; attemptNumber++ {
+		cause := write(version)
+		err := p.wrapError(operation, name, cause)
+		if !isPreconditionFailure(cause) && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		var readErr error
+		if version, readErr = p.getVersion(ctx, name); readErr != nil {
+			return readErr
+		} else if nonce != "" && version.nonce == nonce {
+			return nil // The response to an earlier attempt was lost.
+		} else if attemptNumber == defaultAttemptCount {
+			return err
+		}
+	}
+}
+
+func (p *prefix) RemoveFile(ctx context.Context, name string) error {
+	for attemptNumber := 1; ; attemptNumber++ {
+		version, err := p.getVersion(ctx, name)
+		if err != nil || version.entityTag == nil {
+			return err
+		}
+		if err = p.removeVersion(ctx, name, version); !isPreconditionFailure(err) || attemptNumber == defaultAttemptCount {
+			return err
+		}
+	}
+}
+
+func (p *prefix) removeVersion(ctx context.Context, name string, version objectVersion) error {
+	input := &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name), IfMatch: version.entityTag}
+	_, err := p.client.DeleteObject(ctx, input)
+	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusNotImplemented {
+		// Some servers have conditional writes, and no conditional deletions.
+		input.IfMatch = nil
+		_, err = p.client.DeleteObject(ctx, input)
+	}
+	if isPreconditionFailure(err) {
+		return err
+	} else if err = p.wrapError("delete", name, err); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
