@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"hash/crc64"
 	"strings"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // ErrBareTimestamp reports a decimal timestamp where a Token is expected.
@@ -63,6 +65,16 @@ func (t Token) IsZero() bool { return t.timestamp == 0 }
 
 // HasSameTimeline reports whether no timeline began between t and other.
 func (t Token) HasSameTimeline(other Token) bool { return t.timelineID == other.timelineID }
+
+// SubtractDuration returns the token of the snapshot that precedes t by duration, which must not be
+// negative. It returns the zero Token if there is none.
+func (t Token) SubtractDuration(duration time.Duration) Token {
+	difference := Timestamp(duration.Milliseconds()) << pb.TimestampCounterBits
+	if duration < 0 || difference >= t.timestamp {
+		return Token{}
+	}
+	return Token{t.timestamp - difference, t.timelineID, snapshotToken}
+}
 
 // SelectLaterToken returns the token with the greater timestamp.
 func SelectLaterToken(first, second Token) Token {

@@ -24,8 +24,8 @@ type member struct {
 	directory location.Directory
 }
 
-// Open refuses a backup if it or one of its bases is incomplete, lacks a file, has another
-// format version, or has a damaged manifest. Only ReadChunks checks the content of files.
+// Open refuses a backup if it or one of its bases is incomplete, lacks a file or a part of one, has
+// another format version, or has a damaged manifest. Only ReadChunks checks the content of files.
 // A base is one of movedBases, or else where its increment has recorded it.
 func Open(ctx context.Context, directory location.Directory, movedBases ...location.Directory) (*Reader, error) {
 	last, err := openMember(ctx, directory)
@@ -46,12 +46,17 @@ func Open(ctx context.Context, directory location.Directory, movedBases ...locat
 		}
 		chain = slices.Insert(chain, 0, base)
 	}
+	return newReader(chain), nil
+}
+
+func newReader(chain []member) *Reader {
+	last := chain[len(chain)-1]
 	manifest := *last.Manifest
 	if len(chain) > 1 {
 		manifest.Base = BaseReference{}
 		manifest.Files = append(slices.DeleteFunc(slices.Clone(last.Files), File.hasRows), planMergedFiles(chain)...)
 	}
-	return &Reader{Manifest: &manifest, chain: chain}, nil
+	return &Reader{Manifest: &manifest, chain: chain}
 }
 
 func openMember(ctx context.Context, directory location.Directory) (member, error) {
@@ -63,12 +68,18 @@ func openMember(ctx context.Context, directory location.Directory) (member, erro
 	if err != nil {
 		return member{}, err
 	}
-	for _, file := range manifest.Files {
-		if _, exists := sizeByName[file.Name]; !exists {
-			return member{}, fmt.Errorf("the backup is incomplete: %s is missing", file.Name)
+	return member{manifest, directory}, checkFileSizes(manifest.Files, sizeByName)
+}
+
+func checkFileSizes(files []File, sizeByName map[string]int64) error {
+	for _, file := range files {
+		if size, exists := sizeByName[file.Name]; !exists {
+			return fmt.Errorf("the backup is incomplete: %s is missing", file.Name)
+		} else if size != file.ByteCount {
+			return fmt.Errorf("the backup is damaged: %s has %d bytes, expected %d", file.Name, size, file.ByteCount)
 		}
 	}
-	return member{manifest, directory}, nil
+	return nil
 }
 
 func (m member) isBaseOf(increment member) bool {

@@ -10,7 +10,9 @@
 //     range has no file.
 //   - SHA256SUMS has the hashes of all the above, as sha256sum prints them. It is written last, and
 //     makes the backup complete.
-//   - INCOMPLETE exists until then, and lists the complete files.
+//   - INCOMPLETE exists until then, and names the base and the complete files.
+//   - NEEDED-BY-HASH has the location of an increment of this backup.
+//   - REMOVING exists while a prune removes the backup.
 //
 // A chunk is a big-endian uint32 length and a Zstandard frame of a pb.BackupChunk: a batch of
 // cells, a batch of counters, and notifications. Only notifications have timestamps. A copy has the

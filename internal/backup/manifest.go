@@ -37,8 +37,10 @@ type Manifest struct {
 	Base BaseReference `json:"base,omitzero"`
 	// Range has the rows of the partition, and is the same throughout a chain.
 	Range Range `json:"range,omitempty"`
-	// RetainChangesMilliseconds is the age of Snapshot at which its pin expires, or zero without a pin.
+	// RetainChangesMilliseconds is the age of Snapshot up to which its pin keeps it, or zero without a pin.
 	RetainChangesMilliseconds int64 `json:"retain_changes_ms,omitempty"`
+	// PinID replaces ChainID in the name of the pin, once the chain has changed its retention.
+	PinID string `json:"pin_id,omitempty"`
 	// SchemaVersion is that of the link index.
 	SchemaVersion string         `json:"schema_version"`
 	Observers     []api.Observer `json:"observers"`

@@ -3,33 +3,25 @@ package backup
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
 )
 
-const (
-	// removalFileName exists while a backup is being removed.
-	removalFileName      = "REMOVING"
-	parallelRemovalCount = 16
-)
-
 // The values of PruneDecision.Action.
 const (
 	ActionRemove = "remove"
-	// ActionKeep is that of the newest backups.
+	// ActionKeep is that of the newest backups, and of those that name no index.
 	ActionKeep = "keep"
 	// ActionKeepBase is that of a backup which a kept one needs.
 	ActionKeepBase = "keep_base"
 	// ActionKeepUnusable is that of a backup which is unfinished or damaged.
 	ActionKeepUnusable = "keep_unusable"
+	// ActionKeepExternal is that of a backup outside the root, to which a link or an increment leads.
+	ActionKeepExternal = "keep_external"
 )
 
 // PruneDecision says what becomes of one directory.
@@ -42,8 +34,16 @@ type PruneDecision struct {
 	ByteCount int64              `json:"bytes"`
 	// Problem is set with ActionKeepUnusable.
 	Problem string `json:"problem,omitempty"`
+	// Reason is set if the other decisions do not explain why the backup is kept.
+	Reason string `json:"reason,omitempty"`
 
+	// member and root have resolved directories.
 	member member
+	root   location.Directory
+	// isPartlyRemoved implies hasRemovalFile, and an empty manifest.
+	isExternal, hasRemovalFile, isPartlyRemoved bool
+	// These are set once checkCountedBackups has proved them.
+	hasIntactFiles, isConsistent bool
 	// bases has the directory of the base, or all copies of a base that was moved.
 	bases []*PruneDecision
 	// chainLength is zero if the backup cannot be restored.
@@ -51,7 +51,8 @@ type PruneDecision struct {
 }
 
 // PlanPruning decides on all backups under root, newest first. Of each index it keeps the
-// keptCount newest that can be restored, all later ones, and the bases of those.
+// keptCount newest that can be restored, all later ones, and the bases of those. Before it
+// selects any backup for removal, it reads those keptCount.
 func PlanPruning(ctx context.Context, root location.Directory, keptCount int) ([]*PruneDecision, error) {
 	decisions, err := findBackups(ctx, root)
 	if err != nil {
@@ -60,82 +61,91 @@ func PlanPruning(ctx context.Context, root location.Directory, keptCount int) ([
 	slices.SortStableFunc(decisions, func(first, second *PruneDecision) int {
 		return cmp.Compare(second.Snapshot.Timestamp(), first.Snapshot.Timestamp())
 	})
+	for {
+		counted := selectActions(decisions, keptCount)
+		isRemoved := map[string]bool{}
+		for _, decision := range decisions {
+			if err := decision.keepIfNeeded(ctx, isRemoved); err != nil {
+				return nil, err
+			} else if decision.Action == ActionRemove && !decision.isPartlyRemoved {
+				isRemoved[decision.member.directory.String()] = true
+			}
+		}
+		if len(isRemoved) == 0 || checkCountedBackups(ctx, counted) || ctx.Err() != nil {
+			return decisions, context.Cause(ctx)
+		}
+	}
+}
+
+// selectActions returns the partitions of each backup that counts toward keptCount, newest first.
+func selectActions(decisions []*PruneDecision, keptCount int) (counted [][]*PruneDecision) {
 	copiesByID := map[string][]*PruneDecision{}
-	for _, decision := range slices.Backward(decisions) {
-		decision.linkBases(ctx, copiesByID[decision.BaseID])
-		if decision.ID != "" {
+	for _, decision := range decisions {
+		if decision.resetAction(); decision.ID != "" {
 			copiesByID[decision.ID] = append(copiesByID[decision.ID], decision)
 		}
 	}
+	for _, decision := range slices.Backward(decisions) {
+		decision.linkBases(copiesByID[decision.BaseID])
+	}
 	keptCountByIndexID := map[client.Timestamp]int{}
 	for _, decision := range decisions {
-		if copies := copiesByID[decision.ID]; copies != nil && keptCountByIndexID[decision.member.IndexID] < keptCount && keepShortestChains(copies) {
-			keptCountByIndexID[decision.member.IndexID]++
+		copies := slices.DeleteFunc(copiesByID[decision.ID], func(candidate *PruneDecision) bool { return candidate.isExternal })
+		if indexID := decision.member.IndexID; len(copies) > 0 && indexID != 0 && keptCountByIndexID[indexID] < keptCount {
+			if partitions := keepShortestChains(copies); partitions != nil {
+				keptCountByIndexID[indexID]++
+				counted = append(counted, partitions)
+			}
 		}
 		delete(copiesByID, decision.ID)
-		for _, base := range decision.bases {
-			if decision.Action != ActionRemove && base.Action == ActionRemove {
-				base.Action = ActionKeepBase
-			}
+	}
+	for _, decision := range decisions {
+		if decision.Action != ActionRemove {
+			decision.keepBases()
 		}
 	}
-	return decisions, nil
+	return counted
 }
 
-func findBackups(ctx context.Context, directory location.Directory) (decisions []*PruneDecision, _ error) {
-	entries, err := directory.ListEntries(ctx)
-	if err != nil {
-		return nil, err
+func (d *PruneDecision) resetAction() {
+	switch d.Reason, d.bases, d.chainLength = "", nil, 0; {
+	case d.Problem != "":
+		d.Action = ActionKeepUnusable
+	case d.isExternal:
+		d.Action = ActionKeepExternal
+	case d.member.IndexID == 0 && !d.isPartlyRemoved:
+		d.Action, d.Reason = ActionKeep, "a release before v0.4.0 wrote it, and did not record its index"
+	default:
+		d.Action = ActionRemove
 	}
-	hasFile := func(name string) bool {
-		return slices.ContainsFunc(entries, func(entry fs.FileInfo) bool { return entry.Name() == name })
-	}
-	decision := &PruneDecision{Location: directory.String(), Action: ActionRemove, member: member{&Manifest{}, directory}}
-	if isComplete := hasFile(checksumFileName); hasFile(removalFileName) && !isComplete {
-		decisions = append(decisions, decision)
-	} else if hasFile(markerFileName) || (isComplete && hasFile(manifestFileName)) {
-		if err := decision.loadBackup(ctx, isComplete); err != nil {
-			return nil, fmt.Errorf("%s may need other backups, so none is removed: %w", directory, err)
-		}
-		decisions = append(decisions, decision)
-	}
-	for _, entry := range entries {
-		if entry.IsDir() && entry.Name() != "lost+found" {
-			found, err := findBackups(ctx, directory.GetSubdirectory(entry.Name()))
-			if err != nil {
-				return nil, err
-			}
-			decisions = append(decisions, found...)
-		}
-	}
-	return decisions, nil
 }
 
-// loadBackup fails if the base of the backup cannot be determined.
-func (d *PruneDecision) loadBackup(ctx context.Context, isComplete bool) (err error) {
-	if isComplete {
-		if d.member.Manifest, err = ReadManifest(ctx, d.member.directory); err != nil {
-			return err
+func (d *PruneDecision) keepBases() {
+	for _, base := range d.bases {
+		if base.Action == ActionRemove {
+			base.Action = ActionKeepBase
+			base.keepBases()
 		}
-		if _, err := openMember(ctx, d.member.directory); err != nil {
-			d.Action, d.Problem = ActionKeepUnusable, err.Error()
-		}
-	} else {
-		d.Action, d.Problem = ActionKeepUnusable, "the backup is running or was interrupted"
-		checkpoint, _, err := readJournal(ctx, d.member.directory)
-		if checkpoint == nil {
-			return err
-		}
-		d.member.Manifest = &Manifest{Base: checkpoint.Base, Partition: checkpoint.Share.GetStoredPartition(), Snapshot: api.BackupSnapshot{Token: checkpoint.Plan.Snapshot}}
 	}
-	d.ID, d.BaseID, d.Snapshot, d.ByteCount = d.member.ID, d.member.Base.ID, d.member.Snapshot, d.member.CountBytes()
-	return nil
+}
+
+// keepIfNeeded cancels the removal of a backup that has the record of an increment outside isRemoved.
+func (d *PruneDecision) keepIfNeeded(ctx context.Context, isRemoved map[string]bool) (err error) {
+	if d.Action != ActionRemove || d.isPartlyRemoved {
+		return nil
+	}
+	if d.Reason, err = d.findDependent(ctx, isRemoved); d.Reason != "" {
+		d.Action = ActionKeepBase
+		d.keepBases()
+	}
+	return err
 }
 
 // linkBases sets d.bases and d.chainLength, given the directories with the ID of its base.
-func (d *PruneDecision) linkBases(ctx context.Context, candidates []*PruneDecision) {
+func (d *PruneDecision) linkBases(candidates []*PruneDecision) {
 	for _, candidate := range candidates {
-		if !candidate.member.isBaseOf(d.member) {
+		// An unfinished backup may have neither a partition nor a snapshot yet.
+		if d.ID != "" && !candidate.member.isBaseOf(d.member) {
 			continue
 		}
 		if reference, err := location.FormatReference(d.member.directory, candidate.member.directory); err == nil && reference == d.member.Base.Location {
@@ -154,8 +164,8 @@ func (d *PruneDecision) linkBases(ctx context.Context, candidates []*PruneDecisi
 }
 
 // keepShortestChains keeps one restorable copy of each partition of a backup, or else all copies.
-// It reports whether the whole backup can be restored.
-func keepShortestChains(copies []*PruneDecision) bool {
+// It returns the former if the whole backup can be restored.
+func keepShortestChains(copies []*PruneDecision) []*PruneDecision {
 	shortestByPartition := map[client.Partition]*PruneDecision{}
 	for _, candidate := range copies {
 		if shortest := shortestByPartition[candidate.member.Partition]; candidate.chainLength > 0 && (shortest == nil || candidate.chainLength < shortest.chainLength) {
@@ -167,45 +177,10 @@ func keepShortestChains(copies []*PruneDecision) bool {
 			candidate.Action = ActionKeep
 		}
 	}
-	return len(shortestByPartition) == copies[0].member.Partition.GetCount()
-}
-
-// RemoveBackup deletes the files of the backup, which is unusable before any is missing. The next
-// PlanPruning includes an interrupted removal. Increments must be removed before their bases.
-func (d *PruneDecision) RemoveBackup(ctx context.Context) error {
-	directory := d.member.directory
-	ctx, unlock, err := directory.Lock(ctx)
-	if err != nil {
-		return err
+	if len(shortestByPartition) != copies[0].member.Partition.GetCount() {
+		return nil
 	}
-	defer unlock()
-	sizeByName, err := listFileSizes(ctx, directory)
-	if err != nil {
-		return err
-	}
-	if _, isStarted := sizeByName[removalFileName]; !isStarted {
-		if manifest, err := ReadManifest(ctx, directory); err != nil || manifest.ID != d.ID {
-			return cmp.Or(err, fmt.Errorf("another backup has replaced %s", d.ID))
-		}
-		if err := location.WriteBytes(ctx, directory, removalFileName, nil); err != nil {
-			return err
-		}
-	}
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(sizeByName)), func(name string) bool { return !isContentFileName(name) })
-	for _, names := range [][]string{{markerFileName}, {checksumFileName}, names, {removalFileName}} {
-		if err := removeFiles(ctx, directory, names); err != nil {
-			return err
-		}
-	}
-	_ = directory.RemoveFile(ctx, "") // A directory that has other files stays.
-	return nil
-}
-
-func removeFiles(ctx context.Context, directory location.Directory, names []string) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelRemovalCount)
-	for _, name := range names {
-		group.Go(func() error { return directory.RemoveFile(ctx, name) })
-	}
-	return group.Wait()
+	return slices.SortedFunc(maps.Values(shortestByPartition), func(first, second *PruneDecision) int {
+		return cmp.Compare(first.member.Partition.Index, second.member.Partition.Index)
+	})
 }

@@ -124,6 +124,9 @@ func (m member) readChunks(ctx context.Context, file File) iter.Seq2[[]byte, err
 	}
 }
 
+// errDamaged reports a file whose content differs from its description.
+var errDamaged = errors.New("the backup is damaged")
+
 func (m member) visitChunks(ctx context.Context, file File, visit func([]byte) bool) error {
 	input, err := m.directory.OpenFile(ctx, file.Name)
 	if err != nil {
@@ -133,7 +136,7 @@ func (m member) visitChunks(ctx context.Context, file File, visit func([]byte) b
 	if info, err := input.Stat(); err != nil {
 		return err
 	} else if info.Size() != file.ByteCount {
-		return fmt.Errorf("the backup is damaged: %s has %d bytes, expected %d", file.Name, info.Size(), file.ByteCount)
+		return fmt.Errorf("%w: %s has %d bytes, expected %d", errDamaged, file.Name, info.Size(), file.ByteCount)
 	}
 	hash := sha256.New()
 	content := io.TeeReader(input, hash)
@@ -144,7 +147,7 @@ func (m member) visitChunks(ctx context.Context, file File, visit func([]byte) b
 			return fmt.Errorf("read %s: %w", file.Name, err)
 		}
 		if remainingBytes -= chunkHeaderBytes + int64(length); remainingBytes < 0 || length > api.MaxChunkBytes {
-			return fmt.Errorf("the backup is damaged: %s has a chunk of %d bytes", file.Name, length)
+			return fmt.Errorf("%w: %s has a chunk of %d bytes", errDamaged, file.Name, length)
 		}
 		chunk := make([]byte, length)
 		if _, err := io.ReadFull(content, chunk); err != nil {
@@ -155,10 +158,10 @@ func (m member) visitChunks(ctx context.Context, file File, visit func([]byte) b
 		}
 	}
 	if actual := hex.EncodeToString(hash.Sum(nil)); actual != file.SHA256 {
-		return fmt.Errorf("the backup is damaged: %s has SHA-256 %s, expected %s", file.Name, actual, file.SHA256)
+		return fmt.Errorf("%w: %s has SHA-256 %s, expected %s", errDamaged, file.Name, actual, file.SHA256)
 	}
 	if chunkCount != file.ChunkCount {
-		return fmt.Errorf("the backup is damaged: %s has %d chunks, expected %d", file.Name, chunkCount, file.ChunkCount)
+		return fmt.Errorf("%w: %s has %d chunks, expected %d", errDamaged, file.Name, chunkCount, file.ChunkCount)
 	}
 	return nil
 }

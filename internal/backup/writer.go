@@ -6,11 +6,13 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -28,7 +30,10 @@ type Writer struct {
 	directory location.Directory
 	mutex     sync.Mutex
 	files     map[string]File
-	// journal is nil until SaveCheckpoint.
+	// checkpoint is the last saved one, and baseDirectory is set in an increment.
+	checkpoint    Checkpoint
+	baseDirectory location.Directory
+	// journal is nil unless checkpoint is planned.
 	journal []byte
 	// unsavedBytes is the size of the files that only journal lists, and the marker file does not.
 	unsavedBytes int64
@@ -46,20 +51,34 @@ func NewWriter(ctx context.Context, directory location.Directory) (*Writer, erro
 	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == markerFileName || name == "."+markerFileName+fileio.TemporarySuffix || name == "lost+found"
 	})
+	if slices.Contains(names, checksumFileName) && slices.Contains(names, manifestFileName) {
+		return nil, errors.New("the directory holds a complete backup; use an empty one")
+	}
 	for _, name := range names {
 		if !isIncomplete || !isContentFileName(name) {
 			return nil, fmt.Errorf("the directory holds %q; use an empty one", name)
 		}
 	}
-	// The journal must be empty before a new file takes the name of one that it lists.
-	if err := location.WriteBytes(ctx, directory, markerFileName, nil); err != nil {
+	// The journal must list no file before a new one takes its name.
+	w := &Writer{directory: directory, files: map[string]File{}}
+	if err := w.SaveCheckpoint(ctx, &Checkpoint{}); err != nil {
 		return nil, err
 	}
-	return &Writer{directory: directory, files: map[string]File{}}, removeFiles(ctx, directory, names)
+	return w, removeFiles(ctx, directory, names)
 }
 
+var (
+	contentFilePattern = regexp.MustCompile(`^((rows|notifications)[-\w]*\.chunks|manifest\.json|` + dependentFilePrefix + `\w+)$`)
+	controlFileNames   = []string{checksumFileName, markerFileName, removalFileName}
+)
+
+// isContentFileName also matches the temporary name of each file of a backup.
 func isContentFileName(name string) bool {
-	return name == manifestFileName || strings.HasSuffix(name, chunkFileSuffix) || strings.HasSuffix(name, fileio.TemporarySuffix)
+	name, isTemporary := strings.CutSuffix(name, fileio.TemporarySuffix)
+	if isTemporary {
+		name = strings.TrimPrefix(name, ".")
+	}
+	return contentFilePattern.MatchString(name) || (isTemporary && slices.Contains(controlFileNames, name))
 }
 
 func listFileSizes(ctx context.Context, directory location.Directory) (map[string]int64, error) {
@@ -123,6 +142,13 @@ func (e *fileEncoder) Read(buffer []byte) (int, error) {
 func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, error) {
 	manifest.FormatVersion = migration.BackupVersion
 	manifest.Files = slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
+	if sizeByName, err := listFileSizes(ctx, w.directory); err != nil {
+		return nil, err
+	} else if err := checkFileSizes(manifest.Files, sizeByName); err != nil {
+		return nil, err
+	} else if err := w.checkBase(ctx); err != nil {
+		return nil, err
+	}
 	encoded, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return nil, err

@@ -22,7 +22,11 @@ import (
 	"github.com/cutwater/cutwater/internal/location"
 )
 
-const defaultBackupParallelism = 8
+const (
+	defaultBackupParallelism = 8
+	// snapshotRenewalSeconds is well below the minute for which a request pins its snapshots.
+	snapshotRenewalSeconds = 15
+)
 
 var errObserverReplaced = errors.New("an observer was removed and registered again without a backfill, so the backup may lack its notifications")
 
@@ -106,7 +110,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	})
 	addLocationFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
 	addNonEmptyFlag(command, &run.baseLocation, "base", locationValueName, "write only the changes since this backup")
-	addDurationFlag(command, &run.retention, "retain-changes", "keep the changes for the next --base this long (default: as the base did)")
+	addDurationFlag(command, &run.retention, "retain-changes", "keep this backup usable as a --base for this long (default: as the base did)")
 	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read concurrently")
 	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")
 	addTokenFlag(command, &run.share.Minimum, "min-snapshot", "read at this snapshot or a later one, which all partitions with this value share")
@@ -130,9 +134,13 @@ type backupRun struct {
 	baseReference backup.BaseReference
 
 	writer *backup.Writer
+	// isPlanned is set once the snapshot of the second pass is fixed.
+	isPlanned bool
 	// since is the snapshot of the first pass.
 	since     client.Token
 	byteCount atomic.Int64
+	// lastRenewalTime is that of renewSnapshotPin, in Unix seconds.
+	lastRenewalTime atomic.Int64
 	// These count the ranges of the current pass.
 	rangeCount, completeRangeCount atomic.Int64
 }
@@ -160,15 +168,20 @@ func (r *backupRun) writeBackup(ctx context.Context, outputDirectory string) (*b
 	// A partition cannot choose a new snapshot, so starting over would gain it nothing.
 	if r.resumes || !r.share.Partition.IsWhole() {
 		manifest, err := r.resumeBackup(ctx, directory)
-		if hasErrorCode(err, api.CodeSnapshotTooOld) && r.share.Partition.IsWhole() {
+		if hasErrorCode(err, api.CodeSnapshotTooOld) && (r.share.Partition.IsWhole() || !r.isPlanned) {
 			r.connection.stderr.printLine("the snapshot of the interrupted backup is no longer readable; starting over")
 		} else if errors.Is(err, errObserverReplaced) && r.share.Partition.IsWhole() {
 			r.connection.stderr.printLine("%v; starting over", errObserverReplaced)
+		} else if errors.Is(err, backup.ErrUnusableJournal) {
+			r.connection.stderr.printLine("%v; starting over", err)
 		} else if manifest != nil || err != nil {
 			return manifest, err
 		}
 	}
 	if r.writer, err = backup.NewWriter(ctx, directory); err != nil {
+		return nil, err
+	}
+	if err := r.attachBase(ctx); err != nil {
 		return nil, err
 	}
 	checkpoint, err := r.runFirstPass(ctx)
@@ -187,40 +200,57 @@ func (r *backupRun) resumeBackup(ctx context.Context, directory location.Directo
 	if indexID, err := callGateway(ctx, r.connection, r.connection.gateway.GetIndexID); err != nil || indexID != checkpoint.Plan.IndexID {
 		return nil, err
 	}
-	r.writer = writer
+	r.writer, checkpoint.Base = writer, r.baseReference
+	if err := r.attachBase(ctx); err != nil {
+		return nil, err
+	}
 	return r.runSecondPass(ctx, checkpoint)
 }
 
-// runFirstPass copies the notifications of all rows in partition 1/N, and only waits for
-// that in the others.
-func (r *backupRun) runFirstPass(ctx context.Context) (_ *backup.Checkpoint, err error) {
-	first, second := &api.BackupResponse{}, &api.BackupResponse{}
-	if r.share.Partition.Index == 0 {
-		if first, err = callGateway(ctx, r.connection, r.connection.gateway.BeginBackup); err != nil {
-			return nil, err
-		}
-		r.since, ctx = first.Snapshot, api.WithIndexID(ctx, first.IndexID)
-		if err := r.copyRanges(ctx, "notifications", first.Cursors, client.Token{}); err != nil {
-			return nil, err
-		}
-		if second, err = callGateway(ctx, r.connection, r.connection.gateway.BeginBackup); err != nil {
-			return nil, err
-		}
+// runFirstPass copies the notifications of all rows in partition 1/N, and nothing in the others.
+func (r *backupRun) runFirstPass(ctx context.Context) (*backup.Checkpoint, error) {
+	checkpoint := &backup.Checkpoint{Base: r.baseReference, Share: r.share}
+	if r.share.Partition.Index > 0 {
+		return checkpoint, nil
 	}
-	plan, err := callGateway(ctx, r.connection, func(ctx context.Context) (*api.BackupPlan, error) {
-		return r.connection.gateway.PlanBackup(ctx, r.share, first.Snapshot, second.Snapshot)
-	})
+	first, err := callGateway(ctx, r.connection, r.connection.gateway.BeginBackup)
 	if err != nil {
 		return nil, err
 	}
-	checkpoint := &backup.Checkpoint{ID: cryptorand.Text(), Base: r.baseReference, Share: r.share, Plan: *plan, FirstObservers: first.Observers}
-	if !r.share.Partition.IsWhole() {
-		checkpoint.ID = fmt.Sprintf("%s-%s", plan.IndexID, plan.Snapshot.Timestamp())
+	r.since, ctx = first.Snapshot, api.WithIndexID(ctx, first.IndexID)
+	if err := r.copyRanges(ctx, "notifications", first.Cursors, client.Token{}); err != nil {
+		return nil, err
 	}
+	second, err := callGateway(ctx, r.connection, r.connection.gateway.BeginBackup)
+	if err != nil {
+		return nil, err
+	}
+	// The cluster stores these snapshots for all partitions, and then accepts no others from a rerun.
+	checkpoint.Plan, checkpoint.FirstObservers = api.BackupPlan{Since: first.Snapshot, Snapshot: second.Snapshot, IndexID: first.IndexID}, first.Observers
 	return checkpoint, r.writer.SaveCheckpoint(ctx, checkpoint)
 }
 
+// planSecondPass waits for partition 1/N in the other partitions. It saves the checkpoint.
+func (r *backupRun) planSecondPass(ctx context.Context, checkpoint *backup.Checkpoint) error {
+	if !checkpoint.IsPlanned() {
+		plan, err := callGateway(api.WithIndexID(ctx, checkpoint.Plan.IndexID), r.connection, func(ctx context.Context) (*api.BackupPlan, error) {
+			return r.connection.gateway.PlanBackup(ctx, r.share, checkpoint.Plan.Since, checkpoint.Plan.Snapshot)
+		})
+		if err != nil {
+			return err
+		}
+		if checkpoint.ID, checkpoint.Plan = cryptorand.Text(), *plan; !r.share.Partition.IsWhole() {
+			checkpoint.ID = fmt.Sprintf("%s-%s", plan.IndexID, plan.Snapshot.Timestamp())
+		}
+	}
+	r.isPlanned = true
+	return r.writer.SaveCheckpoint(ctx, checkpoint)
+}
+
 func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkpoint) (*backup.Manifest, error) {
+	if err := r.planSecondPass(ctx, checkpoint); err != nil {
+		return nil, err
+	}
 	defer r.writer.SaveProgress(ctx)
 	plan := &checkpoint.Plan
 	cursors := make([]string, len(plan.Segments))
@@ -252,6 +282,7 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 
 // copyRanges writes what is missing of one pass, as a file for each range.
 func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors []string, snapshot client.Token) error {
+	r.lastRenewalTime.Store(time.Now().Unix())
 	r.rangeCount.Store(int64(len(cursors)))
 	r.completeRangeCount.Store(0)
 	group, ctx := errgroup.WithContext(ctx)
@@ -260,13 +291,27 @@ func (r *backupRun) copyRanges(ctx context.Context, namePrefix string, cursors [
 	for _, index := range rand.Perm(len(cursors)) {
 		group.Go(func() error {
 			defer r.completeRangeCount.Add(1)
-			if baseName := fmt.Sprintf("%s-%06d", namePrefix, index); !r.writer.HasFile(baseName) {
-				return r.writer.WriteFile(ctx, baseName, backup.Range(cursors[index]), r.readChunks(ctx, cursors[index], snapshot))
+			baseName := fmt.Sprintf("%s-%06d", namePrefix, index)
+			if hasFile, err := r.writer.HasFile(ctx, baseName); err != nil {
+				return err
+			} else if hasFile {
+				r.renewSnapshotPin(ctx, cursors[index], snapshot)
+				return nil
 			}
-			return nil
+			return r.writer.WriteFile(ctx, baseName, backup.Range(cursors[index]), r.readChunks(ctx, cursors[index], snapshot))
 		})
 	}
 	return group.Wait()
+}
+
+// renewSnapshotPin keeps the snapshot readable while a resumed backup only reads its own files.
+func (r *backupRun) renewSnapshotPin(ctx context.Context, cursor string, snapshot client.Token) {
+	if last, now := r.lastRenewalTime.Load(), time.Now().Unix(); now-last >= snapshotRenewalSeconds && r.lastRenewalTime.CompareAndSwap(last, now) {
+		// The next request that needs the snapshot reports a failure.
+		if chunk, err := r.requestChunk(ctx, cursor, snapshot)(); err == nil {
+			_, _ = chunk.ReadContent()
+		}
+	}
 }
 
 // readChunks yields the chunks of a range that are not empty. A failed request is

@@ -3,36 +3,16 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"slices"
-	"strings"
 	"time"
 
-	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
 )
 
-// The pin of --retain-changes is a named feed. Each partition of a chain has its own, since one
-// may fail while the others advance.
-const (
-	backupPinPrefix = "cutwater-backup."
-	// maxPinnedPartitionCount leaves room for a second chain among the named feeds.
-	maxPinnedPartitionCount = 32
-	fullBackupAdvice        = "take a full backup, with a --retain-changes that lasts until the next one"
-)
-
-func getPinName(manifest *backup.Manifest) string {
-	switch {
-	case manifest.RetainChangesMilliseconds == 0:
-		return ""
-	case manifest.Partition.IsWhole():
-		return backupPinPrefix + manifest.ChainID
-	default:
-		return fmt.Sprintf("%s%s.%d", backupPinPrefix, manifest.ChainID, manifest.Partition.Index+1)
-	}
-}
+const fullBackupAdvice = "take a full backup, with a --retain-changes that lasts until the next one"
 
 // openBase makes the run an increment of the backup in r.baseLocation.
 func (r *backupRun) openBase(ctx context.Context) (err error) {
@@ -59,23 +39,17 @@ func (r *backupRun) openBase(ctx context.Context) (err error) {
 	return r.checkBasePin(ctx)
 }
 
-func (r *backupRun) checkBasePin(ctx context.Context) error {
-	pinName := getPinName(r.base)
-	if pinName == "" {
+// attachBase protects the base of an increment from "backup prune".
+func (r *backupRun) attachBase(ctx context.Context) error {
+	if r.base == nil {
 		return nil
 	}
-	response, err := callGateway(ctx, r.connection, r.connection.gateway.ListFeeds)
-	if err != nil {
-		return err
-	}
-	switch index := slices.IndexFunc(response.Feeds, func(feed admin.Feed) bool { return feed.Name == pinName }); {
-	case index < 0:
-		return fmt.Errorf("its pin %s has expired or was deleted; %s", pinName, fullBackupAdvice)
-	case response.Feeds[index].ExpiryCause != "":
-		return fmt.Errorf("its pin %s has expired, with the cause %s; %s", pinName, response.Feeds[index].ExpiryCause, fullBackupAdvice)
-	default:
+	err := r.writer.AttachBase(ctx, r.baseDirectory, r.baseReference)
+	if errors.Is(err, backup.ErrBaseUnprotected) {
+		r.connection.stderr.printLine("%v", err)
 		return nil
 	}
+	return err
 }
 
 // buildManifest returns the manifest of the run, without its files.
@@ -84,52 +58,15 @@ func (r *backupRun) buildManifest(checkpoint *backup.Checkpoint, observers []api
 	return backup.Manifest{
 		ID: checkpoint.ID, ChainID: cmp.Or(r.share.ChainID, checkpoint.ID), IndexID: plan.IndexID, Base: r.baseReference,
 		Partition: r.share.GetStoredPartition(), Range: backup.Range(plan.Range), RetainChangesMilliseconds: r.retention.Milliseconds(),
-		Snapshot: api.BackupSnapshot{Token: plan.Snapshot}, SchemaVersion: plan.SchemaVersion, Observers: observers,
+		Snapshot: api.BackupSnapshot{Token: plan.Snapshot}, SchemaVersion: plan.SchemaVersion, Observers: observers, PinID: r.selectPinID(checkpoint.ID),
 	}
 }
 
-// finishBackup keeps the pin at or below the last complete backup of the chain at every instant.
 func (r *backupRun) finishBackup(ctx context.Context, manifest backup.Manifest) (*backup.Manifest, error) {
-	pinName := getPinName(&manifest)
-	if pinName == "" {
-		return r.writer.Finish(ctx, manifest)
-	}
-	// The requests for feeds take no index ID. They check the token instead.
-	ctx = api.WithIndexID(ctx, 0)
-	err := r.connection.sendRequest(ctx, func(ctx context.Context) error {
-		if err := r.deleteExpiredPins(ctx); err != nil {
-			return err
-		}
-		_, err := r.connection.gateway.CreateFeedAt(ctx, pinName, r.retention, manifest.Snapshot.Token)
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("create the pin of --retain-changes (--resume keeps the files): %w", err)
-	}
-	complete, err := r.writer.Finish(ctx, manifest)
-	if err != nil {
-		return nil, err
-	}
-	_, err = callGateway(ctx, r.connection, func(ctx context.Context) (*admin.Feed, error) {
-		return r.connection.gateway.AcknowledgeFeed(ctx, pinName, manifest.Snapshot.Token)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("the backup is complete, but its pin is not renewed; run 'cutwater feed ack %s %s': %w", pinName, manifest.Snapshot, err)
-	}
-	return complete, nil
-}
-
-func (r *backupRun) deleteExpiredPins(ctx context.Context) error {
-	response, err := r.connection.gateway.ListFeeds(ctx)
-	if err != nil {
-		return err
-	}
-	for _, feed := range response.Feeds {
-		if feed.ExpiryCause != "" && strings.HasPrefix(feed.Name, backupPinPrefix) {
-			if _, err := r.connection.gateway.DeleteFeed(ctx, feed.Name); err != nil {
-				return err
-			}
+	if getPinName(&manifest) != "" {
+		if err := r.connection.sendRequest(ctx, func(ctx context.Context) error { return r.extendPin(ctx, &manifest) }); err != nil {
+			return nil, fmt.Errorf("create the pin of --retain-changes (--resume keeps the files): %w", err)
 		}
 	}
-	return nil
+	return r.writer.Finish(ctx, manifest)
 }

@@ -62,7 +62,7 @@ func TestChainRestoresItsLastSnapshot(t *testing.T) {
 	require.NoError(t, observer.Register(t.Context(), source.client, counting))
 	getDirectory := func(index int) string { return filepath.Join(root, "chain", fmt.Sprint(index)) }
 	flags := []string{"--retain-changes", "1h"}
-	var last backupResult
+	var first, last backupResult
 	for index := range 4 {
 		source.writeRandomCells(t, random)
 		source.writeCells(t, func(transaction client.ReadWriter) {
@@ -71,10 +71,14 @@ func TestChainRestoresItsLastSnapshot(t *testing.T) {
 		require.NoError(t, source.client.Split(t.Context(), "other", fmt.Sprint(index+1, "5")))
 		source.requireSuccess(t, "ingest", writeInputFile(t, "page.jsonl", formatPageLine(fmt.Sprintf("https://example.com/%d", index), backupTarget)))
 		last, flags = source.writeBackupTo(t, getDirectory(index), flags...), []string{"--base", getDirectory(index)}
+		if index == 0 {
+			first = last
+		}
 	}
 	pin, err := admin.New(source.client).GetFeed(t.Context(), last.PinName)
 	require.NoError(t, err)
-	require.Equal(t, last.Snapshot.Token, pin.Checkpoint)
+	require.Equal(t, first.Snapshot.Token, pin.Checkpoint)
+	require.Equal(t, last.Snapshot.Timestamp().Time().Add(time.Hour), pin.Checkpoint.Timestamp().Time().Add(time.Duration(pin.MaxLagMilliseconds)*time.Millisecond))
 	expected := readTable(t, source.takeSnapshot(t), "other")
 
 	// The references are relative.

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -88,7 +89,8 @@ func newBackupPruneCommand() *cobra.Command {
 		Use:   "prune --input-dir ROOT --keep N",
 		Short: "Remove the old backups that no kept one needs",
 		Long: `Of all backups under ROOT, keep the N newest of each index that can be restored, and
-their bases, and remove the older ones. An increment outside ROOT does not protect its base.`,
+their bases, and remove the older ones. The command first reads the N backups to prove
+that they are intact. It also keeps the bases of running increments, and of those outside ROOT.`,
 		Args: requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if result.Backups, err = pruneBackups(command.Context(), newConsole(command.ErrOrStderr()), rootLocation, keptCount, result.IsDryRun); err != nil {
@@ -115,7 +117,7 @@ func (r *pruneResult) addRows(rows table) {
 		if decision.ID == "" || decision.Problem != "" {
 			rows.addRow(decision.Action, decision.Location, decision.Problem)
 		} else {
-			rows.addRow(decision.Action, decision.Location, kind, decision.Snapshot.Timestamp().Time().UTC().Format(time.RFC3339), humanize.IBytes(uint64(decision.ByteCount)))
+			rows.addRow(decision.Action, decision.Location, kind, decision.Snapshot.Timestamp().Time().UTC().Format(time.RFC3339), strings.TrimSpace(humanize.IBytes(uint64(decision.ByteCount))+"  "+decision.Reason))
 		}
 	}
 }
@@ -130,12 +132,8 @@ func pruneBackups(ctx context.Context, stderr *console, rootLocation string, kep
 	if err == nil && len(decisions) == 0 {
 		err = fmt.Errorf("there is no backup under %s", root)
 	}
-	for _, decision := range decisions {
-		if decision.Action == backup.ActionRemove && !isDryRun {
-			if err := decision.RemoveBackup(ctx); err != nil {
-				return nil, fmt.Errorf("remove %s: %w", decision.Location, err)
-			}
-		}
+	if err == nil && !isDryRun {
+		err = backup.ApplyPruning(ctx, decisions)
 	}
 	return decisions, err
 }

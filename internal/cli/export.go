@@ -37,8 +37,8 @@ func newExportCommand() *cobra.Command {
 		Long: `Write inlink_counts.jsonl, inlinks.jsonl, clusters.jsonl, domains.jsonl,
 pages.jsonl, link_features.jsonl and domain_links.jsonl at one snapshot, or with
 --format parquet the same as .parquet files. They appear in D only after all are
-complete, and replace all files of an earlier export in that format. D is a directory
-or s3://BUCKET/PREFIX.
+complete, and replace all files of an earlier export in that format. The command fails
+if another file has one of those names. D is a directory or s3://BUCKET/PREFIX.
 
 To use N machines, run one command on each, with its own D and gateway, the same
 --snapshot, and --partition 1/N, 2/N and so on. The first one stores the boundaries in
@@ -91,14 +91,19 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	defer unlock()
+	if _, err := listOwnedFiles(ctx, directory, options.Format); err != nil {
+		return nil, err
+	}
 	run := &exportRun{connection: connection, directory: directory, options: options}
 	startTime := time.Now()
-	if err = stageExport(ctx, run, resumes); err == nil {
+	err = stageExport(ctx, run, resumes)
+	isStaged := err == nil
+	if isStaged {
 		err = publishExport(ctx, directory, &run.checkpoint)
 	}
 	if errors.Is(context.Cause(ctx), location.ErrLocked) {
 		return nil, context.Cause(ctx)
-	} else if err != nil && (resumes || time.Since(startTime) >= minResumableDuration) {
+	} else if err != nil && (resumes || isStaged || time.Since(startTime) >= minResumableDuration) {
 		connection.stderr.printLine("to continue this export, run the command again with --resume")
 		return nil, err
 	}
@@ -143,6 +148,9 @@ func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) 
 // publishExport moves the staged files into directory. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
 func publishExport(ctx context.Context, directory location.Directory, checkpoint *exportCheckpoint) error {
+	if err := recordExport(ctx, directory, checkpoint); err != nil {
+		return err
+	}
 	for _, fileName := range checkpoint.Options.Format.ListFiles() {
 		if err := directory.RemoveFile(ctx, fileName); err != nil {
 			return err

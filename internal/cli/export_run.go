@@ -2,10 +2,11 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -18,8 +19,8 @@ import (
 	"github.com/cutwater/cutwater/internal/location"
 )
 
-// exportCheckpointVersion excludes the segments of releases that omitted last_seen_at, omits_links or deletion_reason.
-const exportCheckpointVersion = 3
+// exportCheckpointVersion excludes the checkpoints of releases that omitted checksums, or fields of a row.
+const exportCheckpointVersion = 4
 
 const exportCheckpointName = location.StagingDirectoryName + "/checkpoint"
 
@@ -37,6 +38,24 @@ type exportedPrefix struct {
 	location.Staged
 	SegmentCount int
 	RowCount     int64
+	// HeadChecksum is that of exportedFile.
+	HeadChecksum uint32
+}
+
+// isValid reports whether c has the current version, and names only distinct files of its format.
+func (c *exportCheckpoint) isValid() bool {
+	if c.Version != exportCheckpointVersion || c.Plan == nil || len(c.Files) != len(c.Plan.Files) {
+		return false
+	}
+	names := c.Options.Format.ListFiles()
+	for index, file := range c.Plan.Files {
+		nameIndex, prefix := slices.Index(names, file.Name), c.Files[index]
+		if nameIndex < 0 || prefix.SegmentCount < 0 || prefix.SegmentCount > len(file.Segments) || prefix.ByteCount < 0 {
+			return false
+		}
+		names = slices.Delete(names, nameIndex, nameIndex+1)
+	}
+	return true
 }
 
 // exportRun is one export in progress.
@@ -59,9 +78,8 @@ func (r *exportRun) loadCheckpoint(ctx context.Context) (bool, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
-	if json.Unmarshal(content, &saved) != nil || saved.Version != exportCheckpointVersion ||
-		saved.Options != r.options || saved.Plan == nil || len(saved.Files) != len(saved.Plan.Files) {
-		return false, nil
+	if fileio.UnmarshalRecord(content, &saved) != nil || saved.Options != r.options || !saved.isValid() {
+		return false, nil //nolint:nilerr // The export starts over.
 	}
 	for index, file := range saved.Plan.Files {
 		if isStaged, err := r.directory.HasStaged(ctx, file.Name, saved.Files[index].Staged); err != nil {
@@ -94,7 +112,7 @@ func (r *exportRun) updateCheckpoint(ctx context.Context, update func()) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update()
-	content, err := json.Marshal(r.checkpoint)
+	content, err := fileio.MarshalRecord(r.checkpoint)
 	if err != nil {
 		return err
 	}
@@ -145,7 +163,8 @@ func (r *exportRun) appendSegment(ctx context.Context, file api.PlannedFile, pre
 			return prefix, err
 		}
 		defer stream.Close()
-		staged, err := r.directory.AppendStaged(ctx, file.Name, prefix.Staged, fileio.NewCountingReader(stream, &r.receivedBytes))
-		return exportedPrefix{staged, prefix.SegmentCount + 1, prefix.RowCount + stream.GetRowCount()}, err
+		head := &headChecksumWriter{prefix.ByteCount, prefix.HeadChecksum}
+		staged, err := r.directory.AppendStaged(ctx, file.Name, prefix.Staged, io.TeeReader(fileio.NewCountingReader(stream, &r.receivedBytes), head))
+		return exportedPrefix{staged, prefix.SegmentCount + 1, prefix.RowCount + stream.GetRowCount(), head.checksum}, err
 	})
 }

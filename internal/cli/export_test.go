@@ -16,7 +16,7 @@ import (
 	"github.com/cutwater/cutwater/test/tokentest"
 )
 
-// readDirectory returns the content of every entry of directory, each of which must be a file.
+// readDirectory returns the content of every entry of directory but the record of an export. Each must be a file.
 func readDirectory(t *testing.T, directory string) map[string]string {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
@@ -26,6 +26,7 @@ func readDirectory(t *testing.T, directory string) map[string]string {
 		require.NoError(t, err)
 		contents[entry.Name()] = string(content)
 	}
+	delete(contents, exportRecordName)
 	return contents
 }
 
@@ -99,4 +100,34 @@ func TestConcurrentExportToOneDirectoryIsRefused(t *testing.T) {
 	proxy.requireSuccess(t, "export", "--output-dir", directory)
 	require.Contains(t, (<-secondResult).requireExitCode(t, exitFailure).stderr, "another export is writing to this directory")
 	require.Len(t, readDirectory(t, directory), len(api.ListExportFiles()))
+}
+
+func TestExportReplacesOnlyTheFilesOfAnExport(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startIndex(t), t.TempDir()
+	gateway.indexLines(t, sampleLines...)
+	pagesPath := filepath.Join(directory, api.FilePages)
+	requireRefusal := func(crawl string) {
+		t.Helper()
+		require.NoError(t, os.WriteFile(pagesPath, []byte(crawl+"\n"), 0o666))
+		before := readDirectory(t, directory)
+		result := gateway.runCommand(t, "export", "--output-dir", directory, "--files", "domains").requireExitCode(t, exitFailure)
+		require.Contains(t, result.stderr, "would delete pages.jsonl")
+		require.Equal(t, before, readDirectory(t, directory))
+		require.NoError(t, os.Remove(pagesPath))
+	}
+	const pageStart = `{"url":"https://example.com/","fetched_at":"2026-01-01T00:00:00Z",`
+	requireRefusal(pageStart + `"links":[]}`)
+	for _, flags := range [][]string{{"--files", "pages"}, {"--format", "parquet"}, {}} {
+		gateway.requireSuccess(t, append([]string{"export", "--output-dir", directory}, flags...)...)
+	}
+	requireRefusal(pageStart + `"links":[]}`)
+
+	// Release v0.4.0 wrote no record.
+	for _, format := range []string{"jsonl", "parquet", "jsonl"} {
+		require.NoError(t, os.Remove(filepath.Join(directory, exportRecordName)))
+		gateway.requireSuccess(t, "export", "--output-dir", directory, "--format", format)
+	}
+	require.NoError(t, os.Remove(filepath.Join(directory, exportRecordName)))
+	requireRefusal(pageStart + `"html":"<p>"}`)
 }

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
 )
@@ -32,8 +34,9 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	var fields map[string]json.RawMessage
 	require.NoError(t, json.Unmarshal(content, &fields))
 	delete(fields, "Version")
+	delete(fields, "crc32")
 	requireIgnored := func() {
-		content, err = json.Marshal(fields)
+		content, err = fileio.MarshalRecord(fields)
 		require.NoError(t, err)
 		require.NoError(t, location.WriteBytes(t.Context(), run.directory, exportCheckpointName, content))
 		isResumed, err = run.loadCheckpoint(t.Context())
@@ -47,4 +50,33 @@ func TestExportCheckpointWithoutVersionIsIgnored(t *testing.T) {
 	token := run.checkpoint.Plan.Token
 	fields["Version"], fields["Plan"] = json.RawMessage("2"), bytes.ReplaceAll(fields["Plan"], []byte(token.String()), []byte(token.Timestamp().String()))
 	requireIgnored()
+}
+
+func TestDamagedOrEditedExportCheckpointIsIgnored(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startIndex(t), filepath.Join(t.TempDir(), "views")
+	gateway.indexLines(t, sampleLines...)
+	expected := gateway.exportSortedLines(t)
+	for name, edit := range map[string]func(content []byte) []byte{
+		"flipped bit": func(content []byte) []byte {
+			return bytes.Replace(content, []byte(`"SegmentCount":0`), []byte(`"SegmentCount":1`), 1)
+		},
+		"path": func(content []byte) []byte {
+			var checkpoint exportCheckpoint
+			require.NoError(t, json.Unmarshal(content, &checkpoint))
+			checkpoint.Plan.Files[0].Name = "../outside"
+			content, err := fileio.MarshalRecord(checkpoint)
+			require.NoError(t, err)
+			return content
+		},
+	} {
+		gateway.failRequests(t, "/v1/export/"+api.FileInlinks, 0).runCommand(t, "export", "--output-dir", directory, "--resume", "--files", "inlinks").requireExitCode(t, exitFailure)
+		local := location.Local(directory)
+		content, err := location.ReadFile(t.Context(), local, exportCheckpointName)
+		require.NoError(t, err)
+		require.NoError(t, location.WriteBytes(t.Context(), local, exportCheckpointName, edit(content)))
+		require.NoError(t, location.WriteBytes(t.Context(), local, location.StagingDirectoryName+"/"+api.FileInlinks, nil))
+		gateway.requireSuccess(t, "export", "--output-dir", directory, "--resume", "--files", "inlinks")
+		require.Equal(t, map[string][]string{api.FileInlinks: expected[api.FileInlinks]}, readSortedLines(t, directory), name)
+	}
 }

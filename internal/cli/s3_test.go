@@ -99,14 +99,16 @@ func TestS3ServesAllCommands(t *testing.T) {
 	t.Run("export", func(t *testing.T) {
 		arguments := []string{"export", "--json", "--resume", "--output-dir", testBucketURL + "/export"}
 		server.SetInterceptor(denyUploads(".jsonl", 1, new(atomic.Int64)))
-		gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure)
+		// A failure after the first published file leaves the others staged, also without --resume.
+		gateway.runCommand(t, "export", "--output-dir", testBucketURL+"/export").requireExitCode(t, exitFailure)
 		server.SetInterceptor(nil)
 		result, local := decodeResult[exportResult](t, gateway.failRequests(t, "/v1/export", 0).requireSuccess(t, arguments...)), t.TempDir()
 		gateway.requireSuccess(t, "export", "--output-dir", local, "--snapshot", result.Token.String())
 		entries, err := bucket.GetSubdirectory("export").ListEntries(t.Context())
 		require.NoError(t, err)
-		require.Len(t, entries, len(api.ListExportFiles()))
-		for _, entry := range entries {
+		require.Equal(t, exportRecordName, entries[0].Name())
+		require.Len(t, entries[1:], len(api.ListExportFiles()))
+		for _, entry := range entries[1:] {
 			expected, localErr := location.ReadFile(t.Context(), location.Local(local), entry.Name())
 			actual, err := location.ReadFile(t.Context(), bucket, "export/"+entry.Name())
 			require.NoError(t, errors.Join(localErr, err))

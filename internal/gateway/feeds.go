@@ -3,18 +3,28 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/security"
 )
 
 const namedFeedAdvice = "delete the feed, create it again, and start from a new export"
 
+// checkFeedScope refuses a change to the pin of a backup, which would end its chain, below the scope of backups.
+func checkFeedScope(incoming *request) error {
+	if name := incoming.parameters.Get("name"); strings.HasPrefix(name, api.BackupPinPrefix) && incoming.grantedScope < security.ScopeAdmin {
+		return newError(api.CodeForbidden, "the feed %.100q is the pin of a backup, and needs scope %s; the token has scope %s", name, security.ScopeAdmin, incoming.grantedScope)
+	}
+	return nil
+}
+
 func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any, error) {
 	maxLag, lagErr := incoming.getDuration("max_lag", 0)
 	checkpoint, checkpointErr := incoming.getSnapshotToken(api.ParameterCheckpoint, feedAdvice)
-	if err := cmp.Or(lagErr, checkpointErr); err != nil {
+	if err := cmp.Or(checkFeedScope(incoming), lagErr, checkpointErr); err != nil {
 		return nil, err
 	}
 	if checkpoint.IsZero() {
@@ -29,13 +39,16 @@ func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any,
 
 func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {
 	checkpoint, err := incoming.getRequiredToken(api.ParameterCheckpoint, namedFeedAdvice)
-	if err != nil {
+	if err := cmp.Or(checkFeedScope(incoming), err); err != nil {
 		return nil, err
 	}
 	return admin.New(s.cluster).AcknowledgeFeed(ctx, incoming.parameters.Get("name"), checkpoint)
 }
 
 func (s *service) handleDeleteFeed(ctx context.Context, incoming *request) (any, error) {
+	if err := checkFeedScope(incoming); err != nil {
+		return nil, err
+	}
 	feeds, err := admin.New(s.cluster).DeleteFeed(ctx, incoming.parameters.Get("name"))
 	return api.FeedsResponse{Feeds: feeds}, err
 }

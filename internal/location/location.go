@@ -4,12 +4,14 @@ package location
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 )
 
 // Directory is a local directory or an S3 prefix. Names have slashes. An error for a missing
@@ -139,6 +141,11 @@ func ResolveLinks(directory Directory) (Directory, error) {
 		return Local(path), err
 	}
 	return directory, nil
+}
+
+// IsPermissionError reports whether err is the refusal of a change that the caller may not make.
+func IsPermissionError(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
 // ReadFile returns the content of a file.

@@ -115,6 +115,8 @@ func (p *prefix) wrapError(operation, name string, err error) error {
 		switch code := response.ErrorCode(); code {
 		case "NoSuchKey", "NoSuchUpload":
 			err = fs.ErrNotExist
+		case "AccessDenied":
+			err = fmt.Errorf("%s: %s: %w", code, strings.TrimSuffix(response.ErrorMessage(), "."), fs.ErrPermission)
 		case "NoSuchBucket":
 			err = fmt.Errorf("%s: the bucket %q does not exist", code, p.bucket)
 		default:

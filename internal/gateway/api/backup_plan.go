@@ -9,6 +9,9 @@ import (
 	"github.com/cutwater/cutwater/client"
 )
 
+// BackupPinPrefix starts the names of the feeds that keep the changes for increments.
+const BackupPinPrefix = "cutwater-backup."
+
 // BackupShare selects one partition of a backup.
 type BackupShare struct {
 	Partition client.Partition

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cutwater/cutwater/internal/location"
+)
+
+const (
+	// removalFileName exists while a backup is being removed.
+	removalFileName      = "REMOVING"
+	parallelRemovalCount = 16
+)
+
+// ApplyPruning removes the backups that PlanPruning has selected. It keeps those that a later
+// increment needs, and updates their decisions.
+func ApplyPruning(ctx context.Context, decisions []*PruneDecision) error {
+	// Increments precede their bases.
+	for _, decision := range decisions {
+		if decision.Action == ActionRemove || (decision.hasRemovalFile && !decision.isExternal && decision.ID != "") {
+			if err := decision.applyAction(ctx); err != nil {
+				return fmt.Errorf("remove %s: %w", decision.Location, err)
+			}
+		}
+	}
+	return nil
+}
+
+// applyAction deletes the files of the backup, which is unusable before any is missing. The next
+// PlanPruning includes an interrupted removal.
+func (d *PruneDecision) applyAction(ctx context.Context) error {
+	directory := d.member.directory
+	ctx, unlock, err := directory.Lock(ctx)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if current, _, err := loadDirectory(ctx, directory); err != nil {
+		return err
+	} else if current == nil {
+		_ = directory.RemoveFile(ctx, "") // Another command has removed the backup, and Lock has created the directory.
+		return nil
+	} else if !current.isPartlyRemoved {
+		if d.isPartlyRemoved || current.ID != d.ID {
+			return fmt.Errorf("another backup has replaced %s", cmp.Or(d.ID, "it"))
+		} else if err := d.confirmRemoval(ctx); err != nil {
+			return err
+		} else if d.Action != ActionRemove {
+			return directory.RemoveFile(ctx, removalFileName)
+		}
+	} else if d.Action != ActionRemove {
+		return fmt.Errorf("another command is removing %s", d.ID)
+	}
+	sizeByName, err := listFileSizes(ctx, directory)
+	if err != nil {
+		return err
+	}
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(sizeByName)), func(name string) bool { return !isContentFileName(name) || name == manifestFileName })
+	// The manifest identifies the directory as that of a backup.
+	for _, names := range [][]string{{markerFileName}, {checksumFileName}, names, {manifestFileName}, {removalFileName}} {
+		if err := removeFiles(ctx, directory, names); err != nil {
+			return err
+		}
+	}
+	for _, base := range d.bases {
+		detachFromBase(ctx, directory, base.member.directory)
+	}
+	_ = directory.RemoveFile(ctx, "") // A directory that has other files stays.
+	return nil
+}
+
+// confirmRemoval changes d.Action if an increment has begun since the plan.
+func (d *PruneDecision) confirmRemoval(ctx context.Context) error {
+	if d.Action != ActionRemove {
+		return nil
+	}
+	if err := location.WriteBytes(ctx, d.member.directory, removalFileName, nil); err != nil {
+		return err
+	}
+	return d.keepIfNeeded(ctx, nil)
+}
+
+func removeFiles(ctx context.Context, directory location.Directory, names []string) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelRemovalCount)
+	for _, name := range names {
+		group.Go(func() error { return directory.RemoveFile(ctx, name) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/location"
+)
+
+// pruneToNewest returns the action for each directory, by base name.
+func pruneToNewest(t *testing.T, root string) map[string]string {
+	t.Helper()
+	actions := map[string]string{}
+	for _, decision := range decodeResult[pruneResult](t, runCommand(t, "backup", "prune", "--json", "--input-dir", root, "--keep", "1").requireExitCode(t, exitSuccess)).Backups {
+		actions[filepath.Base(decision.Location)] = decision.Action
+	}
+	return actions
+}
+
+// editFile changes the first file that matches pattern.
+func editFile(t *testing.T, pattern string, edit func([]byte) []byte) {
+	t.Helper()
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths, pattern)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	edited := edit(bytes.Clone(content))
+	require.NotEqual(t, content, edited)
+	require.NoError(t, os.WriteFile(paths[0], edited, 0o666))
+}
+
+func removeLastByte(content []byte) []byte { return content[:len(content)-1] }
+
+func flipLastBit(content []byte) []byte {
+	content[len(content)-1] ^= 1
+	return content
+}
+
+func requireReadableChain(t *testing.T, directory string) {
+	t.Helper()
+	runCommand(t, "backup", "merge", "--input-dir", directory, "--output-dir", t.TempDir()).requireExitCode(t, exitSuccess)
+}
+
+func TestPruneCountsOnlyBackupsThatRestoreAccepts(t *testing.T) {
+	t.Parallel()
+	source, root := startIndex(t), t.TempDir()
+	source.indexLines(t, sampleLines...)
+	for _, name := range []string{"old", "intact", "truncated", "altered"} {
+		source.writeBackupTo(t, filepath.Join(root, name))
+	}
+	editFile(t, filepath.Join(root, "truncated", "rows*"), removeLastByte)
+	editFile(t, filepath.Join(root, "altered", "rows*"), flipLastBit)
+	directory, _ := source.writeBackup(t)
+	newest, err := backup.Open(t.Context(), location.Local(directory))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(copyBackup(t, newest, newest.Files[len(newest.Files)-1], func([]byte) []byte { return nil }), filepath.Join(root, "inconsistent")))
+
+	const unusable = backup.ActionKeepUnusable
+	require.Equal(t, map[string]string{"old": backup.ActionRemove, "intact": backup.ActionKeep, "truncated": unusable, "altered": unusable, "inconsistent": unusable}, pruneToNewest(t, root))
+	result := source.runCommand(t, "backup", "--output-dir", t.TempDir(), "--base", filepath.Join(root, "truncated"))
+	require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "damaged")
+}
+
+func TestPruneKeepsBaseOfRunningIncrement(t *testing.T) {
+	t.Parallel()
+	source, root := startGateway(t), t.TempDir()
+	base, increment := filepath.Join(root, "base"), filepath.Join(root, "increment")
+	source.writeBackupTo(t, base, "--retain-changes", "1h")
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	earlierPlan, err := backup.PlanPruning(t.Context(), location.Local(root), 1)
+	require.NoError(t, err)
+	require.Equal(t, backup.ActionRemove, earlierPlan[1].Action)
+	pruneOnce := sync.OnceFunc(func() {
+		assert.Equal(t, backup.ActionKeepBase, pruneToNewest(t, root)["base"])
+		assert.NoError(t, backup.ApplyPruning(t.Context(), earlierPlan))
+	})
+	source.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		pruneOnce()
+		forward.ServeHTTP(response, request)
+	}).writeBackupTo(t, increment, "--base", base)
+	requireReadableChain(t, increment)
+
+	// A removal that has begun excludes an increment, until a prune cancels it.
+	require.NoError(t, os.WriteFile(filepath.Join(base, "REMOVING"), nil, 0o666))
+	arguments := []string{"backup", "--output-dir", t.TempDir(), "--base", base}
+	require.Contains(t, source.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, "has begun to remove it")
+	pruneToNewest(t, root)
+	source.requireSuccess(t, arguments...)
+}
+
+func TestIncrementFailsIfItsBaseIsDeletedMeanwhile(t *testing.T) {
+	t.Parallel()
+	source := startGateway(t)
+	base, _ := source.writeBackup(t)
+	proxy := source.interceptRequests(t, "/v1/backup/plan", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		assert.NoError(t, os.RemoveAll(base))
+		forward.ServeHTTP(response, request)
+	})
+	require.Contains(t, proxy.runCommand(t, "backup", "--output-dir", t.TempDir(), "--base", base).requireExitCode(t, exitFailure).stderr, "no longer usable")
+}
+
+func TestPruneKeepsBasesOfIncrementsInOtherDirectories(t *testing.T) {
+	t.Parallel()
+	source, root, otherRoot := startGateway(t), t.TempDir(), t.TempDir()
+	base, increment := filepath.Join(root, "base"), filepath.Join(otherRoot, "increment")
+	source.writeBackupTo(t, base, "--retain-changes", "1h")
+	source.writeBackupTo(t, increment, "--base", base)
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	expected := map[string]string{"base": backup.ActionKeepBase, "newer": backup.ActionKeep}
+	require.Equal(t, expected, pruneToNewest(t, root))
+	// The other disk is not mounted.
+	require.NoError(t, os.Rename(otherRoot, otherRoot+".absent"))
+	require.Equal(t, expected, pruneToNewest(t, root))
+	require.NoError(t, os.Rename(otherRoot+".absent", otherRoot))
+	requireReadableChain(t, increment)
+
+	source.writeBackupTo(t, filepath.Join(otherRoot, "newest"))
+	require.Equal(t, map[string]string{"base": backup.ActionKeepExternal, "increment": backup.ActionRemove, "newest": backup.ActionKeep}, pruneToNewest(t, otherRoot))
+	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
+	require.NoDirExists(t, base)
+}
+
+func TestPruneKeepsBaseOfIncrementBehindSymbolicLink(t *testing.T) {
+	t.Parallel()
+	source, root, otherDisk := startGateway(t), t.TempDir(), t.TempDir()
+	base := filepath.Join(root, "base")
+	require.NoError(t, errors.Join(os.Symlink(otherDisk, filepath.Join(root, "link")), os.Symlink(root, filepath.Join(otherDisk, "cycle")), os.Symlink("old", filepath.Join(root, "alias"))))
+	source.writeBackupTo(t, filepath.Join(root, "old"))
+	source.writeBackupTo(t, base, "--retain-changes", "1h")
+	source.writeBackupTo(t, filepath.Join(root, "link", "increment"), "--base", base)
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	// Release v0.4.0 wrote no record.
+	records, err := filepath.Glob(filepath.Join(base, "NEEDED-BY-*"))
+	require.NoError(t, err)
+	for _, path := range records {
+		require.NoError(t, os.Remove(path))
+	}
+	require.Equal(t, map[string]string{"old": backup.ActionRemove, "base": backup.ActionKeepBase, "increment": backup.ActionKeepExternal, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+}
+
+func TestPruneKeepsWhatItCannotIdentify(t *testing.T) {
+	t.Parallel()
+	source, root := startGateway(t), t.TempDir()
+	for _, name := range []string{"first", "second"} {
+		directory, _ := source.writeBackup(t)
+		reader, err := backup.Open(t.Context(), location.Local(directory))
+		require.NoError(t, err)
+		reader.IndexID = 0
+		require.NoError(t, os.Rename(copyBackup(t, reader, backup.File{}, nil), filepath.Join(root, name)))
+	}
+	foreign := filepath.Join(root, "foreign")
+	require.NoError(t, os.Mkdir(foreign, 0o777))
+	for _, name := range []string{"REMOVING", "draft.tmp", "own.chunks", "manifest.json"} {
+		require.NoError(t, os.WriteFile(filepath.Join(foreign, name), []byte("{}"), 0o666))
+	}
+	require.Equal(t, map[string]string{"first": backup.ActionKeep, "second": backup.ActionKeep}, pruneToNewest(t, root))
+	require.Len(t, readDirectory(t, foreign), 4)
+}

@@ -1,0 +1,138 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"regexp"
+	"slices"
+
+	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
+)
+
+// An export replaces only the files that an export has written, since a crawl may have the same names.
+
+const (
+	// exportRecordName has the exportRecord of a directory.
+	exportRecordName = ".cutwater-export-files"
+	exportHeadBytes  = 64 << 10
+)
+
+// exportRecord lists the files that exports have published, or were about to publish.
+type exportRecord struct{ Files []exportedFile }
+
+type exportedFile struct {
+	Name      string
+	ByteCount int64
+	// HeadChecksum is the CRC-32 of the first exportHeadBytes.
+	HeadChecksum uint32
+}
+
+// headChecksumWriter computes a HeadChecksum from the bytes that follow offset.
+type headChecksumWriter struct {
+	offset   int64
+	checksum uint32
+}
+
+func (w *headChecksumWriter) Write(content []byte) (int, error) {
+	w.checksum = crc32.Update(w.checksum, crc32.IEEETable, content[:max(0, min(int64(len(content)), exportHeadBytes-w.offset))])
+	w.offset += int64(len(content))
+	return len(content), nil
+}
+
+// listOwnedFiles fails if directory has a file with one of the names of format that no export wrote.
+// It returns those that exist, and the recorded files of other formats.
+func listOwnedFiles(ctx context.Context, directory location.Directory, format api.ExportFormat) ([]exportedFile, error) {
+	var record exportRecord
+	if content, err := location.ReadFile(ctx, directory, exportRecordName); err == nil {
+		_ = fileio.UnmarshalRecord(content, &record) // A damaged record counts as absent.
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	names := format.ListFiles()
+	owned := slices.DeleteFunc(slices.Clone(record.Files), func(file exportedFile) bool { return slices.Contains(names, file.Name) })
+	otherFormatCount := len(owned)
+	hasRecord := otherFormatCount < len(record.Files)
+	for _, name := range names {
+		file, head, tail, err := readFileEnds(ctx, directory, name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		} else if !slices.Contains(record.Files, file) && (hasRecord || !hasExportLayout(name, head, tail)) {
+			return nil, newForeignFileError(name)
+		}
+		owned = append(owned, file)
+	}
+	// Exported pages are in the input format, so only the views beside them tell them from a crawl.
+	if existing := owned[otherFormatCount:]; !hasRecord && len(existing) == 1 && existing[0].Name == api.FilePages && existing[0].ByteCount > 0 {
+		return nil, newForeignFileError(api.FilePages)
+	}
+	return owned, nil
+}
+
+func newForeignFileError(name string) error {
+	return fmt.Errorf("the export would delete %s, which is not known to be the unchanged file of an export; move that file, or use another --output-dir", name)
+}
+
+// readFileEnds returns up to exportHeadBytes of each end of a file.
+func readFileEnds(ctx context.Context, directory location.Directory, name string) (_ exportedFile, head, tail []byte, _ error) {
+	file, err := directory.OpenFile(ctx, name)
+	if err != nil {
+		return exportedFile{}, nil, nil, err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return exportedFile{}, nil, nil, err
+	}
+	head, headErr := io.ReadAll(io.NewSectionReader(file, 0, exportHeadBytes))
+	tail, tailErr := io.ReadAll(io.NewSectionReader(file, max(0, info.Size()-exportHeadBytes), exportHeadBytes))
+	return exportedFile{name, info.Size(), crc32.ChecksumIEEE(head)}, head, tail, errors.Join(headErr, tailErr)
+}
+
+const jsonStringPattern = `"(?:[^"\\]|\\.)*"`
+
+// firstLinePatterns match the start of the files of releases up to v0.4.0, which wrote no exportRecord.
+var firstLinePatterns = map[string]string{
+	api.FileInlinkCounts: `^\{"target":` + jsonStringPattern + `,"count":`,
+	api.FileInlinks:      `^\{"target":` + jsonStringPattern + `,"source":`,
+	api.FileClusters:     `^\{"content_hash":` + jsonStringPattern + `,"size":`,
+	api.FileDomains:      `^\{"domain":` + jsonStringPattern + `,(?:"referring_domains":-?\d+,)?"pages":-?\d+,"outlinks":`,
+	api.FileLinkFeatures: `^\{"target":` + jsonStringPattern + `,"external_inlinks":`,
+	api.FileDomainLinks:  `^\{"source_domain":` + jsonStringPattern + `,"target_domain":`,
+	api.FilePages:        `^\{"url":` + jsonStringPattern + `,"fetched_at":"`,
+}
+
+// hasExportLayout reports whether a file that has no record is like those of an export.
+func hasExportLayout(name string, head, tail []byte) bool {
+	pattern, isJSONLines := firstLinePatterns[name]
+	if !isJSONLines {
+		return len(head) == 0 || bytes.Contains(tail, []byte("cutwater.snapshot"))
+	}
+	// In a string, the quotes would be escaped.
+	hasHTML := bytes.Contains(head, []byte(`"html":`)) || bytes.Contains(tail, []byte(`"html":`))
+	return len(head) == 0 || (regexp.MustCompile(pattern).Match(head) && !hasHTML)
+}
+
+// recordExport precedes the first change to the files of directory.
+func recordExport(ctx context.Context, directory location.Directory, checkpoint *exportCheckpoint) error {
+	files, err := listOwnedFiles(ctx, directory, checkpoint.Options.Format)
+	if err != nil {
+		return err
+	}
+	for index, file := range checkpoint.Plan.Files {
+		files = append(files, exportedFile{file.Name, checkpoint.Files[index].ByteCount, checkpoint.Files[index].HeadChecksum})
+	}
+	content, err := fileio.MarshalRecord(exportRecord{files})
+	if err != nil {
+		return err
+	}
+	return location.WriteBytes(ctx, directory, exportRecordName, content)
+}
