@@ -173,10 +173,11 @@ groups:
           summary: "The safe point is {{ $value | humanizeDuration }} old, so old versions accumulate."
           runbook: docs/operations/alerts.md#cutwatergarbagecollectionstalled
 
-      # The second condition precedes an expiry for lack of disk space.
+      # The pin of a backup normally lags by half its limit. The last condition precedes an expiry for lack of disk space.
       - alert: CutwaterFeedLagging
         expr: |
-          max by (job, feed) (cutwater_feed_lag_seconds > cutwater_feed_max_lag_seconds / 2)
+          max by (job, feed) (cutwater_feed_lag_seconds{feed!~"cutwater-backup[.].*"} > clamp_max(cutwater_feed_max_lag_seconds / 2, 86400))
+            or max by (job, feed) (cutwater_feed_lag_seconds > cutwater_feed_max_lag_seconds * 3 / 4)
             or (max by (job, feed) (cutwater_feed_lag_seconds) > on (job) group_left max by (job) (cutwater_coordinator_gc_retention_seconds)
               and on (job) max by (job) (cutwater_cluster_low_disks) > 0)
         for: 1m

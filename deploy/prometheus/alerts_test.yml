@@ -355,6 +355,28 @@ tests:
               summary: Feed old has expired.
               runbook: docs/operations/alerts.md#cutwaterfeedexpired
 
+  # A feed with a long limit, the pin of a current chain, and that of a chain whose increment is late.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_feed_lag_seconds{job="cutwater", instance="b", feed="unlimited"}', values: 90000x5}
+      - {series: 'cutwater_feed_max_lag_seconds{job="cutwater", instance="b", feed="unlimited"}', values: 1e9x5}
+      - {series: 'cutwater_feed_lag_seconds{job="cutwater", instance="b", feed="cutwater-backup.current"}', values: 90000x5}
+      - {series: 'cutwater_feed_max_lag_seconds{job="cutwater", instance="b", feed="cutwater-backup.current"}', values: 172800x5}
+      - {series: 'cutwater_feed_lag_seconds{job="cutwater", instance="b", feed="cutwater-backup.late"}', values: 133200x5}
+      - {series: 'cutwater_feed_max_lag_seconds{job="cutwater", instance="b", feed="cutwater-backup.late"}', values: 172800x5}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: CutwaterFeedLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, feed: unlimited}
+            exp_annotations:
+              summary: "Feed unlimited lags by 1d 1h 0m 0s, and may expire."
+              runbook: docs/operations/alerts.md#cutwaterfeedlagging
+          - exp_labels: {severity: warning, job: cutwater, feed: cutwater-backup.late}
+            exp_annotations:
+              summary: "Feed cutwater-backup.late lags by 1d 13h 0m 0s, and may expire."
+              runbook: docs/operations/alerts.md#cutwaterfeedlagging
+
   # a is above its budget, and b below.
   - interval: 1m
     input_series:

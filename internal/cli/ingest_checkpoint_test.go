@@ -100,7 +100,7 @@ func TestIngestRefusesAnUnusableCheckpointAndLeavesItUnchanged(t *testing.T) {
 	holder, err := os.Open(checkpointPath)
 	require.NoError(t, err)
 	defer holder.Close()
-	require.True(t, fileio.TryLock(holder))
+	require.NoError(t, fileio.LockFile(holder))
 	requireRefusal(gateway, checkpointPath, "another ingest is using it")
 
 	gateway.runCommand(t, "ingest", "-", "--checkpoint", checkpointPath).requireExitCode(t, exitUsage)

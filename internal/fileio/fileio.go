@@ -25,12 +25,6 @@ func LockFile(file *os.File) error {
 	}
 }
 
-// TryLock locks file until it is closed. It returns false only if another holder
-// has the lock, since some filesystems cannot lock.
-func TryLock(file *os.File) bool {
-	return !errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
-}
-
 // NewCountingReader returns a reader that adds the number of bytes that it reads from
 // reader to byteCount.
 func NewCountingReader(reader io.Reader, byteCount *atomic.Int64) io.Reader {

@@ -98,9 +98,9 @@ func openCheckpoint(path string, indexID client.Timestamp, blockListVersion stri
 		return nil, err
 	}
 	result := &checkpoint{file: file, progress: map[fileVersion]fileProgress{}, unsaved: map[*inputFile]struct{}{}, saveTime: time.Now(), blockListVersion: blockListVersion}
-	if !fileio.TryLock(file) {
+	if err = fileio.LockFile(file); errors.Is(err, fileio.ErrLockHeld) {
 		err = errors.New("another ingest is using it; give each process its own")
-	} else {
+	} else if err == nil {
 		err = result.loadEntries(indexID)
 	}
 	if err != nil {
