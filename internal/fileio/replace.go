@@ -13,14 +13,17 @@ const TemporarySuffix = ".tmp"
 
 // ReplaceFile durably sets the content of path. After a crash the file has all of the old
 // or all of the new content.
-func ReplaceFile(path string, content []byte) error {
+func ReplaceFile(path string, content []byte) error { return ReplaceFileWithMode(path, content, 0o666) }
+
+// ReplaceFileWithMode is ReplaceFile for a file that has mode, less the umask, from its creation.
+func ReplaceFileWithMode(path string, content []byte, mode fs.FileMode) error {
 	root, err := os.OpenRoot(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = root.Close() }()
 	temporaryName := "." + filepath.Base(path) + TemporarySuffix
-	file, err := RecreateFile(root, temporaryName)
+	file, err := RecreateFile(root, temporaryName, mode)
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -36,13 +39,13 @@ func ReplaceFile(path string, content []byte) error {
 }
 
 // RecreateFile opens a new file for writing. It removes an existing one, and so changes no target of a link.
-func RecreateFile(root *os.Root, name string) (*os.File, error) {
-	const flags, permissions = os.O_WRONLY | os.O_CREATE | os.O_EXCL, 0o666
-	if file, err := root.OpenFile(name, flags, permissions); !errors.Is(err, fs.ErrExist) {
+func RecreateFile(root *os.Root, name string, mode fs.FileMode) (*os.File, error) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	if file, err := root.OpenFile(name, flags, mode); !errors.Is(err, fs.ErrExist) {
 		return file, err
 	}
 	if err := root.Remove(name); err != nil {
 		return nil, err
 	}
-	return root.OpenFile(name, flags, permissions)
+	return root.OpenFile(name, flags, mode)
 }

@@ -146,7 +146,7 @@ func replaceFileTail(root *os.Root, name string, offset int64, content io.Reader
 	if offset > 0 {
 		file, err = openExistingFile(root, name, os.O_WRONLY|os.O_APPEND, offset)
 	} else if err = createSubdirectory(root, filepath.Dir(name)); err == nil {
-		file, err = fileio.RecreateFile(root, name)
+		file, err = fileio.RecreateFile(root, name, 0o666)
 	}
 	if err != nil {
 		return 0, err
