@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
 )
 
 // MaxPartitionCount bounds Partition.Count in an export, backup, restore or change feed.
@@ -36,6 +38,14 @@ func (p Partition) GetCount() int { return max(p.Count, 1) }
 
 // IsWhole reports whether there is no other partition.
 func (p Partition) IsWhole() bool { return p.Count <= 1 }
+
+// HasChangesOfRow reports whether a scan of changes with p as its Range.ChangePartition includes row of table.
+func (p Partition) HasChangesOfRow(table, row string) bool {
+	if end := strings.IndexAny(row, "\x00\x01"); end >= 0 {
+		row = row[:end]
+	}
+	return rowcodec.IsInPartition(rowcodec.EncodeRowKey(table, row), uint32(p.Index), uint32(p.Count))
+}
 
 // String returns "I/N", where I is Index+1 and N is GetCount.
 func (p Partition) String() string { return fmt.Sprintf("%d/%d", p.Index+1, p.GetCount()) }

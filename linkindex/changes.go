@@ -61,7 +61,7 @@ type ChangeQuery struct {
 	// clusters, and only Domain applies to domains.
 	Domain, URLPrefix string
 	// Partition selects links and counts by a hash of their target, and other rows by a hash
-	// of their key. The hash never changes.
+	// of their key. All changes of one domain's row are in one partition.
 	Partition client.Partition
 	// ReadsTotals passes the new totals to OnCount and OnDomain, at the cost of one
 	// point read each. Otherwise they are zero.
@@ -148,7 +148,7 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			{query.hasView(PageChanges), scan.splitRange(ctx, notModifiedRows, scan.visitNotModifiedRecords)},
 			{query.hasView(FeatureChanges), featureView.splitChanges(ctx, scan)},
 			{query.hasView(DomainLinkChanges), domainLinkView.splitChanges(ctx, scan)},
-			{query.hasView(ReferrerCountChanges), referrerCountView.splitChanges(ctx, scan)},
+			{query.hasView(ReferrerCountChanges), scan.splitReferrerCounts(ctx)},
 		} {
 			if !view.isSelected {
 				continue

@@ -59,18 +59,25 @@ func hasEqualFeatures(first, second Features) bool {
 		first.ReferringDomains == second.ReferringDomains && slices.Equal(first.Anchors, second.Anchors)
 }
 
-// splitChanges compares each written row with its earlier value, since a cell also has fields that
-// are in no view, such as the state of a page.
 func (v rankingView[Row]) splitChanges(ctx context.Context, s *changeScan) iter.Seq2[ChangePart, error] {
-	rows := s.getRange(v.table)
+	return v.splitRows(ctx, s, s.getRange(v.table), func([]byte) bool { return true })
+}
+
+// splitRows compares each written row with its earlier value, since a cell also has fields that
+// are in no view, such as the state of a page.
+func (v rankingView[Row]) splitRows(ctx context.Context, s *changeScan, rows client.Range, isSelected func(row []byte) bool) iter.Seq2[ChangePart, error] {
 	rows.Column = schema.ValueColumn
 	return s.splitRange(ctx, rows, func(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-		isCell := func(change *client.Change) bool { return change.Delta == nil }
-		earlierCells, err := s.readEarlierCells(ctx, page, isCell)
-		for _, change := range page.All() {
-			if err == nil && isCell(change) {
-				err, earlierCells = v.visitChange(s, handlers, earlierCells[0], change.Last), earlierCells[1:]
+		var keys []client.Key
+		var lastWrites []client.Write
+		for row, change := range page.All() {
+			if change.Delta == nil && isSelected(row) {
+				keys, lastWrites = append(keys, change.GetKey(row)), append(lastWrites, change.Last)
 			}
+		}
+		earlierCells, err := s.earlier.BatchGet(ctx, keys)
+		for index := 0; index < len(keys) && err == nil; index++ {
+			err = v.visitChange(s, handlers, earlierCells[index], lastWrites[index])
 		}
 		return err
 	})

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,8 +37,6 @@ const (
 const (
 	// MaxAnchors bounds Features.Anchors.
 	MaxAnchors = ranking.MaxAnchors
-	// domainBatchSize is the number of domains that an export joins at once.
-	domainBatchSize = 1024
 	// clusterParallelism bounds the concurrent scans of ListTopClusters.
 	clusterParallelism = 64
 )
@@ -140,20 +137,48 @@ func scanRankingCells[Row any](ctx context.Context, snapshot *client.Snapshot, r
 
 func scanRankedDomainRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[RankedDomain, error] {
 	return func(yield func(RankedDomain, error) bool) {
-		state, stateErr := ranking.ReadState(ctx, snapshot)
-		var batch []DomainSummary
-		flushBatch := func(scanErr error) bool {
-			domains, err := RankDomains(ctx, snapshot, batch, state.Phase == RankingComplete)
-			if batch, err = batch[:0], cmp.Or(stateErr, scanErr, err); err != nil {
-				yield(RankedDomain{}, err)
-			}
-			return err == nil && !slices.ContainsFunc(domains, func(ranked RankedDomain) bool { return !yield(ranked, nil) })
+		switch state, err := ranking.ReadState(ctx, snapshot); {
+		case err != nil:
+			yield(RankedDomain{}, err)
+		case state.Phase != RankingComplete:
+			scanDomainRange(ctx, snapshot, rows)(func(summary DomainSummary, err error) bool { return yield(RankedDomain{DomainSummary: summary}, err) })
+		default:
+			referrerRows := rows
+			referrerRows.Table = ranking.ReferrerCountTable
+			counts := scanRankingCells(ctx, snapshot, referrerRows, ranking.DecodeReferrerCount, func(count ReferrerCount) bool { return count.ReferringDomains != 0 })
+			joinReferrerCounts(scanDomainRange(ctx, snapshot, rows), counts)(yield)
 		}
-		for summary, err := range scanDomainRange(ctx, snapshot, rows) {
-			if batch = append(batch, summary); (err != nil || len(batch) == domainBatchSize) && !flushBatch(err) {
+	}
+}
+
+// joinReferrerCounts yields each domain that either scan has. Until the second stage has applied the
+// removal of its last link, a domain can have referring domains and no summary.
+func joinReferrerCounts(summaries iter.Seq2[DomainSummary, error], counts iter.Seq2[ReferrerCount, error]) iter.Seq2[RankedDomain, error] {
+	return func(yield func(RankedDomain, error) bool) {
+		getNextSummary, stopSummaries := iter.Pull2(summaries)
+		defer stopSummaries()
+		getNextCount, stopCounts := iter.Pull2(counts)
+		defer stopCounts()
+		summary, summaryErr, hasSummary := getNextSummary()
+		count, countErr, hasCount := getNextCount()
+		for hasSummary || hasCount {
+			if err := cmp.Or(summaryErr, countErr); err != nil {
+				yield(RankedDomain{}, err)
+				return
+			}
+			usesSummary, usesCount := hasSummary && (!hasCount || summary.Domain <= count.Domain), hasCount && (!hasSummary || count.Domain <= summary.Domain)
+			joined := RankedDomain{ReferringDomains: new(int64)}
+			if usesCount {
+				joined.Domain, *joined.ReferringDomains = count.Domain, count.ReferringDomains
+				count, countErr, hasCount = getNextCount()
+			}
+			if usesSummary {
+				joined.DomainSummary = summary
+				summary, summaryErr, hasSummary = getNextSummary()
+			}
+			if !yield(joined, nil) {
 				return
 			}
 		}
-		flushBatch(nil)
 	}
 }

@@ -59,6 +59,9 @@ func addObserverRows(rows table, status *api.StatusResponse) {
 			progress += fmt.Sprintf(", backlog %s, %d quarantined", formatCount(other.Backlog, "row"), other.QuarantinedCount)
 		}
 		rows.addRow("observer", fmt.Sprintf("%s: %s, %s", other.Name, progress, describeWorkers(*other.WorkerCount)))
+		if other.BlockedCause != "" {
+			rows.addRow("observer", fmt.Sprintf("%s: %s blocked, one by: %s", other.Name, formatCount(other.BlockedCount, "row"), other.BlockedCause))
+		}
 	}
 }
 

@@ -33,6 +33,8 @@ func addRankingViewsFlag(command *cobra.Command, omitsRankingViews *bool) {
 func addRankingRow(rows table, index *api.IndexStatus) {
 	if index != nil && index.Watermark != 0 {
 		rows.addRow("ranking", "lag "+formatDuration(time.Duration(index.RankingStatus.LagMilliseconds)*time.Millisecond))
+	} else if index != nil && index.State == api.RankingComplete {
+		rows.addRow("ranking", "lag unknown")
 	} else if index != nil && index.State != "" {
 		rows.addRow("ranking", index.State)
 	}

@@ -37,7 +37,7 @@ func (s *service) listObservers(ctx context.Context, excludedNames ...string) ([
 			Name: escapeBytes(subscription.Observer), Table: subscription.Table, Column: escapeBytes(subscription.Column),
 			Processed: progress.Processed, IsBackfilling: progress.IsBackfilling,
 			Backlog:      countBacklog(progress.Backlog, progress.BlockedCount, progress.QuarantinedCount),
-			BlockedCount: progress.BlockedCount, QuarantinedCount: progress.QuarantinedCount,
+			BlockedCount: progress.BlockedCount, QuarantinedCount: progress.QuarantinedCount, BlockedCause: getBlockedCause(progress.BlockedRows),
 		}
 		// An interrupted registration or removal leaves an observer in only some shards.
 		if err != nil {
@@ -47,6 +47,13 @@ func (s *service) listObservers(ctx context.Context, excludedNames ...string) ([
 		}
 	}
 	return observers, nil
+}
+
+func getBlockedCause(rows []client.BlockedRow) string {
+	if len(rows) == 0 {
+		return ""
+	}
+	return rows[max(slices.IndexFunc(rows, func(row client.BlockedRow) bool { return row.Quarantined }), 0)].Cause
 }
 
 func (s *service) handleRemoveObserver(ctx context.Context, incoming *request) (any, error) {

@@ -2536,6 +2536,7 @@ components:
         backlog: {$ref: "#/components/schemas/Count"}
         blocked_count: {$ref: "#/components/schemas/Count"}
         quarantined_count: {$ref: "#/components/schemas/Count"}
+        blocked_cause: {type: string, description: "The error of one blocked row, preferably a quarantined one."}
         error: {type: string, description: Why the progress could not be read.}
         worker_count: {$ref: "#/components/schemas/Count", description: Only in the status and the overview.}
     ShardState:
@@ -2601,7 +2602,7 @@ components:
         index:
           description: As in StatusResponse, with at most 1,000 blocked rows, the quarantined ones first.
           oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
-        observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: Those that programs have registered.}
+        observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: "Those that programs have registered, and `ranking` while it has blocked rows."}
         index_error: {type: string}
     StatusResponse:
       type: object
@@ -2641,7 +2642,7 @@ components:
         index:
           description: Null, with `index_error`, if a shard of the pages does not answer in 2 s.
           oneOf: [{$ref: "#/components/schemas/IndexStatus"}, {type: "null"}]
-        observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: Those that programs have registered.}
+        observers: {type: array, items: {$ref: "#/components/schemas/ObserverStatus"}, description: "Those that programs have registered, and `ranking` while it has blocked rows."}
         observers_error: {type: string, description: Why `observers` could not be read.}
         index_error: {type: string}
         recovery_waits:

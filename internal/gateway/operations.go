@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,9 +38,13 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, statusWatermarkTimeout)
 		defer cancel()
 		var err error
-		if response.Observers, err = s.listObservers(ctx, linkindex.ObserverName, linkindex.RankingObserverName); err != nil {
+		if response.Observers, err = s.listObservers(ctx, linkindex.ObserverName); err != nil {
 			response.ObserversError = err.Error()
 		}
+		// The status of the index has the lag of the second stage, but not its failures.
+		response.Observers = slices.DeleteFunc(response.Observers, func(status api.ObserverStatus) bool {
+			return status.Name == linkindex.RankingObserverName && status.BlockedCount == 0
+		})
 	})
 	group.Go(func() { response.RecoveryWaits = admin.New(s.cluster).ListRecoveryWaits(ctx) })
 	cluster, err := admin.New(s.cluster).GetStatusWithCoordinatorTimeout(ctx, statusCoordinatorTimeout)

@@ -20,10 +20,12 @@ func (s *service) runSchemaUpgrades(ctx context.Context, enablesRankingViews boo
 	// The index ID cannot tell: one that is read during a restore is already that of its result.
 	var upgradedHistoryStart client.Timestamp
 	var upgradedTimeline client.Timeline
+	var upgradedClusterVersion uint32
 	for {
-		if historyStart, timeline := s.cluster.GetHistoryStart(), s.cluster.GetTimeline(); timeline != upgradedTimeline || historyStart != upgradedHistoryStart {
+		historyStart, timeline, clusterVersion := s.cluster.GetHistoryStart(), s.cluster.GetTimeline(), s.cluster.GetClusterVersion()
+		if timeline != upgradedTimeline || historyStart != upgradedHistoryStart || clusterVersion != upgradedClusterVersion {
 			if err := s.upgradeIndex(ctx, enablesRankingViews); err == nil {
-				upgradedHistoryStart, upgradedTimeline = historyStart, timeline
+				upgradedHistoryStart, upgradedTimeline, upgradedClusterVersion = historyStart, timeline, clusterVersion
 			} else if ctx.Err() == nil && !isTransientError(err) {
 				s.logger.Warn("schema upgrade failed and will be retried", "error", err)
 			}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -38,9 +36,8 @@ type ChangeOptions struct {
 	PartitionIndex, PartitionCount uint32
 }
 
-// isInPartition must never change its result: consumers keep the rows of their partition.
 func (o *ChangeOptions) isInPartition(key []byte) bool {
-	return o.PartitionCount == 0 || xxh3.Hash(key[1:findEscapedByte(key)])%uint64(o.PartitionCount) == uint64(o.PartitionIndex)
+	return o.PartitionCount == 0 || rowcodec.IsInPartition(key[1:findEscapedByte(key)], o.PartitionIndex, o.PartitionCount)
 }
 
 // ScanChanges returns the writes to the reader's rows in an interval of commit

@@ -67,7 +67,10 @@ func New(snapshot client.Token, contentByFile map[string][]byte) (*Copy, error) 
 				if count, _ := row[referrersField].(float64); count != 0 {
 					c.rows[formatRowKey(referrersField, row)] = jsonRow{"domain": row["domain"], referrersField: count}
 				}
-				delete(row, referrersField)
+				// A domain whose other fields are zero has a row only for that one.
+				if delete(row, referrersField); row["pages"] == 0.0 && row["inlinks"] == 0.0 {
+					continue
+				}
 			}
 			c.rows[formatRowKey(fileName, row)] = row
 		}

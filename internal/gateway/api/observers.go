@@ -19,6 +19,8 @@ type ObserverStatus struct {
 	Backlog          int              `json:"backlog"`
 	BlockedCount     int              `json:"blocked_count"`
 	QuarantinedCount int              `json:"quarantined_count"`
+	// BlockedCause is the error of a blocked row, and of a quarantined one if the shards list any.
+	BlockedCause string `json:"blocked_cause,omitempty"`
 	// WorkerCount includes the workers that stand by. Only status and the overview set it.
 	WorkerCount *int `json:"worker_count,omitempty"`
 	// Error says why the progress could not be read.

@@ -23,7 +23,7 @@ const (
 
 // summary is the value of a target, a pair of domains or a domain. The members of a target are its
 // anchors, those of a pair are its targets, and those of a domain are the positions of its URLs in
-// the ranked lists. All numbers are signed, since a correction can overtake an update.
+// the ranked lists. All numbers are signed, since an update may meet a damaged row.
 //
 // It is stored as a byte with a bit for each field that is not zero, those fields, and the members.
 // A summary without either is not stored.

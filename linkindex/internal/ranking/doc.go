@@ -7,9 +7,9 @@
 // values plus the queued updates equal a recomputation from the indexed pages.
 //
 // The queue has 64 buckets, by target domain. One transaction applies and deletes a bucket's
-// updates, and the worker caches what it has written. During a fill, the first stage queues the
-// whole indexed version of each page that has no marker yet, and writes the marker; gateways only
-// notify the pages.
+// first updates, and reports the timestamp up to which none is left. That is the only watermark.
+// The worker caches what it has written. During a fill, the first stage queues the whole indexed
+// version of each page that has no marker yet, and writes the marker; gateways notify the pages.
 //
 // # Tables
 //

@@ -50,3 +50,7 @@ func IsRedirectViewComplete(ctx context.Context, reader client.Reader) (bool, er
 	version, err := reader.Get(ctx, SchemaVersionKey)
 	return HasRedirectView(string(version.Value)), err
 }
+
+// ReferrerPartitionKey exists from the snapshot on at which the change feed has the referring domains of a
+// domain in the partition of its other fields.
+var ReferrerPartitionKey = client.Key{Table: MetadataTable, Row: "referrer_partition", Column: ValueColumn}

@@ -1,0 +1,85 @@
+package linkindex
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+const referredDomainCount = 20
+
+// writeDomainLinks makes the page url link to the first domainCount of some domains.
+func (f *fixture) writeDomainLinks(url string, fetchSecond int64, domainCount int) client.Timestamp {
+	var links []string
+	for index := range domainCount {
+		links = append(links, fmt.Sprintf(`"https://site%02d.org/"`, index))
+	}
+	return f.writeChanges(parseChange(f.t, url, fetchSecond, `"links":[`+strings.Join(links, ",")+`]`)).Timestamp
+}
+
+// listEventPartitions returns, by domain, the indexes of the partitions that have its events of views.
+func (f *fixture) listEventPartitions(earlier, later *client.Snapshot, views ChangeViews) map[string][]int {
+	partitionsByDomain := map[string][]int{}
+	for partition := (client.Partition{Count: 4}); partition.Index < partition.Count; partition.Index++ {
+		addEvent := func(name string) error {
+			if strings.HasPrefix(name, "site") {
+				partitionsByDomain[name] = append(partitionsByDomain[name], partition.Index)
+			}
+			return nil
+		}
+		require.NoError(f.t, f.index.VisitChanges(f.t.Context(), later, earlier.Timestamp(), ChangeQuery{Views: views, Partition: partition}, ChangeHandlers{
+			OnDomain:        func(delta, _ DomainSummary) error { return addEvent(delta.Domain) },
+			OnReferrerCount: func(count ReferrerCount) error { return addEvent(count.Domain) },
+		}))
+	}
+	require.Len(f.t, partitionsByDomain, referredDomainCount)
+	return partitionsByDomain
+}
+
+func TestEventsOfOneDomainShareAPartitionFromOneTimestampOn(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.enableRankingViews()
+		f.startBothStages()
+		addReferrer := func(url string) *client.Snapshot {
+			f.writeDomainLinks(url, 1, referredDomainCount)
+			return f.waitForAllViews()
+		}
+		// An index of v0.4.0 lacks this cell.
+		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.ReferrerPartitionKey) })
+		first, second := f.waitForAllViews(), addReferrer("https://a.com/")
+		f.enableRankingViews()
+		third, fourth := f.waitForAllViews(), addReferrer("https://b.com/")
+
+		domainPartitions := f.listEventPartitions(third, fourth, DomainChanges)
+		require.Equal(t, domainPartitions, f.listEventPartitions(third, fourth, ReferrerCountChanges))
+		oldPartitions := f.listEventPartitions(first, second, ReferrerCountChanges)
+		require.NotEqual(t, domainPartitions, oldPartitions)
+		for name, partitions := range f.listEventPartitions(first, fourth, ReferrerCountChanges) {
+			require.Len(t, oldPartitions[name], 1)
+			require.Subset(t, partitions, append(oldPartitions[name], domainPartitions[name]...), name)
+		}
+	})
+}
+
+func TestExportHasDomainsWhoseOnlyFieldIsTheirReferrers(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.enableRankingViews()
+		stopWorker := f.startBothStages()
+		f.writeDomainLinks("https://site01.org/", 1, 0)
+		f.writeDomainLinks(pageURL, 1, 3)
+		f.waitForAllViews()
+		stopWorker()
+		f.startWorker()
+		snapshot := f.waitUntilIndexed(f.writeDomainLinks(pageURL, 2, 0))
+		var actual []string
+		for _, ranked := range requireRows(t, RankedDomainScan.ScanRange(t.Context(), f.index, snapshot, Filter{}, client.Range{Table: schema.DomainTable})) {
+			actual = append(actual, fmt.Sprint(ranked.Domain, " ", ranked.Pages, ranked.Inlinks, *ranked.ReferringDomains))
+		}
+		require.Equal(t, []string{"example.com 1 0 0", "site00.org 0 0 1", "site01.org 1 0 1", "site02.org 0 0 1"}, actual)
+	})
+}
