@@ -14,8 +14,7 @@ import (
 )
 
 // SnapshotLease keeps a snapshot from garbage collection for a TTL, even if this process exits.
-// It yields to a filling disk, as Snapshot.Pin does, and a new leader of the coordinators knows it
-// only after a renewal.
+// It yields to a filling disk, as Snapshot.Pin does.
 type SnapshotLease struct {
 	router    *routing.Router
 	pinID     uint64

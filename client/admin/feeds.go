@@ -133,8 +133,17 @@ func (c *Client) requestActiveFeed(ctx context.Context, request *pb.FeedRequest)
 }
 
 func (c *Client) updateFeeds(ctx context.Context, request *pb.FeedRequest) ([]Feed, error) {
+	if request.Operation != pb.FeedRequest_LIST {
+		timestamp, err := c.cluster.AllocateTimestamp(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request.CallTimestamp = uint64(timestamp)
+	}
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.UpdateFeeds, request)
-	if status.Code(err) == codes.FailedPrecondition {
+	if status.Convert(err).Message() == pb.FeedRequestOvertaken {
+		return c.updateFeeds(ctx, request.CloneVT())
+	} else if status.Code(err) == codes.FailedPrecondition {
 		return nil, fmt.Errorf("%w: %s", ErrInvalidFeed, status.Convert(err).Message())
 	} else if err != nil {
 		return nil, err

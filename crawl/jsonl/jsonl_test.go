@@ -241,3 +241,16 @@ func TestIndentedObjectMayHaveEmptyLines(t *testing.T) {
 		require.Equal(t, []string{"1:{\t\"l/16", "7:{}/2"}, listLines(t, strings.NewReader(text)))
 	}
 }
+
+// Python holds a byte that is not UTF-8 as a lone surrogate.
+func TestLoneSurrogatesKeepURLsDistinct(t *testing.T) {
+	for escaped, expected := range map[string]string{
+		`caf\udce9`: "caf%E9", `caf\uDCE8`: "caf%E8", `\ud83d`: "%ED%A0%BD", `\ud83d\udce9`: "%F0%9F%93%A9", `\ud83d\ud83d\udce9`: "%ED%A0%BD%F0%9F%93%A9", `?\\udce9`: `?\udce9`,
+	} {
+		line := `{"url":"https://a.com/TEXT","fetched_at":"2020-01-01T00:00:00Z","declared_canonical_url":"https://b.com/TEXT","links":["https://c.com/TEXT",{"url":"https://d.com/TEXT"}]}`
+		change, _, err := new(Parser).ParseLine([]byte(strings.ReplaceAll(line, "TEXT", escaped)), time.Now())
+		require.NoError(t, err)
+		require.Equal(t, []string{"https://a.com/" + expected, "https://b.com/" + expected, "https://c.com/" + expected, "https://d.com/" + expected},
+			[]string{change.URL, change.DeclaredCanonicalURL, change.Links[0].URL, change.Links[1].URL})
+	}
+}

@@ -31,7 +31,7 @@ func (p *Parser) decodeLinks() error {
 func (p *Parser) decodeLink() (link crawl.Link, err error) {
 	switch p.scanner.peekByte() {
 	case '"':
-		link.URL, err = p.decodeString("links[]")
+		link.URL, err = p.decodeKey("links[]")
 		if isEmbeddedJSON(link.URL, "{") && strings.Contains(link.URL, `"url"`) {
 			return decodeEmbeddedJSON(p, link.URL, p.decodeLinkObject)
 		}
@@ -60,7 +60,7 @@ func (p *Parser) decodeLinkObject() (crawl.Link, error) {
 		switch name {
 		case "url":
 			hasURL = true
-			link.URL, err = p.decodeString("links[].url")
+			link.URL, err = p.decodeKey("links[].url")
 		case "anchor":
 			link.Anchor, err = p.decodeString("links[].anchor")
 		case "rel":

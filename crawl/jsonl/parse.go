@@ -209,12 +209,12 @@ func (p *Parser) decodeField() error {
 	case fieldNotModified:
 		isPresent, err = p.decodeBool("not_modified")
 	case fieldContentHash:
-		if p.contentHash, err = p.decodeString("content_hash"); valueType == jx.Number {
+		if p.contentHash, err = p.decodeKey("content_hash"); valueType == jx.Number {
 			// The digits are not the hash: leading zeros and precision are lost.
 			err = crawl.NewRejection(crawl.ReasonInvalidField, `field "content_hash" has type number, expected string; pandas keeps it with read_json(dtype=False)`)
 		}
 	case fieldRedirectTo:
-		p.redirectTo, err = p.decodeString("redirect_to")
+		p.redirectTo, err = p.decodeKey("redirect_to")
 	case fieldHTML:
 		p.html, err = p.decodeBytes("html")
 	case fieldLinks:
@@ -230,7 +230,7 @@ func (p *Parser) decodeField() error {
 	case fieldNoindex:
 		isPresent, err = p.decodeBool("noindex")
 	case fieldDeclaredCanonicalURL:
-		p.canonical, err = p.decodeString("declared_canonical_url")
+		p.canonical, err = p.decodeKey("declared_canonical_url")
 	case fieldMetadata:
 		if p.metadata, err = p.decodeOpaqueValue("metadata"); valueType == jx.Number && isConvertedInteger(p.metadata) {
 			err = crawl.NewRejection(crawl.ReasonInvalidField,
@@ -267,7 +267,7 @@ func (p *Parser) decodeTime(fieldName string, valueType jx.Type) (timeValue, err
 }
 
 func (p *Parser) decodePageURL() error {
-	rawURL, err := p.decodeString("url")
+	rawURL, err := p.decodeKey("url")
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/go-faster/jx"
 
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/crawl/urlnorm"
 )
 
 // convertedIntegerPattern matches what pandas writes for a string of digits in a column
@@ -35,6 +36,17 @@ func (p *Parser) decodeBytes(fieldName string) ([]byte, error) {
 func (p *Parser) decodeString(fieldName string) (string, error) {
 	value, err := p.decodeBytes(fieldName)
 	return unsafe.String(unsafe.SliceData(value), len(value)), err
+}
+
+// decodeKey is decodeString for a URL or a hash, in which different lone surrogates must stay different.
+func (p *Parser) decodeKey(fieldName string) (string, error) {
+	start := p.scanner.unread
+	value, err := p.decodeString(fieldName)
+	if err != nil || !strings.Contains(value, "\uFFFD") {
+		return value, err
+	}
+	escaped := urlnorm.EscapeLoneSurrogates(start[:len(start)-len(p.scanner.unread)])
+	return decodeEmbeddedJSON(p, string(escaped), func() (string, error) { return p.decodeString(fieldName) })
 }
 
 // decodeOpaqueValue returns the content of a string, or the JSON text of any other value.

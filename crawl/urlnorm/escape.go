@@ -1,6 +1,8 @@
 package urlnorm
 
 import (
+	"bytes"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -73,6 +75,27 @@ func EscapeInvalidUTF8(rawURL string) string {
 		rawURL = rawURL[size:]
 	}
 	return string(buffer)
+}
+
+// unicodeEscapePattern matches, in JSON text, an escaped backslash, a surrogate pair or a lone surrogate.
+var unicodeEscapePattern = regexp.MustCompile(`\\\\|\\u(?i:d[89ab][0-9a-f]{2})\\u(?i:d[c-f][0-9a-f]{2})|\\u(?i:d[89a-f][0-9a-f]{2})`)
+
+// EscapeLoneSurrogates is EscapeInvalidUTF8 for JSON text with URLs, whose decoder would replace each lone
+// surrogate with U+FFFD. U+DC80 to U+DCFF stand for one byte, as in Python. Any other gets its three bytes.
+func EscapeLoneSurrogates(jsonText []byte) []byte {
+	if !bytes.Contains(jsonText, []byte(`\ud`)) && !bytes.Contains(jsonText, []byte(`\uD`)) {
+		return jsonText
+	}
+	return unicodeEscapePattern.ReplaceAllFunc(jsonText, func(escape []byte) []byte {
+		if len(escape) != len(`\uDC80`) {
+			return escape
+		}
+		code, _ := strconv.ParseUint(string(escape[2:]), 16, 16) // The pattern has four digits.
+		if code >= 0xDC80 && code <= 0xDCFF {
+			return appendEscape(nil, byte(code))
+		}
+		return appendEscape(appendEscape(appendEscape(nil, 0xED), 0x80|byte(code>>6)&0x3F), 0x80|byte(code)&0x3F)
+	})
 }
 
 // encodeQuery percent-encodes the non-ASCII characters in the query of

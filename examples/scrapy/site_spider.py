@@ -3,6 +3,7 @@
     scrapy runspider site_spider.py -a url_file=urls.txt
 """
 
+import contextlib
 import math
 import re
 from collections.abc import AsyncIterator, Iterator
@@ -14,7 +15,7 @@ import scrapy
 from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, has_empty_url_component
 from scrapy.exceptions import StopDownload
 from scrapy.http import Headers, HtmlResponse, Response
-from scrapy.linkextractors import IGNORED_EXTENSIONS, LinkExtractor
+from scrapy.linkextractors import IGNORED_EXTENSIONS
 
 DEFAULT_PORT_BY_SCHEME = {"http": 80, "https": 443}
 FILE_SUFFIXES = tuple(f".{extension}" for extension in IGNORED_EXTENSIONS)
@@ -23,6 +24,7 @@ MAX_FILE_BYTES = 64 << 10
 # The last group is the URL, which may be quoted.
 REFRESH_HEADER_PATTERN = re.compile(rb"""\s*[\d.]+[\s;,]+(?:url\s*=\s*)?(["'])?(.+?)(?(1)\1|$)""", re.IGNORECASE)
 ASCII_BYTES = bytes(range(128))
+UNESCAPED_CHARACTERS = "!$%&'()*+,/:;=?@[\\]^`{|}"
 
 
 def get_host_key(request: scrapy.Request) -> tuple[str, int | None]:
@@ -46,11 +48,15 @@ def stop_file_download(data: bytes, request: scrapy.Request) -> None:
         raise StopDownload(fail=False)
 
 
-def create_start_request(url: str) -> scrapy.Request:
+def create_request(url: str, query_encoding: str = "utf-8") -> scrapy.Request:
     """Scrapy escapes characters such as '[' and '|', and the index takes the result for another URL."""
-    request = scrapy.Request(url)
-    if url.isascii() and request.url != url and unquote(request.url) == unquote(url):
-        return scrapy.Request(url, meta={"verbatim_url": True})
+    request, parts = scrapy.Request(url, encoding=query_encoding), urlsplit(url)
+    exact_parts = urlsplit(request.url)._replace(
+        path=quote(parts.path.replace("\\", "/"), safe=UNESCAPED_CHARACTERS),
+        query=quote(parts.query, safe=UNESCAPED_CHARACTERS, encoding=query_encoding, errors="xmlcharrefreplace"),
+    )
+    if exact_parts.geturl() != request.url and unquote(exact_parts.geturl()) == unquote(request.url):
+        return scrapy.Request(exact_parts._replace(fragment="").geturl(), meta={"verbatim_url": True})
     return request
 
 
@@ -77,14 +83,13 @@ class SiteSpider(scrapy.Spider):
         self.start_urls = Path(url_file).read_text(encoding="utf-8-sig").split()
         self.hosts = {get_host_key(scrapy.Request(url)) for url in self.start_urls}
         self.start_url_set = set(self.start_urls)
-        self.link_extractor = LinkExtractor(deny_extensions=())
 
     async def start(self) -> AsyncIterator[scrapy.Request]:
         self.crawler.signals.connect(record_content_type, scrapy.signals.headers_received)
         self.crawler.signals.connect(stop_file_download, scrapy.signals.bytes_received)
         # Unlike the default, these requests pass the duplicate filter, so a page is fetched once.
         for url in self.start_urls:
-            request = create_start_request(url)
+            request = create_request(url)
             # Request removes an empty '?' component, so the pipeline cannot reject url.
             if has_empty_url_component(url) and not has_empty_url_component(request.url):
                 self.logger.warning("Cannot fetch %s: Scrapy requests %s instead", url, request.url)
@@ -95,7 +100,7 @@ class SiteSpider(scrapy.Spider):
         yield FetchedPage.from_response(response)
         for reference in self.list_targets(response):
             try:
-                request = scrapy.Request(urljoin(response.url, reference))
+                request = create_request(urljoin(response.url, reference), getattr(response, "encoding", "utf-8"))
                 host_key = get_host_key(request)
             except ValueError as error:
                 self.logger.debug("Ignoring the target %r of %s: %s", reference, response.url, error)
@@ -116,4 +121,8 @@ class SiteSpider(scrapy.Spider):
         targets = [quote(match[2], safe=ASCII_BYTES) for match in matches if match]
         if response.meta_refresh:
             targets.append(response.meta_refresh.url)
-        return targets + [link.url for link in self.link_extractor.extract_links(response)]
+        # Scrapy's LinkExtractor would escape the targets.
+        for reference in dict.fromkeys(response.xpath("//a/@href | //area/@href").getall()):
+            with contextlib.suppress(ValueError):
+                targets.append(response.urljoin(reference.strip()))
+        return targets

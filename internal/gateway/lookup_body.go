@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,7 +53,7 @@ func (s *service) decodeLookupBody(ctx context.Context, incoming *request) (body
 		return body, newInvalidRequestError("read request body: %v", err)
 	}
 	// The decoder would replace invalid UTF-8 with U+FFFD, and so look up another URL.
-	decoder := json.NewDecoder(strings.NewReader(urlnorm.EscapeInvalidUTF8(strings.TrimPrefix(content, "\ufeff"))))
+	decoder := json.NewDecoder(bytes.NewReader(urlnorm.EscapeLoneSurrogates([]byte(urlnorm.EscapeInvalidUTF8(strings.TrimPrefix(content, "\ufeff"))))))
 	decoder.DisallowUnknownFields()
 	if err = decoder.Decode(&body); err != nil {
 		return body, newInvalidRequestError("%s; expected a JSON object such as %s", describeJSONError(err), lookupBodyExample)

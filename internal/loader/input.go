@@ -55,20 +55,25 @@ func (r *inputReader) readFiles(ctx context.Context, files []*inputFile) error {
 // visitFiles reads several files at once, and fails only when ctx ends. It reports an
 // unreadable file to the pipeline and continues with the others.
 func (r *inputReader) visitFiles(ctx context.Context, files []*inputFile, read func(*inputFile, io.Reader) error) error {
-	var group errgroup.Group
-	group.SetLimit(min((runtime.GOMAXPROCS(0)+coresPerFile-1)/coresPerFile, maxParallelFiles))
-	for index := 0; index < len(files) && ctx.Err() == nil; index++ {
-		group.Go(func() error {
-			file := files[index]
-			err := r.visitFile(ctx, file, read)
-			if err == nil || ctx.Err() != nil {
-				return context.Cause(ctx)
+	var streams, regularFiles errgroup.Group
+	regularFiles.SetLimit(min((runtime.GOMAXPROCS(0)+coresPerFile-1)/coresPerFile, maxParallelFiles))
+	// A stream may never end, so each is read from the start, outside the limit.
+	for _, group := range []*errgroup.Group{&streams, &regularFiles} {
+		for _, file := range files {
+			if isStream := file.info == nil; isStream != (group == &streams) || ctx.Err() != nil {
+				continue
 			}
-			file.err = err
-			return r.pipeline.addProblem(ctx, problem{source: recordSource{file: file}, cause: unwrapPathError(err).Error()})
-		})
+			group.Go(func() error {
+				err := r.visitFile(ctx, file, read)
+				if err == nil || ctx.Err() != nil {
+					return context.Cause(ctx)
+				}
+				file.err = err
+				return r.pipeline.addProblem(ctx, problem{source: recordSource{file: file}, cause: unwrapPathError(err).Error()})
+			})
+		}
 	}
-	return cmp.Or(group.Wait(), context.Cause(ctx))
+	return cmp.Or(regularFiles.Wait(), streams.Wait(), context.Cause(ctx))
 }
 
 // unwrapPathError removes the path of an input file from err, since its report starts with that.

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
@@ -213,4 +214,33 @@ func TestCheckpointRetriesRevisitWhoseRequestArrivesInLaterFile(t *testing.T) {
 	writeFile(t, filepath.Join(directory, "1.warc"), formatWARCRecord("WARC-Type: request\r\nWARC-Record-ID: <urn:a>\r\n", request))
 	require.EqualValues(t, 1, load.runLoad(t, nil).Committed)
 	require.Zero(t, load.runLoad(t, nil).Committed)
+}
+
+// Each pipe stays open until the line of the last one is sent.
+func TestEveryPipeIsReadWhileOthersAreOpen(t *testing.T) {
+	var paths []string
+	var writers []*os.File
+	for index := range maxParallelFiles + 1 {
+		reader, writer, err := os.Pipe()
+		require.NoError(t, err)
+		defer reader.Close()
+		_, err = fmt.Fprintf(writer, "{\"index\":%d}\n", index)
+		require.NoError(t, err)
+		paths, writers = append(paths, fmt.Sprint("/dev/fd/", reader.Fd())), append(writers, writer)
+	}
+	closeWriters := sync.OnceFunc(func() {
+		for _, writer := range writers {
+			_ = writer.Close()
+		}
+	})
+	load := newTestLoad(paths...)
+	send, timeout := load.Send, time.AfterFunc(30*time.Second, closeWriters)
+	load.Send = func(ctx context.Context, body []byte) (*api.IngestResponse, int, error) {
+		if bytes.Contains(body, fmt.Appendf(nil, ":%d}", maxParallelFiles)) {
+			assert.True(t, timeout.Stop(), "the last pipe was read only after the others had ended")
+			closeWriters()
+		}
+		return send(ctx, body)
+	}
+	require.EqualValues(t, len(paths), load.runLoad(t, nil).Committed)
 }

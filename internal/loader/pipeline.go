@@ -151,7 +151,10 @@ func (p *pipeline) run(ctx context.Context, produce func(context.Context) error)
 		case <-ctx.Done():
 			return summary, context.Cause(ctx)
 		case batch := <-p.unsettled:
-			if batch == nil {
+			if batch == nil && summary.UnreadableFiles > 0 {
+				// The records that waited for the end of the input may be lost.
+				return summary, nil
+			} else if batch == nil {
 				return summary, acks.acknowledgeSettledRecords()
 			}
 			if <-batch.done; batch.response == nil {

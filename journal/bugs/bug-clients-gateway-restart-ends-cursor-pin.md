@@ -10,4 +10,4 @@
 
 **Tests.** `TestCursorPinOutlivesItsGateway`.
 
-**Cost.** A stopped gateway's pins hold garbage collection until they expire. Leases are in the leading coordinator's memory, so one is lost if that leader changes after its gateway has stopped.
+**Cost.** A stopped gateway's pins hold garbage collection until they expire. The first version [lost a lease with the coordinators' leader](bug-record-rolling-restart-ends-cursor-pin.md).

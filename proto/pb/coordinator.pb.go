@@ -3389,7 +3389,11 @@ type CollectorState struct {
 	// The sum over all stores, as far as their heartbeats have shown it.
 	FlushedBytes int64 `protobuf:"varint,6,opt,name=flushed_bytes,json=flushedBytes,proto3" json:"flushed_bytes,omitempty"`
 	// By name.
-	Feeds         []*CollectorState_Feed `protobuf:"bytes,7,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	Feeds []*CollectorState_Feed `protobuf:"bytes,7,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	// The greatest FeedRequest.call_timestamp of a DELETE.
+	LastDeleteTimestamp uint64 `protobuf:"fixed64,410,opt,name=last_delete_timestamp,json=lastDeleteTimestamp,proto3" json:"last_delete_timestamp,omitempty"`
+	// The oldest timestamp of the pins with a ttl_ns, and an elapsed_ns after the last has expired.
+	Leases        *CollectorState_Sample `protobuf:"bytes,411,opt,name=leases,proto3" json:"leases,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3469,6 +3473,20 @@ func (x *CollectorState) GetFlushedBytes() int64 {
 func (x *CollectorState) GetFeeds() []*CollectorState_Feed {
 	if x != nil {
 		return x.Feeds
+	}
+	return nil
+}
+
+func (x *CollectorState) GetLastDeleteTimestamp() uint64 {
+	if x != nil {
+		return x.LastDeleteTimestamp
+	}
+	return 0
+}
+
+func (x *CollectorState) GetLeases() *CollectorState_Sample {
+	if x != nil {
+		return x.Leases
 	}
 	return nil
 }
@@ -3939,14 +3957,17 @@ func (x *CollectorState_Sample) GetFlushedBytes() int64 {
 
 // The other fields are as in FeedStatus.
 type CollectorState_Feed struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Token         string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	MaxLagNs      int64                  `protobuf:"varint,3,opt,name=max_lag_ns,json=maxLagNs,proto3" json:"max_lag_ns,omitempty"`
-	ExpiryCause   string                 `protobuf:"bytes,4,opt,name=expiry_cause,json=expiryCause,proto3" json:"expiry_cause,omitempty"`
-	Position      *CollectorState_Sample `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Name        string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Token       string                 `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	MaxLagNs    int64                  `protobuf:"varint,3,opt,name=max_lag_ns,json=maxLagNs,proto3" json:"max_lag_ns,omitempty"`
+	ExpiryCause string                 `protobuf:"bytes,4,opt,name=expiry_cause,json=expiryCause,proto3" json:"expiry_cause,omitempty"`
+	Position    *CollectorState_Sample `protobuf:"bytes,5,opt,name=position,proto3" json:"position,omitempty"`
+	// The FeedRequest.call_timestamp of the first and of the last CREATE.
+	CreationTimestamp   uint64 `protobuf:"fixed64,400,opt,name=creation_timestamp,json=creationTimestamp,proto3" json:"creation_timestamp,omitempty"`
+	LastCreateTimestamp uint64 `protobuf:"fixed64,401,opt,name=last_create_timestamp,json=lastCreateTimestamp,proto3" json:"last_create_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CollectorState_Feed) Reset() {
@@ -4012,6 +4033,20 @@ func (x *CollectorState_Feed) GetPosition() *CollectorState_Sample {
 		return x.Position
 	}
 	return nil
+}
+
+func (x *CollectorState_Feed) GetCreationTimestamp() uint64 {
+	if x != nil {
+		return x.CreationTimestamp
+	}
+	return 0
+}
+
+func (x *CollectorState_Feed) GetLastCreateTimestamp() uint64 {
+	if x != nil {
+		return x.LastCreateTimestamp
+	}
+	return 0
 }
 
 var File_cutwater_coordinator_proto protoreflect.FileDescriptor
@@ -4352,7 +4387,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLog\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xbb\x04\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\x8f\x06\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -4362,19 +4397,23 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"safe_point\x18\x05 \x01(\x04R\tsafePoint\x12#\n" +
 	"\rflushed_bytes\x18\x06 \x01(\x03R\fflushedBytes\x123\n" +
-	"\x05feeds\x18\a \x03(\v2\x1d.cutwater.CollectorState.FeedR\x05feeds\x1aj\n" +
+	"\x05feeds\x18\a \x03(\v2\x1d.cutwater.CollectorState.FeedR\x05feeds\x123\n" +
+	"\x15last_delete_timestamp\x18\x9a\x03 \x01(\x06R\x13lastDeleteTimestamp\x128\n" +
+	"\x06leases\x18\x9b\x03 \x01(\v2\x1f.cutwater.CollectorState.SampleR\x06leases\x1aj\n" +
 	"\x06Sample\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12#\n" +
-	"\rflushed_bytes\x18\x03 \x01(\x03R\fflushedBytes\x1a\xae\x01\n" +
+	"\rflushed_bytes\x18\x03 \x01(\x03R\fflushedBytes\x1a\x93\x02\n" +
 	"\x04Feed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x1c\n" +
 	"\n" +
 	"max_lag_ns\x18\x03 \x01(\x03R\bmaxLagNs\x12!\n" +
 	"\fexpiry_cause\x18\x04 \x01(\tR\vexpiryCause\x12;\n" +
-	"\bposition\x18\x05 \x01(\v2\x1f.cutwater.CollectorState.SampleR\bposition\"\x9a\x01\n" +
+	"\bposition\x18\x05 \x01(\v2\x1f.cutwater.CollectorState.SampleR\bposition\x12.\n" +
+	"\x12creation_timestamp\x18\x90\x03 \x01(\x06R\x11creationTimestamp\x123\n" +
+	"\x15last_create_timestamp\x18\x91\x03 \x01(\x06R\x13lastCreateTimestamp\"\x9a\x01\n" +
 	"\aRebuild\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1e\n" +
@@ -4613,79 +4652,80 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	65,  // 69: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
 	49,  // 70: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
 	50,  // 71: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	4,   // 72: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	56,  // 73: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 74: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	66,  // 75: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 76: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	62,  // 77: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	62,  // 78: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	63,  // 79: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	56,  // 80: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 81: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	60,  // 82: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	65,  // 83: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	67,  // 84: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	49,  // 85: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 86: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	68,  // 87: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 88: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 89: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 90: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 91: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 92: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 93: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	69,  // 94: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 95: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	62,  // 96: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	70,  // 97: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 98: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 99: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 100: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 101: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	66,  // 102: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 103: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 104: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	71,  // 105: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 106: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 107: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 108: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	72,  // 109: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	73,  // 110: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	74,  // 111: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	61,  // 112: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 113: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	75,  // 114: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 115: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 116: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 117: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 118: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 119: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 120: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	76,  // 121: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 122: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 123: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	77,  // 124: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 125: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 126: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 127: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 128: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	78,  // 129: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 130: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 131: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 132: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 133: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 134: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 135: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 136: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 137: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	65,  // 138: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 139: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	113, // [113:140] is the sub-list for method output_type
-	86,  // [86:113] is the sub-list for method input_type
-	86,  // [86:86] is the sub-list for extension type_name
-	86,  // [86:86] is the sub-list for extension extendee
-	0,   // [0:86] is the sub-list for field type_name
+	49,  // 72: cutwater.CollectorState.leases:type_name -> cutwater.CollectorState.Sample
+	4,   // 73: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	56,  // 74: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	56,  // 75: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	66,  // 76: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 77: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	62,  // 78: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	62,  // 79: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	63,  // 80: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	56,  // 81: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 82: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	60,  // 83: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	65,  // 84: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	67,  // 85: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	49,  // 86: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 87: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	68,  // 88: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 89: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 90: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 91: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 92: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 93: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 94: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	69,  // 95: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 96: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	62,  // 97: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	70,  // 98: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 99: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 100: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 101: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 102: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	66,  // 103: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 104: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 105: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	71,  // 106: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 107: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 108: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 109: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	72,  // 110: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	73,  // 111: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	74,  // 112: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	61,  // 113: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 114: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	75,  // 115: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 116: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 117: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 118: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 119: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 120: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 121: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	76,  // 122: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 123: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 124: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	77,  // 125: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 126: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 127: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 128: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 129: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	78,  // 130: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 131: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 132: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 133: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 134: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 135: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 136: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 137: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 138: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	65,  // 139: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 140: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	114, // [114:141] is the sub-list for method output_type
+	87,  // [87:114] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

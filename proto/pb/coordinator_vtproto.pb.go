@@ -1115,6 +1115,8 @@ func (m *CollectorState_Feed) CloneVT() *CollectorState_Feed {
 	r.MaxLagNs = m.MaxLagNs
 	r.ExpiryCause = m.ExpiryCause
 	r.Position = m.Position.CloneVT()
+	r.CreationTimestamp = m.CreationTimestamp
+	r.LastCreateTimestamp = m.LastCreateTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1136,6 +1138,8 @@ func (m *CollectorState) CloneVT() *CollectorState {
 	r.ClearedFence = m.ClearedFence
 	r.SafePoint = m.SafePoint
 	r.FlushedBytes = m.FlushedBytes
+	r.LastDeleteTimestamp = m.LastDeleteTimestamp
+	r.Leases = m.Leases.CloneVT()
 	if rhs := m.Samples; rhs != nil {
 		tmpContainer := make([]*CollectorState_Sample, len(rhs))
 		for k, v := range rhs {
@@ -3093,6 +3097,12 @@ func (this *CollectorState_Feed) EqualVT(that *CollectorState_Feed) bool {
 	if !this.Position.EqualVT(that.Position) {
 		return false
 	}
+	if this.CreationTimestamp != that.CreationTimestamp {
+		return false
+	}
+	if this.LastCreateTimestamp != that.LastCreateTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3157,6 +3167,12 @@ func (this *CollectorState) EqualVT(that *CollectorState) bool {
 				return false
 			}
 		}
+	}
+	if this.LastDeleteTimestamp != that.LastDeleteTimestamp {
+		return false
+	}
+	if !this.Leases.EqualVT(that.Leases) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6664,6 +6680,22 @@ func (m *CollectorState_Feed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastCreateTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastCreateTimestamp))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x89
+	}
+	if m.CreationTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CreationTimestamp))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.Position != nil {
 		size, err := m.Position.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6732,6 +6764,26 @@ func (m *CollectorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leases != nil {
+		size, err := m.Leases.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xda
+	}
+	if m.LastDeleteTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastDeleteTimestamp))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xd1
 	}
 	if len(m.Feeds) > 0 {
 		for iNdEx := len(m.Feeds) - 1; iNdEx >= 0; iNdEx-- {
@@ -8475,6 +8527,12 @@ func (m *CollectorState_Feed) SizeVT() (n int) {
 		l = m.Position.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CreationTimestamp != 0 {
+		n += 10
+	}
+	if m.LastCreateTimestamp != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8511,6 +8569,13 @@ func (m *CollectorState) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LastDeleteTimestamp != 0 {
+		n += 10
+	}
+	if m.Leases != nil {
+		l = m.Leases.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17245,6 +17310,26 @@ func (m *CollectorState_Feed) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTimestamp", wireType)
+			}
+			m.CreationTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 401:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCreateTimestamp", wireType)
+			}
+			m.LastCreateTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastCreateTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17456,6 +17541,52 @@ func (m *CollectorState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Feeds = append(m.Feeds, &CollectorState_Feed{})
 			if err := m.Feeds[len(m.Feeds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 410:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDeleteTimestamp", wireType)
+			}
+			m.LastDeleteTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastDeleteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 411:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Leases == nil {
+				m.Leases = &CollectorState_Sample{}
+			}
+			if err := m.Leases.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -27160,6 +27291,26 @@ func (m *CollectorState_Feed) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreationTimestamp", wireType)
+			}
+			m.CreationTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreationTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 401:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCreateTimestamp", wireType)
+			}
+			m.LastCreateTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastCreateTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27371,6 +27522,52 @@ func (m *CollectorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Feeds = append(m.Feeds, &CollectorState_Feed{})
 			if err := m.Feeds[len(m.Feeds)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 410:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastDeleteTimestamp", wireType)
+			}
+			m.LastDeleteTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastDeleteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 411:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leases", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Leases == nil {
+				m.Leases = &CollectorState_Sample{}
+			}
+			if err := m.Leases.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -82,7 +82,9 @@ type FeedRequest struct {
 	Timestamp uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Token     string `protobuf:"bytes,4,opt,name=token,proto3" json:"token,omitempty"`
 	// Zero keeps that of an existing feed, and selects the default for a new one.
-	MaxLagNs      int64 `protobuf:"varint,5,opt,name=max_lag_ns,json=maxLagNs,proto3" json:"max_lag_ns,omitempty"`
+	MaxLagNs int64 `protobuf:"varint,5,opt,name=max_lag_ns,json=maxLagNs,proto3" json:"max_lag_ns,omitempty"`
+	// Allocated during the call, so that a late copy of the request does not undo a later call. Zero in v0.4.0.
+	CallTimestamp uint64 `protobuf:"fixed64,400,opt,name=call_timestamp,json=callTimestamp,proto3" json:"call_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *FeedRequest) GetToken() string {
 func (x *FeedRequest) GetMaxLagNs() int64 {
 	if x != nil {
 		return x.MaxLagNs
+	}
+	return 0
+}
+
+func (x *FeedRequest) GetCallTimestamp() uint64 {
+	if x != nil {
+		return x.CallTimestamp
 	}
 	return 0
 }
@@ -286,14 +295,15 @@ var File_cutwater_feed_proto protoreflect.FileDescriptor
 
 const file_cutwater_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x13cutwater/feed.proto\x12\bcutwater\"\xf2\x01\n" +
+	"\x13cutwater/feed.proto\x12\bcutwater\"\x9a\x02\n" +
 	"\vFeedRequest\x12=\n" +
 	"\toperation\x18\x01 \x01(\x0e2\x1f.cutwater.FeedRequest.OperationR\toperation\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x14\n" +
 	"\x05token\x18\x04 \x01(\tR\x05token\x12\x1c\n" +
 	"\n" +
-	"max_lag_ns\x18\x05 \x01(\x03R\bmaxLagNs\">\n" +
+	"max_lag_ns\x18\x05 \x01(\x03R\bmaxLagNs\x12&\n" +
+	"\x0ecall_timestamp\x18\x90\x03 \x01(\x06R\rcallTimestamp\">\n" +
 	"\tOperation\x12\b\n" +
 	"\x04LIST\x10\x00\x12\n" +
 	"\n" +

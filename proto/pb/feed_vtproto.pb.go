@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -30,6 +31,7 @@ func (m *FeedRequest) CloneVT() *FeedRequest {
 	r.Timestamp = m.Timestamp
 	r.Token = m.Token
 	r.MaxLagNs = m.MaxLagNs
+	r.CallTimestamp = m.CallTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -105,6 +107,9 @@ func (this *FeedRequest) EqualVT(that *FeedRequest) bool {
 		return false
 	}
 	if this.MaxLagNs != that.MaxLagNs {
+		return false
+	}
+	if this.CallTimestamp != that.CallTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -213,6 +218,14 @@ func (m *FeedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CallTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CallTimestamp))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.MaxLagNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLagNs))
@@ -382,6 +395,9 @@ func (m *FeedRequest) SizeVT() (n int) {
 	}
 	if m.MaxLagNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLagNs))
+	}
+	if m.CallTimestamp != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -584,6 +600,16 @@ func (m *FeedRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTimestamp", wireType)
+			}
+			m.CallTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1053,6 +1079,16 @@ func (m *FeedRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 400:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallTimestamp", wireType)
+			}
+			m.CallTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -8,11 +8,12 @@ from typing import Any, Literal, Self, Unpack
 
 from cutwater import types
 from cutwater.ingest import ingest_lines
-from cutwater.transport import Backoff, CutwaterError, Transport
+from cutwater.transport import Backoff, CutwaterError, Transport, split_requests
 
 DEFAULT_ENDPOINT = "http://127.0.0.1:7400"
 PAGE_SIZE = 1000
 MAX_LOOKUP_URL_COUNT = 1000
+MAX_LOOKUP_URL_LENGTH = 64 << 10
 
 
 class Client:
@@ -60,9 +61,13 @@ class Client:
         self, urls: Sequence[str], views: Sequence[str] = ("count",), *, follow_redirects: bool = False, **options: Unpack[types.ReadOptions]
     ) -> list[types.LookupResult]:
         """Return views of any number of urls, in their order and at one snapshot."""
-        results = []
-        for offset in range(0, len(urls), MAX_LOOKUP_URL_COUNT):
-            body = {"urls": urls[offset : offset + MAX_LOOKUP_URL_COUNT], "views": views, "follow_redirects": follow_redirects}
+        results: list[types.LookupResult] = []
+        if not urls:
+            return results
+        # The start of a URL that is far too long gets the same error. Its fragment would be removed anyway.
+        urls = [url if len(url) <= MAX_LOOKUP_URL_LENGTH else url.partition("#")[0][:MAX_LOOKUP_URL_LENGTH] for url in urls]
+        for indexes in split_requests([len(json.dumps(url)) for url in urls], MAX_LOOKUP_URL_COUNT):
+            body = {"urls": urls[indexes.start : indexes.stop], "views": views, "follow_redirects": follow_redirects}
             response = self._transport.fetch_json("POST", "lookup", options, json.dumps(body).encode())
             results += response["results"]
             options = {"snapshot": response["snapshot"]}

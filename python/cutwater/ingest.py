@@ -1,14 +1,11 @@
 """An ingest of any size, as requests that a proxy with default limits accepts."""
 
 import collections
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import Any
 
 from cutwater import types
-from cutwater.transport import Backoff, CutwaterError, Transport
-
-# Half of nginx's default limit on a body.
-MAX_REQUEST_BYTES = 512 << 10
+from cutwater.transport import Backoff, CutwaterError, Transport, split_requests
 
 
 class RejectedRecordsError(CutwaterError):
@@ -23,17 +20,6 @@ class RejectedRecordsError(CutwaterError):
         return type(self), (self.result,)
 
 
-def split_lines(lines: Sequence[bytes]) -> Iterator[range]:
-    """Yield the indexes of each request. A line above MAX_REQUEST_BYTES is a request of its own."""
-    start_index, byte_count = 0, 0
-    for index, line in enumerate(lines):
-        if index > start_index and byte_count + len(line) > MAX_REQUEST_BYTES:
-            yield range(start_index, index)
-            start_index, byte_count = index, 0
-        byte_count += len(line)
-    yield range(start_index, len(lines))
-
-
 def merge_results(results: Sequence[Any]) -> types.IngestResult:
     merged = max(results, key=lambda result: int(result["commit_timestamp"].split(".")[0])).copy()
     for name in ("committed", "unchanged", "skipped", "rejected", "dropped_links"):
@@ -46,7 +32,7 @@ def merge_results(results: Sequence[Any]) -> types.IngestResult:
 
 def send_lines(transport: Transport, lines: Sequence[bytes]) -> types.IngestResult:
     results = []
-    for indexes in split_lines(lines):
+    for indexes in split_requests([len(line) for line in lines], len(lines)):
         # The gateway would count the upload against a timeout. It reports an unavailable shard by itself.
         result = transport.fetch_json("POST", "ingest", {"timeout": None}, b"".join(lines[indexes.start : indexes.stop]))
         for rejection in result["rejections"]:

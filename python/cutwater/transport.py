@@ -7,7 +7,7 @@ import os
 import random
 import ssl
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
@@ -17,6 +17,8 @@ RETRYABLE_STATUSES = (429, 502, 503, 504)
 RETRYABLE_CODES = ("overloaded", "unavailable", "timeout", "unreachable")
 # Half of nginx's default limit on a request line.
 MAX_INLINE_QUERY_LENGTH = 4096
+# Half of nginx's default limit on a body.
+MAX_REQUEST_BYTES = 512 << 10
 # A gateway's own timeout, whose error names the cause, expires before that of the socket.
 SERVER_TIMEOUT = "30s"
 SOCKET_TIMEOUT = urllib3.Timeout(connect=10, read=90)
@@ -58,6 +60,17 @@ class Backoff:
         self._delay_seconds = min(2 * self._delay_seconds, MAX_RETRY_DELAY_SECONDS)
 
 
+def split_requests(item_sizes: Sequence[int], max_item_count: int) -> Iterator[range]:
+    """Yield the indexes of the items of each request, and at least one range. An item above MAX_REQUEST_BYTES is alone."""
+    start_index, byte_count = 0, 0
+    for index, size in enumerate(item_sizes):
+        if index > start_index and (byte_count + size > MAX_REQUEST_BYTES or index - start_index >= max_item_count):
+            yield range(start_index, index)
+            start_index, byte_count = index, 0
+        byte_count += size
+    yield range(start_index, len(item_sizes))
+
+
 def parse_error(body: bytes, status: int) -> CutwaterError:
     try:
         error = json.loads(body)["error"]
@@ -93,7 +106,8 @@ class Transport:
 
     @contextlib.contextmanager
     def _open_response(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None) -> Iterator[urllib3.BaseHTTPResponse]:
-        query = urlencode({name: str(value).lower() if isinstance(value, bool) else value for name, value in parameters.items() if value is not None})
+        values = {name: str(value).lower() if isinstance(value, bool) else value for name, value in parameters.items() if value is not None}
+        query = urlencode(values, errors="surrogateescape")
         headers = self._headers
         if body is None and len(query) > MAX_INLINE_QUERY_LENGTH:
             method, headers, body, query = "POST", headers | {"Cutwater-Query-Method": method}, query.encode(), ""

@@ -170,6 +170,20 @@ class ClientTest(unittest.TestCase):
         self.assertLess(max(ingest_sizes), 1 << 20)
         self.assertGreater(sum(ingest_sizes), 2 * 399 * 4000, "the changes are sent again after a rollback")
 
+    def test_lookup_of_long_urls_is_sent_in_small_requests(self) -> None:
+        body_sizes: list[int] = []
+        urls = [*(f"http://long.com/{index}/" + "a" * 2000 for index in range(1000)), "data:" + "a" * (9 << 20)]
+        with run_recording_proxy(self.cluster.endpoint, lambda _, body: body_sizes.append(len(body))) as endpoint:
+            results = Client(endpoint).look_up_urls(urls)
+        self.assertEqual(["error" in result for result in results], [False] * 1000 + [True])
+        self.assertLess(max(body_sizes), 1 << 20)
+
+    def test_url_with_surrogate_escapes_keeps_its_bytes(self) -> None:
+        targets = [os.fsdecode(b"http://bytes.org/caf" + suffix) for suffix in (b"\xe9", b"\xe8")]
+        token = self.client.ingest_changes([build_page("http://bytes.com/", targets[0])])["commit_timestamp"]
+        self.assertEqual([self.client.get_count(url, indexed_through=token) for url in [*targets, "http://bytes.org/caf%E9"]], [1, 0, 1])
+        self.assertEqual([result["count"] for result in self.client.look_up_urls(targets, indexed_through=token)], [1, 0])
+
     def test_each_attempt_of_wait_has_the_same_token(self) -> None:
         wait_paths = []
         failures = [

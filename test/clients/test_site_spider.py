@@ -204,6 +204,14 @@ class SiteSpiderTest(unittest.TestCase):
         self.run_spider(f"{self.site_url}/q?a[]=1\n{self.site_url}/g|h\n{self.site_url}/café")
         self.assert_live_pages("/q?a[]=1", "/g|h", "/café")
 
+    def test_target_is_requested_without_new_escapes(self):
+        self.server.responses["/"] = 200, {}, format_links("/list?tag[]=a", " /gone[1]#top", "/moved", "/café|1?q=é{}", "/a b")
+        self.server.responses["/gone[1]"] = 404, {}, b""
+        self.server.responses["/moved"] = 301, {"Location": "/final|x"}, b""
+        self.server.responses["/"][1]["Content-Type"] = "text/html; charset=utf-8"
+        self.run_spider(self.site_url)
+        self.assert_page_states({"/gone[1]": "deleted"} | dict.fromkeys(["/list?tag[]=a", "/final|x", "/café|1?q=é{}", "/a b"], "live"))
+
     def test_job_is_resumed_only_after_clean_end(self):
         job_arguments = ["-s", "JOBDIR=job"]
         self.run_spider(self.site_url + "/first", *job_arguments)

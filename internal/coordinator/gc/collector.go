@@ -34,7 +34,7 @@ const (
 // so no outcome record is dropped while a lock anywhere may still need it.
 //
 // Its state is replicated, so that each leader continues where the last one stopped. Only the
-// pins, unlike the feeds, are soft. It measures time with monotonic clocks, so that a step of the wall clock
+// pins, unlike the feeds and a summary of the leases, are soft. It measures time with monotonic clocks, so that a step of the wall clock
 // neither shortens nor extends the retention.
 type Collector struct {
 	term      *leadership.Term
@@ -103,8 +103,15 @@ func (c *Collector) updateState(change func(now *sample) error) error {
 	if c.state == nil {
 		c.state = cmp.Or(c.term.State.GetCollectorState().CloneVT(), &pb.CollectorState{})
 		c.earlierTermsNs = c.state.ElapsedNs
+		if leases := c.state.Leases; leases != nil {
+			c.pins.inheritLeases(leases.Timestamp, c.term.StartTime.Add(time.Duration(leases.ElapsedNs-c.earlierTermsNs)))
+		}
 	}
 	c.state.ElapsedNs = c.earlierTermsNs + time.Since(c.term.StartTime).Nanoseconds()
+	c.state.Leases = nil
+	if timestamp, expiry := c.pins.summarizeLeases(time.Now()); timestamp != 0 {
+		c.state.Leases = &sample{Timestamp: timestamp, ElapsedNs: c.state.ElapsedNs + time.Until(expiry).Nanoseconds()}
+	}
 	c.state.FlushedBytes += c.flushes.takeIncrease()
 	if err := change(&sample{ElapsedNs: c.state.ElapsedNs, Timestamp: timestamp, FlushedBytes: c.state.FlushedBytes}); err != nil {
 		return err
@@ -152,6 +159,12 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 	c.pins.raiseFloor(max(c.term.State.GetCollectorState().GetFence(), c.term.State.GetHistory().StartTimestamp))
 	if err := c.pins.update(request, time.Now()); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
+	}
+	// A lease may outlive its holder, so the next leader needs it. The stored time is up to a tick old.
+	stored := c.term.State.GetCollectorState()
+	if leases := stored.GetLeases(); isLease(request) &&
+		(leases == nil || request.Timestamp < leases.Timestamp || stored.ElapsedNs+maxTickInterval.Nanoseconds()+request.TtlNs > leases.ElapsedNs) {
+		return c.updateState(func(*sample) error { return nil })
 	}
 	// The successor of a deposed leader may have raised the fence.
 	return c.term.ConfirmLeadership()

@@ -40,8 +40,17 @@ func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
 	index, exists := slices.BinarySearchFunc(state.Feeds, request.Name, func(feed *pb.CollectorState_Feed, name string) int {
 		return strings.Compare(feed.Name, name)
 	})
+	callTimestamp := cmp.Or(request.CallTimestamp, now.Timestamp)
+	if request.Operation == pb.FeedRequest_DELETE {
+		state.LastDeleteTimestamp = max(state.LastDeleteTimestamp, callTimestamp)
+	}
 	switch {
+	case exists && callTimestamp < state.Feeds[index].CreationTimestamp:
+		// The request precedes the feed.
 	case !exists && request.Operation == pb.FeedRequest_CREATE:
+		if callTimestamp < state.LastDeleteTimestamp {
+			return status.Error(codes.FailedPrecondition, pb.FeedRequestOvertaken)
+		}
 		if len(state.Feeds) >= maxFeedCount {
 			return status.Errorf(codes.FailedPrecondition, "the cluster has %d feeds, which is the limit", len(state.Feeds))
 		}
@@ -51,13 +60,17 @@ func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
 		state.Feeds = slices.Insert(state.Feeds, index, &pb.CollectorState_Feed{
 			Name: request.Name, Token: request.Token, MaxLagNs: cmp.Or(request.MaxLagNs, defaultMaxLag.Nanoseconds()),
 			Position: interpolateSample(append(slices.Clone(state.Samples), now), request.Timestamp),
+
+			CreationTimestamp: callTimestamp, LastCreateTimestamp: callTimestamp,
 		})
 	case !exists:
 	case request.Operation == pb.FeedRequest_DELETE:
 		state.Feeds = slices.Delete(state.Feeds, index, index+1)
 	case state.Feeds[index].ExpiryCause != "":
 	case request.Operation == pb.FeedRequest_CREATE:
-		state.Feeds[index].MaxLagNs = cmp.Or(request.MaxLagNs, state.Feeds[index].MaxLagNs)
+		if feed := state.Feeds[index]; callTimestamp >= feed.LastCreateTimestamp {
+			feed.MaxLagNs, feed.LastCreateTimestamp = cmp.Or(request.MaxLagNs, feed.MaxLagNs), callTimestamp
+		}
 	case request.Timestamp > state.Feeds[index].Position.Timestamp:
 		feed := state.Feeds[index]
 		feed.Token, feed.Position = request.Token, interpolateSample(append(slices.Clone(state.Samples), feed.Position, now), request.Timestamp)

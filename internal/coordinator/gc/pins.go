@@ -75,6 +75,40 @@ func (t *pinTable) update(request *pb.PinRequest, now time.Time) error {
 	return nil
 }
 
+// leaseSlack extends the stored expiry of the leases, so that most renewals need no log entry.
+const leaseSlack = 2 * maxTickInterval
+
+// isLease reports whether request asks for a pin that outlasts its renewals.
+func isLease(request *pb.PinRequest) bool { return request.Timestamp != 0 && request.TtlNs > 0 }
+
+// summarizeLeases returns the oldest timestamp of the leases, or zero, and a time after the last has expired.
+func (t *pinTable) summarizeLeases(now time.Time) (timestamp uint64, expiry time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for pinID, p := range t.pins {
+		if !isLease(p.PinRequest) || now.After(p.expiry) {
+			continue
+		}
+		if timestamp = min(cmp.Or(timestamp, p.Timestamp), p.Timestamp); pinID != inheritedPinID {
+			p.expiry = p.expiry.Add(leaseSlack)
+		}
+		if p.expiry.After(expiry) {
+			expiry = p.expiry
+		}
+	}
+	return timestamp, expiry
+}
+
+// inheritedPinID is that of the summary of an earlier leader's leases. Clients choose random IDs.
+const inheritedPinID = 0
+
+// inheritLeases adds a result of summarizeLeases from an earlier term.
+func (t *pinTable) inheritLeases(timestamp uint64, expiry time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pins[inheritedPinID] = pin{&pb.PinRequest{Timestamp: timestamp, Holder: "the cursors of an earlier leader of the coordinators", TtlNs: 1}, expiry}
+}
+
 // raiseFloor ends and refuses the pins below floor, which could keep no snapshot readable.
 func (t *pinTable) raiseFloor(floor uint64) {
 	t.mutex.Lock()
