@@ -8,11 +8,17 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/cutwater/cutwater/internal/fileio"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 )
 
 // The subdirectories that CreateFiles makes, one for each kind of recipient.
@@ -48,9 +54,17 @@ func GetTokenPath(directory string, scope Scope) string {
 }
 
 // CreateFiles creates in directory those of a cluster's certificates and tokens that
-// are missing, and never changes a file. The gateway's certificate is for
+// are missing or empty, and never changes another file. The gateway's certificate is for
 // gatewayHosts and for loopback. After an error, a second call completes the work.
 func CreateFiles(directory string, gatewayHosts []string) ([]File, error) {
+	lock, err := lockDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = lock.Close() }()
+	if err := removeEmptyFiles(directory); err != nil {
+		return nil, err
+	}
 	c := &creator{directory: directory}
 	if err := c.ensureAuthority(); err != nil {
 		return c.files, err
@@ -147,18 +161,44 @@ func (c *creator) ensureFile(relativePath string, mode fs.FileMode, content []by
 	if err := os.MkdirAll(filepath.Dir(path), privateDirectoryMode); err != nil {
 		return err
 	}
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if errors.Is(err, fs.ErrExist) {
+	if isPresent(path) {
 		c.files = append(c.files, File{Path: relativePath})
 		return nil
-	} else if err != nil {
+	}
+	if err := cmp.Or(fileio.ReplaceFileWithMode(path, content, mode), raftlog.SyncAncestors(vfs.Default, filepath.Dir(path))); err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	if err = cmp.Or(err, file.Sync(), file.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
 	c.files = append(c.files, File{Path: relativePath, IsCreated: true})
+	return nil
+}
+
+// lockDirectory creates directory, and excludes other calls of CreateFiles until the result is closed.
+func lockDirectory(directory string) (io.Closer, error) {
+	if err := os.MkdirAll(directory, privateDirectoryMode); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := fileio.LockFile(lock); err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", directory, err), lock.Close())
+	}
+	return lock, nil
+}
+
+// removeEmptyFiles removes what an earlier release has left if the power failed while it created a file.
+func removeEmptyFiles(directory string) error {
+	for _, pattern := range []string{authorityFileName, "*/*.pem", "*/" + CAFileName, ClientDirectoryName + "/*.token", GatewayDirectoryName + "/" + tokenDirectoryName + "/*-*"} {
+		names, _ := fs.Glob(os.DirFS(directory), pattern) // It fails only for a malformed pattern.
+		for _, name := range names {
+			if info, err := os.Lstat(filepath.Join(directory, name)); err == nil && info.Mode().IsRegular() && info.Size() == 0 {
+				if err := os.Remove(filepath.Join(directory, name)); err != nil {
+					return err
+				}
+			}
+		}
+	}
 	return nil
 }
 

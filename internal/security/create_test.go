@@ -138,3 +138,19 @@ func TestMalformedTokenFilesAreRefusedWithoutQuotingThem(t *testing.T) {
 		require.NotContains(t, err.Error(), secret)
 	}
 }
+
+// A power failure during an earlier release's call leaves the file that it was writing empty, and no later one.
+func TestEmptyFilesAreCreatedAgain(t *testing.T) {
+	directory := createTestFiles(t)
+	hashPaths, err := filepath.Glob(filepath.Join(directory, GatewayDirectoryName, tokenDirectoryName, "admin-*"))
+	require.NoError(t, err)
+	for _, path := range append(hashPaths, GetTokenPath(directory, ScopeAdmin), filepath.Join(directory, NodeDirectoryName, nodeFileName), filepath.Join(directory, ClientDirectoryName, CAFileName)) {
+		writeFile(t, "", path)
+	}
+	_, err = CreateFiles(directory, nil)
+	require.NoError(t, err)
+	for path, content := range readTree(t, directory) {
+		require.NotEmpty(t, content, path)
+	}
+	require.Equal(t, ScopeAdmin, getTokenScope(t, directory, readFile(t, GetTokenPath(directory, ScopeAdmin))))
+}
