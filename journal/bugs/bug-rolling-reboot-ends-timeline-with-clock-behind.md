@@ -1,0 +1,9 @@
+# A rolling reboot ended the timeline while the clock was behind
+
+**Found** by a model reading the code, and then forced in virtual time.
+
+**Cause.** A rebooted follower regains its proof when it applies a ceiling of the running term. Timestamps that are ahead of the clock rarely need one, and the last may be truncated.
+
+**Fix.** The leader repeats its ceiling while a peer has caught up without a proof.
+
+**Tests.** `TestTimelineContinuesAcrossRollingRebootWithStoppedClock`.
