@@ -40,7 +40,7 @@ type Writer struct {
 }
 
 // NewWriter starts a backup in directory, which the caller has locked. It must be
-// empty, or hold an incomplete backup, whose files are deleted.
+// empty, or hold an incomplete backup, whose files are deleted or replaced.
 func NewWriter(ctx context.Context, directory location.Directory) (*Writer, error) {
 	sizeByName, err := listFileSizes(ctx, directory)
 	if err != nil {
@@ -63,6 +63,10 @@ func NewWriter(ctx context.Context, directory location.Directory) (*Writer, erro
 	w := &Writer{directory: directory, files: map[string]File{}}
 	if err := w.SaveCheckpoint(ctx, &Checkpoint{}); err != nil {
 		return nil, err
+	}
+	// A deletion that is delayed past its lock would hit the next writer's file, so Finish sends those.
+	if location.IsURL(directory.String()) {
+		return w, nil
 	}
 	return w, removeFiles(ctx, directory, names)
 }
@@ -142,7 +146,8 @@ func (e *fileEncoder) Read(buffer []byte) (int, error) {
 func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, error) {
 	manifest.FormatVersion = migration.BackupVersion
 	manifest.Files = slices.SortedFunc(maps.Values(w.files), func(first, second File) int { return strings.Compare(first.Name, second.Name) })
-	if sizeByName, err := listFileSizes(ctx, w.directory); err != nil {
+	sizeByName, err := listFileSizes(ctx, w.directory)
+	if err != nil {
 		return nil, err
 	} else if err := checkFileSizes(manifest.Files, sizeByName); err != nil {
 		return nil, err
@@ -161,5 +166,9 @@ func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, erro
 		return nil, err
 	}
 	w.journal = nil
-	return &manifest, w.directory.RemoveFile(ctx, markerFileName)
+	unusedNames := slices.DeleteFunc(slices.Collect(maps.Keys(sizeByName)), func(name string) bool {
+		_, isUsed := w.files[name]
+		return isUsed || name == manifestFileName || !isContentFileName(name)
+	})
+	return &manifest, removeFiles(ctx, w.directory, append(unusedNames, markerFileName))
 }

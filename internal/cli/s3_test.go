@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -94,6 +95,26 @@ func TestS3ServesAllCommands(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, 1)
 		gateway.requireRevert(t, [4]int64{}, "--from-backup", testBucketURL+"/backups/merged")
+	})
+
+	t.Run("backup deletes only once it is complete", func(t *testing.T) {
+		directory := bucket.GetSubdirectory("restarted")
+		for _, name := range []string{"INCOMPLETE", "manifest.json", "rows-999999.chunks"} {
+			require.NoError(t, location.WriteBytes(t.Context(), directory, name, []byte("earlier")))
+		}
+		var isComplete atomic.Bool
+		server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			assert.True(t, request.Method != http.MethodDelete || isComplete.Load(), request.URL)
+			if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, "SHA256SUMS") {
+				isComplete.Store(true)
+			}
+			forward.ServeHTTP(response, request)
+		})
+		result := gateway.writeBackupTo(t, directory.String())
+		server.SetInterceptor(nil)
+		entries, err := directory.ListEntries(t.Context())
+		require.NoError(t, err)
+		require.Len(t, entries, result.FileCount+2)
 	})
 
 	t.Run("export", func(t *testing.T) {

@@ -28,8 +28,13 @@ func (l *lease) isValid() bool {
 	return max(time.Since(renewalTime), time.Since(renewalTime.Round(0))) < validDuration
 }
 
-// waitUntilValid outlasts an outage of the server during which no other process takes the lock.
-func (l *lease) waitUntilValid(ctx context.Context) error {
+// waitUntilLocked returns once the lease of ctx is valid, if it has one. It outlasts an outage of the
+// server during which no other process takes the lock.
+func waitUntilLocked(ctx context.Context) error {
+	l, hasLease := ctx.Value(leaseKey{}).(*lease)
+	if !hasLease {
+		return nil
+	}
 	for deadline := time.Now().Add(readTimeout); ; {
 		switch {
 		case l.isLost.Load():
@@ -48,9 +53,8 @@ func (l *lease) waitUntilValid(ctx context.Context) error {
 // addLeaseCheck delays each attempt to change an object until the lock of its context is valid.
 func addLeaseCheck(stack *middleware.Stack) error {
 	return stack.Finalize.Insert(middleware.FinalizeMiddlewareFunc("CutwaterLeaseCheck", func(ctx context.Context, input middleware.FinalizeInput, next middleware.FinalizeHandler) (middleware.FinalizeOutput, middleware.Metadata, error) {
-		l, _ := ctx.Value(leaseKey{}).(*lease)
-		if request, ok := input.Request.(*smithyhttp.Request); ok && l != nil && request.Method != http.MethodGet && request.Method != http.MethodHead {
-			if err := l.waitUntilValid(ctx); err != nil {
+		if request, ok := input.Request.(*smithyhttp.Request); ok && request.Method != http.MethodGet && request.Method != http.MethodHead {
+			if err := waitUntilLocked(ctx); err != nil {
 				return middleware.FinalizeOutput{}, middleware.Metadata{}, err
 			}
 		}

@@ -41,24 +41,23 @@ func (p *prefix) getVersion(ctx context.Context, name string) (objectVersion, er
 }
 
 // replaceObject repeats write until the version that it gets is current. nonce, unless it is
-// empty, is that of the new object.
-func (p *prefix) replaceObject(ctx context.Context, operation, name, nonce string, write func(replaced objectVersion) error) error {
-	var version objectVersion
-	for attemptNumber := 1; ; attemptNumber++ {
-		cause := write(version)
-		err := p.wrapError(operation, name, cause)
-		if !isPreconditionFailure(cause) && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		var readErr error
-		if version, readErr = p.getVersion(ctx, name); readErr != nil {
+// empty, is that of the new object. It succeeds only if the lock of ctx has outlasted the write.
+func (p *prefix) replaceObject(ctx context.Context, operation, name, nonce string, write func(replaced objectVersion) error) (err error) {
+	for range defaultAttemptCount {
+		version, readErr := p.getVersion(ctx, name)
+		if readErr != nil {
 			return readErr
 		} else if nonce != "" && version.nonce == nonce {
-			return nil // The response to an earlier attempt was lost.
-		} else if attemptNumber == defaultAttemptCount {
-			return err
+			return waitUntilLocked(ctx) // The response to an earlier attempt was lost.
+		}
+		cause := write(version)
+		if err = p.wrapError(operation, name, cause); err == nil {
+			return waitUntilLocked(ctx)
+		} else if !isPreconditionFailure(cause) && !errors.Is(err, fs.ErrNotExist) {
+			break
 		}
 	}
+	return err
 }
 
 func (p *prefix) RemoveFile(ctx context.Context, name string) error {
