@@ -59,6 +59,17 @@ func (f *fixture) duplicateLastAnchor() {
 	f.rollBackTables(earlier, "xa")
 }
 
+// loseTargetTable leaves three links to rankedTarget without their summary, and no second stage running.
+func (f *fixture) loseTargetTable() {
+	f.enableRankingViews()
+	stopWorker := f.startBothStages()
+	earlier := f.waitForAllViews()
+	f.writeChanges(buildAnchorPages(f.t, 0, 3)...)
+	f.waitForAllViews()
+	stopWorker()
+	f.rollBackTables(earlier, ranking.TargetTable)
+}
+
 func TestRepairVerifiesTheResultOfItsRankingCorrections(t *testing.T) {
 	runInVirtualTime(t, func(_ *testing.T, f *fixture) {
 		f.duplicateLastAnchor()
@@ -104,13 +115,7 @@ func TestDamagedDomainSummaryQuarantinesNoBucket(t *testing.T) {
 
 func TestRepairCorrectsRankingAmountsBesideDefects(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		f.enableRankingViews()
-		stopWorker := f.startBothStages()
-		earlier := f.waitForAllViews()
-		f.writeChanges(buildAnchorPages(t, 0, 3)...)
-		f.waitForAllViews()
-		stopWorker()
-		f.rollBackTables(earlier, ranking.TargetTable)
+		f.loseTargetTable()
 		// Under load, the damaged table has a new defect in every iteration.
 		f.writeCells(func(transaction client.ReadWriter) {
 			transaction.Set(client.Key{Table: ranking.TargetTable, Row: schema.EncodeURLKey(pageURL), Column: schema.ValueColumn}, []byte{0xff})
@@ -161,13 +166,7 @@ func TestOneRepairUnderLoadCorrectsRolledBackRankingTables(t *testing.T) {
 
 func TestVerifyAndRepairCoverRankingViewsThatLostTheirPhase(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
-		f.enableRankingViews()
-		stopWorker := f.startBothStages()
-		earlier := f.waitForAllViews()
-		f.writeChanges(buildAnchorPages(t, 0, 3)...)
-		f.waitForAllViews()
-		stopWorker()
-		f.rollBackTables(earlier, ranking.TargetTable)
+		f.loseTargetTable()
 		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.RankingPhaseKey) })
 		var err error
 		f.index, err = Open(t.Context(), f.cluster)
