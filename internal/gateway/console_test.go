@@ -55,7 +55,7 @@ func TestConsoleSearch(t *testing.T) {
 	browser := startBrowser(t, gateway)
 	browser.openRoute("")
 	browser.typeKeys("/HTTP://Target.com\r")
-	browser.waitForText("h1, .choices a", `^http://target.com/\|Inlinks120\|Duplicates0\|Outlinks1\|Anchors1\|Referrers1$`)
+	browser.waitForText("h1, .choices a", `^http://target.com/\|Inlinks120\|Duplicates0\|Outlinks1\|Anchors1\|Referrers of the domain1$`)
 	require.Equal(t, []string{"1", "120", "120", "1"}, browser.listTexts(".statistic strong"))
 	browser.checkLayout("search-url")
 

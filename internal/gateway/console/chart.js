@@ -37,7 +37,7 @@ export function findNearestSample(samples, time) {
 /**
  * chart has title, description, minimumScale, formatValue, formatTick and series, each
  * with label and getValue(sample). range has samples, startTime, endTime and maxGap.
- * selectedTime is undefined to show the newest values.
+ * selectedTime is undefined to show the values of chart.findDefaultSample(samples), or else the newest.
  */
 export function renderChart(chart, range, selectedTime) {
   const { samples, startTime, endTime } = range;
@@ -55,7 +55,7 @@ export function renderChart(chart, range, selectedTime) {
       createElement(`path.line.series-${seriesIndex}`, { d: `M${coordinates}h0` }),
     ];
   };
-  const shownSample = selectedSample ?? samples.at(-1);
+  const shownSample = selectedSample ?? chart.findDefaultSample?.(samples) ?? samples.at(-1);
   const legend = chart.series.map((series, seriesIndex) => {
     const value = shownSample && series.getValue(shownSample);
     return createElement(`div.series-${seriesIndex}`,

@@ -14,6 +14,7 @@ const MAX_EVENT_COUNT = 5000;
 const LAG_CHART = {
   title: "Lag", description: "The slowest shard in each minute", minimumScale: 2000, formatValue: formatDuration, formatTick: formatDuration,
   series: [{ label: "greatest lag", getValue: (sample) => sample.max_lag_ms }],
+  findDefaultSample: (samples) => samples.reduce((peak, sample) => (sample.max_lag_ms > peak.max_lag_ms ? sample : peak), samples[0]),
 };
 
 const COLUMNS = [
@@ -31,9 +32,10 @@ const COLUMNS = [
 
 let lastResult;
 
-async function loadEvents(route, signal) {
+/** gatewayTime is undefined until the first sample. The browser's clock may be far from the cluster's. */
+async function loadEvents(route, signal, gatewayTime) {
   const [, , period] = PERIODS.find(([name]) => name === route.parameters.period) ?? PERIODS.at(-1);
-  const endTime = Date.now();
+  const endTime = gatewayTime ?? Date.now();
   if (lastResult?.period !== period || Math.abs(endTime - lastResult.range.endTime) >= RELOAD_INTERVAL_MS) {
     const startTime = endTime - period;
     const log = await callGateway("events", { since_time: new Date(startTime).toISOString(), limit: MAX_EVENT_COUNT }, signal);
@@ -43,10 +45,18 @@ async function loadEvents(route, signal) {
   return lastResult;
 }
 
+/** "shard 1" selects that shard, also in a list such as "shard 10, 1". Any other filter is a part of the text. */
+function filterEvents(route, events) {
+  const shardID = /^\s*shard\s+(\d+)\s*$/i.exec(route.parameters.filter ?? "")?.[1];
+  if (!shardID) return filterRows(route, events, (event) => [event.message, event.token_name ?? ""]);
+  const pattern = new RegExp(`\\bshards? (\\d+, )*${shardID}\\b`);
+  return events.filter((event) => pattern.test(event.message));
+}
+
 function renderEvents(route, events) {
   const eventsByKind = Map.groupBy(events, (event) => event.kind);
   const kinds = [["", events], ...[...eventsByKind].sort()].map(([kind, { length }]) => [kind, renderCountedLabel(kind.replace("_", " ") || "All", length)]);
-  const rows = filterRows(route, route.parameters.kind ? eventsByKind.get(route.parameters.kind) ?? [] : events, (event) => [event.message, event.token_name ?? ""]);
+  const rows = filterEvents(route, route.parameters.kind ? eventsByKind.get(route.parameters.kind) ?? [] : events);
   return renderCard(events.length === MAX_EVENT_COUNT && `The newest ${formatInteger(MAX_EVENT_COUNT)}`, [renderChoices(route, "kind", kinds), renderFilter(route, "Node, shard or token")],
     rows.length > 0 ? renderPagedTable(COLUMNS, rows, route) : renderEmptyState("No events", "cutwater events lists the last 30 days."));
 }

@@ -1,8 +1,8 @@
-import { formatCount } from "./format.js";
+import { formatCount, formatDuration } from "./format.js";
 import { formatRoute } from "./route.js";
 
 // A watermark that is older than this is not explained by batching or a failover.
-const MAX_HEALTHY_LAG_MS = 10_000;
+export const MAX_HEALTHY_LAG_MS = 10_000;
 const MAX_NAMED_STORE_COUNT = 10;
 
 /** Returns what is wrong in an overview, worst first: severity, title, explanation and href. */
@@ -29,10 +29,17 @@ export function listProblems(overview) {
     fullStores.length && ["warning", `${formatCount(fullStores.length, "store")} without disk space`,
       `${describeStores(fullStores, (store) => `disk ${store.disk.level}`)} A shard refuses new pages unless a quorum has space.`, formatRoute("nodes")],
     !quarantinedCount && overview.index?.lag_ms > MAX_HEALTHY_LAG_MS && ["warning", "Indexing is behind", `${formatCount(overview.index.backlog, "page")} in the backlog.`, formatRoute("nodes", { role: "workers" })],
+    findRankingProblem(overview.index),
     ...(overview.observers ?? []).map((observer) => findObserverProblem(observer, overview.leader_is_new)),
     slowStores.length && ["warning", `${formatCount(slowStores.length, "store")} slow`, describeStores(slowStores, (store) => store.slow_cause), formatRoute("nodes")],
     overview.leader_is_new && ["warning", "New coordinator leader", "Stores and workers are reporting to it.", formatRoute("nodes", { role: "coordinators" })],
   ].filter(Boolean).map(([severity, title, explanation, href]) => ({ severity, title, explanation, href }));
+}
+
+function findRankingProblem(index) {
+  const effect = "Link features, referrers and top lists", href = formatRoute("nodes", { role: "workers" });
+  if (index?.ranking_views === "filling") return ["warning", "Ranking views are filling", `${effect} are not available yet.`, href];
+  return index?.ranking_lag_ms > MAX_HEALTHY_LAG_MS && ["warning", "Ranking views are behind", `${effect} may omit the changes of the last ${formatDuration(index.ranking_lag_ms)}.`, href];
 }
 
 function describeStores(stores, getCause) {

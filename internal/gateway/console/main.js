@@ -18,9 +18,10 @@ import { topPage } from "./top.js";
 
 const HISTORY_MS = 15 * 60_000;
 const RETRY_DELAY_MS = 1000;
+const TRANSIENT_ERROR_CODES = ["unavailable", "timeout", "overloaded", "unreachable"];
 const LABEL_BY_ERROR_CODE = new Map([["unreachable", "Disconnected"], ["no_leader", "No coordinator leader"], ["no_quorum", "No coordinator quorum"]]);
 
-// A page has title and render(state), and may have loadResult(route, signal),
+// A page has title and render(state), and may have loadResult(route, signal, gatewayTime),
 // getChartRange(state), reloadsWithSamples and needsNoOverview.
 const NAVIGATION_PAGES = [["", overviewPage], ["nodes", nodesPage], ["shards", shardsPage], ["quarantine", quarantinePage], ["events", eventsPage], ["top", topPage]];
 const PAGE_BY_NAME = new Map([...NAVIGATION_PAGES, ["search", searchPage]]);
@@ -79,10 +80,11 @@ async function loadResult() {
   resultRequest?.abort();
   const { route } = state;
   const { signal } = (resultRequest = new AbortController());
-  const outcome = await getPage().loadResult?.(route, signal).then((result) => ({ result }), (resultError) => ({ resultError }));
+  const outcome = await getPage().loadResult?.(route, signal, state.samples.at(-1)?.time_ms).then((result) => ({ result }), (resultError) => ({ resultError }));
   if (signal.aborted) return;
   resultRequest = undefined;
   Object.assign(state, { result: undefined, resultError: undefined, resultRoute: route }, outcome);
+  history.replaceState({ snapshot: state.result?.snapshot }, "");
   pageElement.ariaBusy = "false";
   renderConsole();
 }
@@ -90,6 +92,8 @@ async function loadResult() {
 function showRoute() {
   const previous = state.route;
   state.route = parseRoute();
+  // Back and Forward return to the snapshot that an entry of the history has shown.
+  state.route.parameters.snapshot ??= history.state?.snapshot;
   state.resultError = undefined;
   if (previous.name !== state.route.name || previous.parameters.q !== state.route.parameters.q) {
     state.result = state.selectedTime = undefined;
@@ -102,6 +106,12 @@ function showRoute() {
 }
 
 function markOverviewStale(error) {
+  if (!error) {
+    // The cause of the last failure has ended, and the next sample is on its way.
+    if (LABEL_BY_ERROR_CODE.has(state.overviewError?.code)) Object.assign(state, { overviewError: undefined, isOverviewOutdated: true });
+    renderConsole();
+    return;
+  }
   if (!state.overview || (error.code === "no_leader" && state.overviewError?.code === "no_quorum")) return;
   state.overviewError = error;
   renderConsole();
@@ -121,7 +131,7 @@ async function pollOverview() {
     const overview = await loadOverview(state.samples.at(-1)?.time_ms, signal, markOverviewStale);
     const samples = [...state.samples, ...overview.samples];
     Object.assign(state, { overview, overviewError: undefined, samples: samples.filter((sample) => sample.time_ms >= samples.at(-1).time_ms - HISTORY_MS) });
-    if (getPage().reloadsWithSamples && !resultRequest) loadResult();
+    if ((getPage().reloadsWithSamples || TRANSIENT_ERROR_CODES.includes(state.resultError?.code)) && !resultRequest) loadResult();
   } catch (error) {
     if (signal.aborted) return;
     state.overviewError = error;
@@ -132,8 +142,12 @@ async function pollOverview() {
 }
 
 function navigateTo(hash) {
-  if (hash === location.hash) showRoute();
-  else location.hash = hash;
+  if (hash === location.hash) {
+    history.replaceState(null, "");
+    showRoute();
+  } else {
+    location.hash = hash;
+  }
 }
 
 function selectTime(time) {
@@ -178,13 +192,12 @@ document.getElementById("search-form").addEventListener("submit", (event) => {
   navigateTo(formatRoute("search", { q: searchInput.value.trim() }));
 });
 pageElement.addEventListener("input", (event) => {
-  history.replaceState(null, "", changeRoute(state.route, { filter: event.target.value, offset: 0 }));
+  history.replaceState(null, "", changeRoute(state.route, { filter: event.target.value, offset: 0, snapshot: undefined }));
   showRoute();
 });
 pageElement.addEventListener("click", (event) => {
-  const { q, tab } = state.route.parameters;
   if (event.target.name === "retry") showRoute();
-  if (event.target.name === "refresh") navigateTo(formatRoute("search", { q, tab }));
+  if (event.target.name === "refresh") navigateTo(changeRoute(state.route, { snapshot: undefined, offset: 0, cursor: undefined }));
 });
 pageElement.addEventListener("pointermove", (event) => {
   const box = event.target.closest(".plot")?.getBoundingClientRect();
@@ -194,5 +207,7 @@ pageElement.addEventListener("pointermove", (event) => {
 pageElement.addEventListener("pointerleave", () => selectTime(undefined));
 pageElement.addEventListener("focusout", () => queueMicrotask(() => selectTime(undefined)));
 
+// A reload shows the current data.
+history.replaceState(null, "");
 showRoute();
 pollOverview();

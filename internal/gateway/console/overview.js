@@ -18,7 +18,7 @@ const CHARTS = [
     ],
   },
   {
-    title: "Freshness", description: "Every older change is in the views", minimumScale: 1000, formatValue: formatDuration, formatTick: formatDuration,
+    title: "Freshness", description: "Every older change is in the core views", minimumScale: 1000, formatValue: formatDuration, formatTick: formatDuration,
     series: [{ label: "watermark lag", getValue: (sample) => sample.lag_ms }],
   },
   {

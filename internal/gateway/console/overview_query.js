@@ -12,13 +12,13 @@ const MESSAGE_BY_CODE = {
   no_quorum: "The gateway answers, but reaches no majority of the coordinators. No write can commit.",
 };
 
-/** reportError gets the error of each probe that fails before the request has ended. */
+/** reportError gets the error of each probe, or undefined if it succeeds, before the request has ended. */
 export async function loadOverview(sinceTime, signal, reportError) {
   let isPending = true;
   const runProbe = async () => {
     const code = isPending && await probeGateway(signal);
     if (!isPending || signal.aborted) return;
-    if (code) reportError(new GatewayError(code, MESSAGE_BY_CODE[code]));
+    reportError(code && new GatewayError(code, MESSAGE_BY_CODE[code]));
     setTimeout(runProbe, PROBE_INTERVAL_MS);
   };
   setTimeout(runProbe, PROBE_INTERVAL_MS);

@@ -21,6 +21,11 @@ export function changeRoute(route, changes) {
   return formatRoute(route.name, { ...route.parameters, ...changes });
 }
 
+/** Returns route at snapshot, or at the current data if that is undefined. */
+export function pinRoute(route, snapshot) {
+  return { ...route, parameters: { ...route.parameters, snapshot } };
+}
+
 export function getOffset(route) {
   return Math.max(Number.parseInt(route.parameters.offset, 10) || 0, 0);
 }

@@ -4,8 +4,13 @@ import {
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatClock, formatCount, formatInteger, getTimestampTime } from "./format.js";
-import { formatRoute, getOffset } from "./route.js";
+import { renderRankingLag } from "./ranking_lag.js";
+import { formatRoute, getOffset, pinRoute } from "./route.js";
 import { loadSearchResult } from "./search_query.js";
+
+// The ranking views keep this many of the commonest anchors.
+const MAX_ANCHOR_COUNT = 32;
+const BLOCKED_URL_TEXT = "A block hides all links to this URL.";
 
 // A cursor leads only forward, so Previous uses those of the pages already seen. Without
 // one, loadSearchResult reads from the start of the list.
@@ -37,7 +42,7 @@ function renderList(route, result) {
   if (result.tab === "anchors") {
     return list.anchors.length > 0
       ? renderTable([{ title: "Commonest anchor texts", renderCell: (anchor) => createElement("span.crawled", anchor.text) }, createCountColumn("External links", "links")], list.anchors)
-      : renderEmptyState("No anchors", "No link from another domain has an anchor text.");
+      : renderEmptyState("No anchors", result.blocks.blocks ? BLOCKED_URL_TEXT : "No link from another domain has an anchor text.");
   }
   if (result.tab === "referrers") {
     const columns = [
@@ -46,7 +51,8 @@ function renderList(route, result) {
     ];
     return list.referrers.length > 0
       ? renderCursorPage(route, result, columns, list.referrers, list.referring_domains)
-      : renderEmptyState("No referrers", `No other domain links to ${list.domain}.`);
+      : renderEmptyState("No referrers", result.blocks.blocks?.some(({ kind, pattern }) => kind === "domain" && pattern === list.domain) ? `A block hides all links to ${list.domain}.`
+        : `No other domain links to ${list.domain}${result.blocks.blocks ? ", apart from the links that blocks hide" : ""}.`);
   }
   if (result.tab === "duplicates") {
     const columns = [
@@ -59,7 +65,24 @@ function renderList(route, result) {
   }
   return list.count > 0
     ? renderCursorPage(route, result, listLinkColumns("Source", (link) => link.source), list.inlinks, list.count)
-    : renderEmptyState("No inlinks", result.blocks.blocks ? "A block hides all links to this URL." : "No indexed page links to this URL.");
+    : renderEmptyState("No inlinks", result.blocks.blocks ? BLOCKED_URL_TEXT : describeAbsentInlinks(result.redirects));
+}
+
+function describeAbsentInlinks({ sources, truncated }) {
+  if (!sources?.length) return "No indexed page links to this URL.";
+  return [`No indexed page links to this URL directly. ${truncated ? "Over " : ""}${formatCount(sources.length, "URL")} redirect${sources.length === 1 ? "s" : ""} to it, such as `,
+    renderSearchLink(sources[0].url), ", and may have inlinks."];
+}
+
+/** Returns 0% and 100% only if they are exact. */
+function formatShare(count, total) {
+  const percent = Math.round((100 * count) / total);
+  return percent === 0 && count > 0 ? "<1%" : `${count < total ? Math.min(percent, 99) : percent}%`;
+}
+
+function describeVariant({ page, count }) {
+  if (page.deletion_reason === "blocked") return "blocked";
+  return page.state === "absent" && !page.pending ? `not crawled, ${formatCount(count, "inlink")}` : formatCount(count, "inlink");
 }
 
 function renderBlockAlerts({ blocks, hidden_links: hiddenLinkCount, link_blocks: linkBlocks }) {
@@ -71,7 +94,7 @@ function renderBlockAlerts({ blocks, hidden_links: hiddenLinkCount, link_blocks:
 }
 
 function renderDomain({ selected: { domain }, isDomainQuery }) {
-  const share = domain.inlinks > 0 && `${Math.round((100 * domain.external_inlinks) / domain.inlinks)}% of its inlinks`;
+  const share = domain.inlinks > 0 && `${formatShare(domain.external_inlinks, domain.inlinks)} of its inlinks`;
   const topLink = domain.referring_domains > 0 && createElement("a", { href: formatRoute("top", { filter: domain.domain }) }, "Its top URLs");
   return renderCard(["Domain ", isDomainQuery ? domain.domain : renderSearchLink(domain.domain)], topLink, renderStatistics([
     { label: "Live pages", value: formatInteger(domain.pages) },
@@ -99,7 +122,7 @@ function renderPage({ selected: { url, count, page, duplicates }, variants, isDo
     duplicates.size > 1 && duplicates.preferred_url && ["Preferred URL", renderSearchLink(duplicates.preferred_url)],
     page.declared_canonical_url && ["Declares canonical", renderSearchLink(page.declared_canonical_url)],
     page.metadata && ["Metadata", createElement("code.crawled", page.metadata)],
-    variants.length > 0 && ["Also indexed", variants.map((variant) => createElement("div", renderSearchLink(variant.url), ` (${formatCount(variant.count, "inlink")})`))],
+    variants.length > 0 && ["Other forms", variants.map((variant) => createElement("div", renderSearchLink(variant.url), ` (${describeVariant(variant)})`))],
   ];
   return renderCard(isDomainQuery ? "Home page" : "Page", createElement("a", { href: url, target: "_blank", rel: "noopener noreferrer" }, "Open the site ↗"),
     createElement("dl", facts.filter(Boolean).map(([name, value]) => [createElement("dt", name), createElement("dd", value)])));
@@ -127,15 +150,16 @@ export const searchPage = {
     }
     const { selected, snapshot, isDomainQuery } = result;
     // Tabs and pages stay on the snapshot. The link of the first view has none, so it does not expire.
-    const pinnedRoute = { ...resultRoute, parameters: { ...resultRoute.parameters, snapshot } };
+    const pinnedRoute = pinRoute(resultRoute, snapshot);
     const tabs = [["", "Inlinks", selected.count], ["duplicates", "Duplicates", selected.duplicates.size > 1 ? selected.duplicates.size : 0], ["outlinks", "Outlinks", selected.page.link_count],
-      ...(result.features ? [["anchors", "Anchors", result.features.anchors.length], ["referrers", "Referrers", selected.domain.referring_domains]] : [])]
-      .map(([name, label, count]) => [name, renderCountedLabel(label, count)]);
+      ...(result.features ? [["anchors", "Anchors", result.features.anchors.length], ["referrers", "Referrers of the domain", selected.domain.referring_domains]] : [])]
+      .map(([name, label, count]) => [name, [renderCountedLabel(label, count), name === "anchors" && count >= MAX_ANCHOR_COUNT && "+"]]);
     const cards = [renderPage(result), renderDomain(result)];
     return [
       renderHeading(createElement("span.crawled", isDomainQuery ? query : selected.url), `At snapshot ${snapshot.split(".")[0]}, ${formatClock(getTimestampTime(snapshot))}`,
         createElement("button.button", { name: "refresh" }, "Refresh")),
       renderBlockAlerts(result.blocks),
+      createElement("div.alerts", renderRankingLag(result.features)),
       createElement("div.columns", isDomainQuery ? cards.toReversed() : cards),
       renderCard(null, [renderChoices(pinnedRoute, "tab", tabs, result.tab), isDomainQuery && result.tab !== "referrers" && createElement("p", "of the home page")], renderList(pinnedRoute, result)),
     ];

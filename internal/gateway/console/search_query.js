@@ -64,9 +64,9 @@ export async function loadSearchResult({ parameters }, signal) {
   const listParameters = tab === "referrers" ? { domain, snapshot: lookup.snapshot } : pageParameters;
   const paging = ["outlinks", "anchors"].includes(tab) ? {}
     : { limit: PAGE_SIZE, cursor: parameters.cursor || await findCursor(endpoint, listParameters, getOffset({ parameters }), signal) };
-  const [list, blocks, features] = await Promise.all([
+  const [list, blocks, features, redirects] = await Promise.all([
     callGateway(endpoint, { ...listParameters, ...paging }, signal), callGateway("page/blocks", pageParameters, signal),
-    hasRankingViews && callGateway("features", pageParameters, signal),
+    hasRankingViews && callGateway("features", pageParameters, signal), tab === "" && selected.count === 0 && callGateway("redirects", pageParameters, signal),
   ]);
-  return { query, isDomainQuery, selected, variants, tab, list, blocks, features, cursor: paging.cursor, snapshot: lookup.snapshot };
+  return { query, redirects, isDomainQuery, selected, variants, tab, list, blocks, features, cursor: paging.cursor, snapshot: lookup.snapshot };
 }

@@ -4,6 +4,8 @@ import {
 } from "./components.js";
 import { createElement } from "./dom.js";
 import { formatClock, getTimestampTime } from "./format.js";
+import { renderRankingLag } from "./ranking_lag.js";
+import { pinRoute } from "./route.js";
 
 const ROW_LIMIT = 500;
 
@@ -36,13 +38,13 @@ const LISTS = [
 async function loadTopList({ parameters }, signal) {
   const list = LISTS.find(({ name }) => name === parameters.list) ?? LISTS[0];
   const domain = list.columns === URL_COLUMNS && parameters.filter?.trim();
-  return { list, ...await callGateway(list.endpoint, { limit: ROW_LIMIT, state: list.state, domain }, signal) };
+  return { list, ...await callGateway(list.endpoint, { limit: ROW_LIMIT, state: list.state, domain, snapshot: parameters.snapshot }, signal) };
 }
 
 function renderTopList({ route, result, resultError }) {
   if (resultError) return renderAlert("warning", "The list is not available", resultError.message);
   if (!result) return renderLoadingState();
-  return result.results.length > 0 ? renderPagedTable(result.list.columns, result.results, route) : renderEmptyState("The list is empty", "No indexed row belongs to it.");
+  return result.results.length > 0 ? renderPagedTable(result.list.columns, result.results, pinRoute(route, result.snapshot)) : renderEmptyState("The list is empty", "No indexed row belongs to it.");
 }
 
 export const topPage = {
@@ -54,8 +56,9 @@ export const topPage = {
     const takesDomain = !["domains", "clusters"].includes(route.parameters.list);
     return [
       renderHeading("Top", [`The first ${ROW_LIMIT} by referring domains, or by size`, result && `, at ${formatClock(getTimestampTime(result.snapshot))}`],
-        createElement("button.button", { name: "retry" }, "Refresh")),
-      renderCard(null, [renderChoices(route, "list", LISTS.map(({ name, label }) => [name, label])), takesDomain && renderFilter(route, "Domain")], renderTopList(state)),
+        createElement("button.button", { name: "refresh" }, "Refresh")),
+      createElement("div.alerts", renderRankingLag(result)),
+      renderCard(null, [renderChoices(pinRoute(route, undefined), "list", LISTS.map(({ name, label }) => [name, label])), takesDomain && renderFilter(route, "Domain")], renderTopList(state)),
     ];
   },
 };
