@@ -2084,8 +2084,10 @@ func (x *AdvanceOracleRequest) GetTimestamp() uint64 {
 }
 
 type StartHistoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// If set, the request fails in any other timeline.
+	TimelineId    []byte `protobuf:"bytes,2,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2125,6 +2127,13 @@ func (x *StartHistoryRequest) GetTimestamp() uint64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *StartHistoryRequest) GetTimelineId() []byte {
+	if x != nil {
+		return x.TimelineId
+	}
+	return nil
 }
 
 type RetireStoreRequest struct {
@@ -4266,9 +4275,11 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x06holder\x18\x03 \x01(\tR\x06holder\x12\x16\n" +
 	"\x06ttl_ns\x18\x90\x03 \x01(\x03R\x05ttlNs\"4\n" +
 	"\x14AdvanceOracleRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"3\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"T\n" +
 	"\x13StartHistoryRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"A\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1f\n" +
+	"\vtimeline_id\x18\x02 \x01(\fR\n" +
+	"timelineId\"A\n" +
 	"\x12RetireStoreRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
 	"\ais_lost\x18\x02 \x01(\bR\x06isLost\"0\n" +

@@ -2818,7 +2818,11 @@ type RestoreState struct {
 	// Only in a command with the phase FINISHED: the backup's observers.
 	ObservedColumns []*ObservedColumn `protobuf:"bytes,5,rep,name=observed_columns,json=observedColumns,proto3" json:"observed_columns,omitempty"`
 	// Only with IMPORTING: the shard rejects further candidates, and serves those that it has.
-	IsSealed      bool `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	IsSealed bool `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// Only in a request: as in ImportCommand.
+	TimelineId []byte `protobuf:"bytes,7,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	// Only with IMPORTING, from cluster version 8: see rowcodec.GetCandidateTimestamp.
+	CandidateKey  uint64 `protobuf:"fixed64,8,opt,name=candidate_key,json=candidateKey,proto3" json:"candidate_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2893,6 +2897,20 @@ func (x *RestoreState) GetIsSealed() bool {
 		return x.IsSealed
 	}
 	return false
+}
+
+func (x *RestoreState) GetTimelineId() []byte {
+	if x != nil {
+		return x.TimelineId
+	}
+	return nil
+}
+
+func (x *RestoreState) GetCandidateKey() uint64 {
+	if x != nil {
+		return x.CandidateKey
+	}
+	return 0
 }
 
 // BackupChunk is a part of a cluster's content at one snapshot. It is stored in
@@ -3032,7 +3050,9 @@ type ImportCommand struct {
 	// Each set of rows is a candidate: see rowcodec.GetCandidateTimestamp.
 	HasCandidates bool `protobuf:"varint,5,opt,name=has_candidates,json=hasCandidates,proto3" json:"has_candidates,omitempty"`
 	// The adds of rows are deltas. Those of one counter with the same batch_number count once.
-	BatchNumber   uint64 `protobuf:"varint,6,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
+	BatchNumber uint64 `protobuf:"varint,6,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
+	// If set, the leader refuses the request in any other timeline.
+	TimelineId    []byte `protobuf:"bytes,7,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3107,6 +3127,13 @@ func (x *ImportCommand) GetBatchNumber() uint64 {
 		return x.BatchNumber
 	}
 	return 0
+}
+
+func (x *ImportCommand) GetTimelineId() []byte {
+	if x != nil {
+		return x.TimelineId
+	}
+	return nil
 }
 
 // ImportGroupCommand applies concurrent imports: all of them, or none.
@@ -3491,14 +3518,17 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\bUNFREEZE\x10\x05\"2\n" +
 	"\x0fChecksumCommand\x12\x1f\n" +
 	"\vchecksum_id\x18\x01 \x01(\x06R\n" +
-	"checksumId\"\xc7\x02\n" +
+	"checksumId\"\x8d\x03\n" +
 	"\fRestoreState\x122\n" +
 	"\x05phase\x18\x01 \x01(\x0e2\x1c.cutwater.RestoreState.PhaseR\x05phase\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\tR\bbackupId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12'\n" +
 	"\x0fmetadata_prefix\x18\x04 \x01(\fR\x0emetadataPrefix\x12C\n" +
 	"\x10observed_columns\x18\x05 \x03(\v2\x18.cutwater.ObservedColumnR\x0fobservedColumns\x12\x1b\n" +
-	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\"=\n" +
+	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\x12\x1f\n" +
+	"\vtimeline_id\x18\a \x01(\fR\n" +
+	"timelineId\x12#\n" +
+	"\rcandidate_key\x18\b \x01(\x06R\fcandidateKey\"=\n" +
 	"\x05Phase\x12\n" +
 	"\n" +
 	"\x06CLOSED\x10\x00\x12\r\n" +
@@ -3512,14 +3542,16 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x12BackupNotification\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x10\n" +
 	"\x03row\x18\x02 \x01(\fR\x03row\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xe0\x01\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\x81\x02\n" +
 	"\rImportCommand\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12+\n" +
 	"\x05chunk\x18\x02 \x01(\v2\x15.cutwater.BackupChunkR\x05chunk\x12\x12\n" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12'\n" +
 	"\x0fcompressed_rows\x18\x04 \x01(\fR\x0ecompressedRows\x12%\n" +
 	"\x0ehas_candidates\x18\x05 \x01(\bR\rhasCandidates\x12!\n" +
-	"\fbatch_number\x18\x06 \x01(\x04R\vbatchNumber\"\x9d\x01\n" +
+	"\fbatch_number\x18\x06 \x01(\x04R\vbatchNumber\x12\x1f\n" +
+	"\vtimeline_id\x18\a \x01(\fR\n" +
+	"timelineId\"\x9d\x01\n" +
 	"\x12ImportGroupCommand\x121\n" +
 	"\aimports\x18\x01 \x03(\v2\x17.cutwater.ImportCommandR\aimports\x12%\n" +
 	"\x04runs\x18\x02 \x01(\v2\x11.cutwater.RunListR\x04runs\x12-\n" +

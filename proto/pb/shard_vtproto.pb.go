@@ -1057,6 +1057,7 @@ func (m *RestoreState) CloneVT() *RestoreState {
 	r.BackupId = m.BackupId
 	r.Timestamp = m.Timestamp
 	r.IsSealed = m.IsSealed
+	r.CandidateKey = m.CandidateKey
 	if rhs := m.MetadataPrefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1068,6 +1069,11 @@ func (m *RestoreState) CloneVT() *RestoreState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.ObservedColumns = tmpContainer
+	}
+	if rhs := m.TimelineId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TimelineId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1154,6 +1160,11 @@ func (m *ImportCommand) CloneVT() *ImportCommand {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.CompressedRows = tmpBytes
+	}
+	if rhs := m.TimelineId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.TimelineId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2780,6 +2791,12 @@ func (this *RestoreState) EqualVT(that *RestoreState) bool {
 	if this.IsSealed != that.IsSealed {
 		return false
 	}
+	if string(this.TimelineId) != string(that.TimelineId) {
+		return false
+	}
+	if this.CandidateKey != that.CandidateKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2876,6 +2893,9 @@ func (this *ImportCommand) EqualVT(that *ImportCommand) bool {
 		return false
 	}
 	if this.BatchNumber != that.BatchNumber {
+		return false
+	}
+	if string(this.TimelineId) != string(that.TimelineId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5438,6 +5458,19 @@ func (m *RestoreState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CandidateKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateKey))
+		i--
+		dAtA[i] = 0x41
+	}
+	if len(m.TimelineId) > 0 {
+		i -= len(m.TimelineId)
+		copy(dAtA[i:], m.TimelineId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimelineId)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.IsSealed {
 		i--
 		if m.IsSealed {
@@ -5627,6 +5660,13 @@ func (m *ImportCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TimelineId) > 0 {
+		i -= len(m.TimelineId)
+		copy(dAtA[i:], m.TimelineId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TimelineId)))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.BatchNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchNumber))
@@ -6881,6 +6921,13 @@ func (m *RestoreState) SizeVT() (n int) {
 	if m.IsSealed {
 		n += 2
 	}
+	l = len(m.TimelineId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CandidateKey != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6957,6 +7004,10 @@ func (m *ImportCommand) SizeVT() (n int) {
 	}
 	if m.BatchNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchNumber))
+	}
+	l = len(m.TimelineId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13377,6 +13428,50 @@ func (m *RestoreState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = append(m.TimelineId[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimelineId == nil {
+				m.TimelineId = []byte{}
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateKey", wireType)
+			}
+			m.CandidateKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13892,6 +13987,40 @@ func (m *ImportCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = append(m.TimelineId[:0], dAtA[iNdEx:postIndex]...)
+			if m.TimelineId == nil {
+				m.TimelineId = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20507,6 +20636,47 @@ func (m *RestoreState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSealed = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateKey", wireType)
+			}
+			m.CandidateKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21015,6 +21185,37 @@ func (m *ImportCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimelineId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TimelineId = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1437,9 +1437,11 @@ type CandidatesRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// Empty, or that of the cursor whose start is the request's.
-	ColumnKey     []byte `protobuf:"bytes,2,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ColumnKey []byte `protobuf:"bytes,2,opt,name=column_key,json=columnKey,proto3" json:"column_key,omitempty"`
+	// The sender reads CandidatesResponse.candidate_key.
+	AcceptsCandidateKey bool `protobuf:"varint,3,opt,name=accepts_candidate_key,json=acceptsCandidateKey,proto3" json:"accepts_candidate_key,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CandidatesRequest) Reset() {
@@ -1486,13 +1488,22 @@ func (x *CandidatesRequest) GetColumnKey() []byte {
 	return nil
 }
 
+func (x *CandidatesRequest) GetAcceptsCandidateKey() bool {
+	if x != nil {
+		return x.AcceptsCandidateKey
+	}
+	return false
+}
+
 type CandidatesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A rowcodec.Batch with one set for each candidate, by column and then by descending timestamp.
 	Rows           []byte `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
 	CompressedRows []byte `protobuf:"bytes,2,opt,name=compressed_rows,json=compressedRows,proto3" json:"compressed_rows,omitempty"`
 	// Set unless the whole range was read. It may be inside a row.
-	Resume        *BackupCursor `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	Resume *BackupCursor `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
+	// As in RestoreState.
+	CandidateKey  uint64 `protobuf:"fixed64,4,opt,name=candidate_key,json=candidateKey,proto3" json:"candidate_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1557,13 @@ func (x *CandidatesResponse) GetResume() *BackupCursor {
 		return x.Resume
 	}
 	return nil
+}
+
+func (x *CandidatesResponse) GetCandidateKey() uint64 {
+	if x != nil {
+		return x.CandidateKey
+	}
+	return 0
 }
 
 // StoredReplica is what the catalog has of a replica.
@@ -4584,8 +4602,10 @@ type OccupancyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in RestoreState.
 	MetadataPrefix []byte `protobuf:"bytes,1,opt,name=metadata_prefix,json=metadataPrefix,proto3" json:"metadata_prefix,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Further ranges of rows that do not count as data. Only start and end are set.
+	IgnoredRows   []*BackupCursor `protobuf:"bytes,2,rep,name=ignored_rows,json=ignoredRows,proto3" json:"ignored_rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OccupancyRequest) Reset() {
@@ -4621,6 +4641,13 @@ func (*OccupancyRequest) Descriptor() ([]byte, []int) {
 func (x *OccupancyRequest) GetMetadataPrefix() []byte {
 	if x != nil {
 		return x.MetadataPrefix
+	}
+	return nil
+}
+
+func (x *OccupancyRequest) GetIgnoredRows() []*BackupCursor {
+	if x != nil {
+		return x.IgnoredRows
 	}
 	return nil
 }
@@ -4776,15 +4803,17 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\tcut_range\x18Q \x01(\v2\x1a.cutwater.CutRangeResponseR\bcutRange\x12<\n" +
 	"\vdescription\x182 \x01(\v2\x1a.cutwater.StoreDescriptionR\vdescription\x120\n" +
 	"\x06sample\x18d \x01(\v2\x18.cutwater.SampleResponseR\x06sample\x12)\n" +
-	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"O\n" +
+	"\x10held_response_id\x18\x82\x01 \x01(\x06R\x0eheldResponseId\"\x83\x01\n" +
 	"\x11CandidatesRequest\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1d\n" +
 	"\n" +
-	"column_key\x18\x02 \x01(\fR\tcolumnKey\"\x81\x01\n" +
+	"column_key\x18\x02 \x01(\fR\tcolumnKey\x122\n" +
+	"\x15accepts_candidate_key\x18\x03 \x01(\bR\x13acceptsCandidateKey\"\xa6\x01\n" +
 	"\x12CandidatesResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x12'\n" +
 	"\x0fcompressed_rows\x18\x02 \x01(\fR\x0ecompressedRows\x12.\n" +
-	"\x06resume\x18\x03 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\"l\n" +
+	"\x06resume\x18\x03 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\x12#\n" +
+	"\rcandidate_key\x18\x04 \x01(\x06R\fcandidateKey\"l\n" +
 	"\rStoredReplica\x124\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\v2\x14.cutwater.CheckpointR\n" +
@@ -5071,9 +5100,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0ebase_timestamp\x18\x04 \x01(\x04R\rbaseTimestamp\"m\n" +
 	"\x0eBackupResponse\x12+\n" +
 	"\x05chunk\x18\x01 \x01(\v2\x15.cutwater.BackupChunkR\x05chunk\x12.\n" +
-	"\x06resume\x18\x02 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\";\n" +
+	"\x06resume\x18\x02 \x01(\v2\x16.cutwater.BackupCursorR\x06resume\"v\n" +
 	"\x10OccupancyRequest\x12'\n" +
-	"\x0fmetadata_prefix\x18\x01 \x01(\fR\x0emetadataPrefix\"h\n" +
+	"\x0fmetadata_prefix\x18\x01 \x01(\fR\x0emetadataPrefix\x129\n" +
+	"\fignored_rows\x18\x02 \x03(\v2\x16.cutwater.BackupCursorR\vignoredRows\"h\n" +
 	"\x11OccupancyResponse\x120\n" +
 	"\arestore\x18\x01 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x12!\n" +
 	"\foccupied_row\x18\x02 \x01(\fR\voccupiedRow2\x9a\x01\n" +
@@ -5268,16 +5298,17 @@ var file_cutwater_store_proto_depIdxs = []int32{
 	65, // 91: cutwater.MergeRequest.right:type_name -> cutwater.ShardDescriptor
 	73, // 92: cutwater.BackupResponse.chunk:type_name -> cutwater.BackupChunk
 	50, // 93: cutwater.BackupResponse.resume:type_name -> cutwater.BackupCursor
-	60, // 94: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
-	5,  // 95: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
-	74, // 96: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	6,  // 97: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
-	75, // 98: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	97, // [97:99] is the sub-list for method output_type
-	95, // [95:97] is the sub-list for method input_type
-	95, // [95:95] is the sub-list for extension type_name
-	95, // [95:95] is the sub-list for extension extendee
-	0,  // [0:95] is the sub-list for field type_name
+	50, // 94: cutwater.OccupancyRequest.ignored_rows:type_name -> cutwater.BackupCursor
+	60, // 95: cutwater.OccupancyResponse.restore:type_name -> cutwater.RestoreState
+	5,  // 96: cutwater.Store.Execute:input_type -> cutwater.RequestBatch
+	74, // 97: cutwater.Store.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	6,  // 98: cutwater.Store.Execute:output_type -> cutwater.ResponseBatch
+	75, // 99: cutwater.Store.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	98, // [98:100] is the sub-list for method output_type
+	96, // [96:98] is the sub-list for method input_type
+	96, // [96:96] is the sub-list for extension type_name
+	96, // [96:96] is the sub-list for extension extendee
+	0,  // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_store_proto_init() }

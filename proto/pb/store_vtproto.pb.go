@@ -526,6 +526,7 @@ func (m *CandidatesRequest) CloneVT() *CandidatesRequest {
 	}
 	r := new(CandidatesRequest)
 	r.BackupId = m.BackupId
+	r.AcceptsCandidateKey = m.AcceptsCandidateKey
 	if rhs := m.ColumnKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -548,6 +549,7 @@ func (m *CandidatesResponse) CloneVT() *CandidatesResponse {
 	}
 	r := new(CandidatesResponse)
 	r.Resume = m.Resume.CloneVT()
+	r.CandidateKey = m.CandidateKey
 	if rhs := m.Rows; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1658,6 +1660,13 @@ func (m *OccupancyRequest) CloneVT() *OccupancyRequest {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.MetadataPrefix = tmpBytes
+	}
+	if rhs := m.IgnoredRows; rhs != nil {
+		tmpContainer := make([]*BackupCursor, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.IgnoredRows = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2878,6 +2887,9 @@ func (this *CandidatesRequest) EqualVT(that *CandidatesRequest) bool {
 	if string(this.ColumnKey) != string(that.ColumnKey) {
 		return false
 	}
+	if this.AcceptsCandidateKey != that.AcceptsCandidateKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2901,6 +2913,9 @@ func (this *CandidatesResponse) EqualVT(that *CandidatesResponse) bool {
 		return false
 	}
 	if !this.Resume.EqualVT(that.Resume) {
+		return false
+	}
+	if this.CandidateKey != that.CandidateKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4390,6 +4405,23 @@ func (this *OccupancyRequest) EqualVT(that *OccupancyRequest) bool {
 	if string(this.MetadataPrefix) != string(that.MetadataPrefix) {
 		return false
 	}
+	if len(this.IgnoredRows) != len(that.IgnoredRows) {
+		return false
+	}
+	for i, vx := range this.IgnoredRows {
+		vy := that.IgnoredRows[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &BackupCursor{}
+			}
+			if q == nil {
+				q = &BackupCursor{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -5732,6 +5764,16 @@ func (m *CandidatesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsCandidateKey {
+		i--
+		if m.AcceptsCandidateKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.ColumnKey) > 0 {
 		i -= len(m.ColumnKey)
 		copy(dAtA[i:], m.ColumnKey)
@@ -5778,6 +5820,12 @@ func (m *CandidatesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CandidateKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CandidateKey))
+		i--
+		dAtA[i] = 0x21
 	}
 	if m.Resume != nil {
 		size, err := m.Resume.MarshalToSizedBufferVT(dAtA[:i])
@@ -8574,6 +8622,18 @@ func (m *OccupancyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.IgnoredRows) > 0 {
+		for iNdEx := len(m.IgnoredRows) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.IgnoredRows[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.MetadataPrefix) > 0 {
 		i -= len(m.MetadataPrefix)
 		copy(dAtA[i:], m.MetadataPrefix)
@@ -9297,6 +9357,9 @@ func (m *CandidatesRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsCandidateKey {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9318,6 +9381,9 @@ func (m *CandidatesResponse) SizeVT() (n int) {
 	if m.Resume != nil {
 		l = m.Resume.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CandidateKey != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10389,6 +10455,12 @@ func (m *OccupancyRequest) SizeVT() (n int) {
 	l = len(m.MetadataPrefix)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.IgnoredRows) > 0 {
+		for _, e := range m.IgnoredRows {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13386,6 +13458,26 @@ func (m *CandidatesRequest) UnmarshalVT(dAtA []byte) error {
 				m.ColumnKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCandidateKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCandidateKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13541,6 +13633,16 @@ func (m *CandidatesResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateKey", wireType)
+			}
+			m.CandidateKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20194,6 +20296,40 @@ func (m *OccupancyRequest) UnmarshalVT(dAtA []byte) error {
 				m.MetadataPrefix = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredRows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IgnoredRows = append(m.IgnoredRows, &BackupCursor{})
+			if err := m.IgnoredRows[len(m.IgnoredRows)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23294,6 +23430,26 @@ func (m *CandidatesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ColumnKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsCandidateKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsCandidateKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23443,6 +23599,16 @@ func (m *CandidatesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CandidateKey", wireType)
+			}
+			m.CandidateKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CandidateKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30060,6 +30226,40 @@ func (m *OccupancyRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MetadataPrefix = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredRows", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.IgnoredRows = append(m.IgnoredRows, &BackupCursor{})
+			if err := m.IgnoredRows[len(m.IgnoredRows)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
