@@ -1,6 +1,6 @@
 # A rolling reboot ended the timeline while the clock was behind
 
-**Found** by a model reading the code, and then forced in virtual time.
+**Found** by a model reading the code, and shown on real processes by a model that stepped the clock. Tokens got 410 after the third reboot.
 
 **Cause.** A rebooted follower regains its proof when it applies a ceiling of the running term. Timestamps that are ahead of the clock rarely need one, and the last may be truncated.
 
