@@ -9,8 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
+
+// clusterSelectionDelay is how long a rebuild listens before it admits its first store.
+const clusterSelectionDelay = timing.StoreSuspectTimeout
 
 // startAccidentalCluster commits a row, and restarts the coordinators, the third store and further
 // stores with empty disks. It returns the stores that have the row, which have stopped.
@@ -73,5 +78,17 @@ func TestRebuildTakesOverSelectedCluster(t *testing.T) {
 		rebuildBeforeSurvivorsStart(f, survivors, fmt.Sprintf("--rebuild-cluster-id %x", f.RebuildClusterID))
 		fixture.RestartWithDisk(f.StoreNodes[2], vfs.NewCrashableMem())
 		require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
+	})
+}
+
+// No survivor has reached the accidental coordinators, and the operator names no cluster.
+func TestRebuildAdoptsNoAccidentalClusterWithoutEvidence(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		f.RebuildStoreCount = len(startAccidentalCluster(f, 3, false))
+		f.RebuildCoordinators()
+		f.ConnectClients()
+		_, err := f.Router.AllocateTimestamp(f.NewDeadline(3 * fixture.ElectionDuration))
+		knownbug.ExpectFailure(t, "rebuild-without-cluster-id-adopts-accidental-cluster", func(t require.TestingT) { require.Error(t, err) })
 	})
 }
