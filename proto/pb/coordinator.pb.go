@@ -142,6 +142,10 @@ type IdentifyResponse struct {
 	// The newest that the node knows to be finalized.
 	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	FailureDomain  string `protobuf:"bytes,401,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	// Unless empty, describes the node's lack of disk space.
+	DiskWarning string `protobuf:"bytes,840,opt,name=disk_warning,json=diskWarning,proto3" json:"disk_warning,omitempty"`
+	// If the node leads, the voters that lack an entry that was committed seconds ago.
+	LaggingNodeIds []uint64 `protobuf:"fixed64,841,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -300,6 +304,20 @@ func (x *IdentifyResponse) GetFailureDomain() string {
 		return x.FailureDomain
 	}
 	return ""
+}
+
+func (x *IdentifyResponse) GetDiskWarning() string {
+	if x != nil {
+		return x.DiskWarning
+	}
+	return ""
+}
+
+func (x *IdentifyResponse) GetLaggingNodeIds() []uint64 {
+	if x != nil {
+		return x.LaggingNodeIds
+	}
+	return nil
 }
 
 // ProcessUsage has the totals of a process since it started.
@@ -1291,8 +1309,12 @@ type HeartbeatRequest struct {
 	ShardWatermarks map[uint64]uint64 `protobuf:"bytes,401,rep,name=shard_watermarks,json=shardWatermarks,proto3" json:"shard_watermarks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The time since those were read.
 	WatermarkAgeMs int64 `protobuf:"varint,402,opt,name=watermark_age_ms,json=watermarkAgeMs,proto3" json:"watermark_age_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unless empty, the disk write or the apply that is overdue.
+	StallCause string `protobuf:"bytes,840,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
+	// By node ID, the led shards in which the voter on that store lacks an entry that was committed seconds ago.
+	LaggingVoters map[uint64]*ShardIdList `protobuf:"bytes,841,rep,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1500,6 +1522,20 @@ func (x *HeartbeatRequest) GetWatermarkAgeMs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
+	}
+	return ""
+}
+
+func (x *HeartbeatRequest) GetLaggingVoters() map[uint64]*ShardIdList {
+	if x != nil {
+		return x.LaggingVoters
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The other clusters whose stores have this group's addresses. The group may have replaced one by accident.
@@ -1530,8 +1566,12 @@ type HeartbeatResponse struct {
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	// As in History.
 	ClusterVersion uint32 `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of the store's replicas that their leaders report in HeartbeatRequest.lagging_voters.
+	LaggingReplicaCount uint32 `protobuf:"varint,840,opt,name=lagging_replica_count,json=laggingReplicaCount,proto3" json:"lagging_replica_count,omitempty"`
+	// The stores that send no heartbeats, and may lead a shard without access to the commit registry.
+	SilentNodeIds []uint64 `protobuf:"fixed64,841,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1674,6 +1714,20 @@ func (x *HeartbeatResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetLaggingReplicaCount() uint32 {
+	if x != nil {
+		return x.LaggingReplicaCount
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetSilentNodeIds() []uint64 {
+	if x != nil {
+		return x.SilentNodeIds
+	}
+	return nil
 }
 
 // AssignmentRequest asks from which stores a worker is to claim the rows of one
@@ -2683,8 +2737,10 @@ type ClusterStatus struct {
 	// Those that have not ended.
 	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,400,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
 	Gateways           []*GatewayReport     `protobuf:"bytes,401,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// How far the timestamp limit holds new timestamps behind the leader's clock.
+	TimestampDelayMs int64 `protobuf:"varint,840,opt,name=timestamp_delay_ms,json=timestampDelayMs,proto3" json:"timestamp_delay_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2815,6 +2871,13 @@ func (x *ClusterStatus) GetGateways() []*GatewayReport {
 	return nil
 }
 
+func (x *ClusterStatus) GetTimestampDelayMs() int64 {
+	if x != nil {
+		return x.TimestampDelayMs
+	}
+	return 0
+}
+
 type WorkerStatus struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2908,6 +2971,8 @@ type CoordinatorStatus struct {
 	// As in IdentifyResponse.
 	StallCause    string `protobuf:"bytes,170,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	FailureDomain string `protobuf:"bytes,400,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
+	// As in IdentifyResponse.
+	DiskWarning   string `protobuf:"bytes,840,opt,name=disk_warning,json=diskWarning,proto3" json:"disk_warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2984,6 +3049,13 @@ func (x *CoordinatorStatus) GetFailureDomain() string {
 	return ""
 }
 
+func (x *CoordinatorStatus) GetDiskWarning() string {
+	if x != nil {
+		return x.DiskWarning
+	}
+	return ""
+}
+
 type StoreStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store *StoreRecord           `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
@@ -2995,9 +3067,13 @@ type StoreStatus struct {
 	UptimeMs  int64             `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	Usage     *ProcessUsage     `protobuf:"bytes,10,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in HeartbeatRequest.
-	IsCatchingUp  bool `protobuf:"varint,400,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCatchingUp bool `protobuf:"varint,400,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// As in HeartbeatRequest. It is empty unless the store runs.
+	StallCause string `protobuf:"bytes,840,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
+	// Sorted. The shards whose leaders report the store in HeartbeatRequest.lagging_voters.
+	LaggingShardIds []uint64 `protobuf:"varint,841,rep,packed,name=lagging_shard_ids,json=laggingShardIds,proto3" json:"lagging_shard_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreStatus) Reset() {
@@ -3084,6 +3160,20 @@ func (x *StoreStatus) GetIsCatchingUp() bool {
 		return x.IsCatchingUp
 	}
 	return false
+}
+
+func (x *StoreStatus) GetStallCause() string {
+	if x != nil {
+		return x.StallCause
+	}
+	return ""
+}
+
+func (x *StoreStatus) GetLaggingShardIds() []uint64 {
+	if x != nil {
+		return x.LaggingShardIds
+	}
+	return nil
 }
 
 type ShardStatus struct {
@@ -3180,6 +3270,7 @@ type CoordinatorState struct {
 	// The last one of each failure domain.
 	MaintenanceWindows []*MaintenanceWindow `protobuf:"bytes,401,rep,name=maintenance_windows,json=maintenanceWindows,proto3" json:"maintenance_windows,omitempty"`
 	EventLog           *EventLog            `protobuf:"bytes,402,opt,name=event_log,json=eventLog,proto3" json:"event_log,omitempty"`
+	StoreOutages       *StoreOutages        `protobuf:"bytes,840,opt,name=store_outages,json=storeOutages,proto3" json:"store_outages,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -3378,6 +3469,13 @@ func (x *CoordinatorState) GetMaintenanceWindows() []*MaintenanceWindow {
 func (x *CoordinatorState) GetEventLog() *EventLog {
 	if x != nil {
 		return x.EventLog
+	}
+	return nil
+}
+
+func (x *CoordinatorState) GetStoreOutages() *StoreOutages {
+	if x != nil {
+		return x.StoreOutages
 	}
 	return nil
 }
@@ -3605,7 +3703,9 @@ type CoordinatorCommand struct {
 	ClusterVersion    uint32             `protobuf:"varint,400,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	MaintenanceWindow *MaintenanceWindow `protobuf:"bytes,401,opt,name=maintenance_window,json=maintenanceWindow,proto3" json:"maintenance_window,omitempty"`
 	// Is added to CoordinatorState.event_log.
-	EventLog      *EventLog `protobuf:"bytes,402,opt,name=event_log,json=eventLog,proto3" json:"event_log,omitempty"`
+	EventLog *EventLog `protobuf:"bytes,402,opt,name=event_log,json=eventLog,proto3" json:"event_log,omitempty"`
+	// Replaces CoordinatorState.store_outages. It needs cluster version 8.
+	StoreOutages  *StoreOutages `protobuf:"bytes,840,opt,name=store_outages,json=storeOutages,proto3" json:"store_outages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3794,6 +3894,13 @@ func (x *CoordinatorCommand) GetEventLog() *EventLog {
 	return nil
 }
 
+func (x *CoordinatorCommand) GetStoreOutages() *StoreOutages {
+	if x != nil {
+		return x.StoreOutages
+	}
+	return nil
+}
+
 // RowForecast describes the writes that a nearly empty cluster is about to get. One without
 // rows only reads the status.
 type RowForecast struct {
@@ -3903,6 +4010,96 @@ func (x *ForecastStatus) GetIsInProgress() bool {
 	return false
 }
 
+type ShardIdList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardIds      []uint64               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardIdList) Reset() {
+	*x = ShardIdList{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardIdList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardIdList) ProtoMessage() {}
+
+func (x *ShardIdList) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardIdList.ProtoReflect.Descriptor instead.
+func (*ShardIdList) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ShardIdList) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+// StoreOutages lets a new leader continue the timeouts of unresponsive stores. It is stored on disk.
+type StoreOutages struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By node ID, for how long the leaders have seen the store silent or stalled.
+	DurationsMs   map[uint64]int64 `protobuf:"bytes,1,rep,name=durations_ms,json=durationsMs,proto3" json:"durations_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreOutages) Reset() {
+	*x = StoreOutages{}
+	mi := &file_cutwater_coordinator_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreOutages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreOutages) ProtoMessage() {}
+
+func (x *StoreOutages) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_coordinator_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreOutages.ProtoReflect.Descriptor instead.
+func (*StoreOutages) Descriptor() ([]byte, []int) {
+	return file_cutwater_coordinator_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *StoreOutages) GetDurationsMs() map[uint64]int64 {
+	if x != nil {
+		return x.DurationsMs
+	}
+	return nil
+}
+
 // Sample is a timestamp that had been allocated at elapsed_ns.
 type CollectorState_Sample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3915,7 +4112,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[48]
+	mi := &file_cutwater_coordinator_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +4124,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[48]
+	mi := &file_cutwater_coordinator_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +4178,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[49]
+	mi := &file_cutwater_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4190,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[49]
+	mi := &file_cutwater_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4260,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x19cutwater/operations.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xf9\x05\n" +
+	"\x05Empty\"\xc8\x06\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -4086,7 +4283,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12rebuild_cluster_id\x18\xae\x02 \x01(\x06R\x10rebuildClusterId\x12$\n" +
 	"\rapplied_index\x18\xe6\x01 \x01(\x04R\fappliedIndex\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
-	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\"\xa2\x03\n" +
+	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\x12\"\n" +
+	"\fdisk_warning\x18\xc8\x06 \x01(\tR\vdiskWarning\x12)\n" +
+	"\x10lagging_node_ids\x18\xc9\x06 \x03(\x06R\x0elaggingNodeIds\"\xa2\x03\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -4174,7 +4373,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xa0\v\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xf2\f\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4205,7 +4404,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12[\n" +
 	"\x10shard_watermarks\x18\x91\x03 \x03(\v2/.cutwater.HeartbeatRequest.ShardWatermarksEntryR\x0fshardWatermarks\x12)\n" +
-	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x1a9\n" +
+	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x12 \n" +
+	"\vstall_cause\x18\xc8\x06 \x01(\tR\n" +
+	"stallCause\x12U\n" +
+	"\x0elagging_voters\x18\xc9\x06 \x03(\v2-.cutwater.HeartbeatRequest.LaggingVotersEntryR\rlaggingVoters\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +
@@ -4214,7 +4416,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
 	"\x14ShardWatermarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\by\x10z\"\xb8\x06\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aW\n" +
+	"\x12LaggingVotersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardIdListR\x05value:\x028\x01J\x04\by\x10z\"\x96\a\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\x14rejected_cluster_ids\x18\xb6\x06 \x03(\x06R\x12rejectedClusterIds\x12E\n" +
 	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
@@ -4237,7 +4442,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12'\n" +
 	"\x0ftimestamp_limit\x18x \x01(\x04R\x0etimestampLimit\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12(\n" +
-	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersionJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xe2\x03\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x123\n" +
+	"\x15lagging_replica_count\x18\xc8\x06 \x01(\rR\x13laggingReplicaCount\x12'\n" +
+	"\x0fsilent_node_ids\x18\xc9\x06 \x03(\x06R\rsilentNodeIdsJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xe2\x03\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -4315,7 +4522,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\fwaiting_node\x18\x01 \x01(\tR\vwaitingNode\x12!\n" +
 	"\fmissing_node\x18\x02 \x01(\tR\vmissingNode\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x16\n" +
-	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\xee\x05\n" +
+	"\x06remedy\x18\x04 \x01(\tR\x06remedy\"\x9d\x06\n" +
 	"\rClusterStatus\x12?\n" +
 	"\fcoordinators\x18\x01 \x03(\v2\x1b.cutwater.CoordinatorStatusR\fcoordinators\x12-\n" +
 	"\x06stores\x18\x02 \x03(\v2\x15.cutwater.StoreStatusR\x06stores\x12-\n" +
@@ -4333,7 +4540,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x16coordinator_membership\x18\xac\x02 \x01(\v2\x14.cutwater.MembershipR\x15coordinatorMembership\x12=\n" +
 	"\x1aimported_restore_timestamp\x18\xfa\x01 \x01(\x04R\x18importedRestoreTimestamp\x12M\n" +
 	"\x13maintenance_windows\x18\x90\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x124\n" +
-	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\"\xcf\x01\n" +
+	"\bgateways\x18\x91\x03 \x03(\v2\x17.cutwater.GatewayReportR\bgateways\x12-\n" +
+	"\x12timestamp_delay_ms\x18\xc8\x06 \x01(\x03R\x10timestampDelayMs\"\xcf\x01\n" +
 	"\fWorkerStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12\x1f\n" +
@@ -4341,7 +4549,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"storeCount\x12\x12\n" +
 	"\x04load\x18\x04 \x01(\x01R\x04load\x12,\n" +
 	"\x05usage\x18\x05 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12,\n" +
-	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\xd4\x01\n" +
+	"\x12repeated_row_count\x18\x06 \x01(\x04R\x10repeatedRowCount\"\xf8\x01\n" +
 	"\x11CoordinatorStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -4350,7 +4558,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12 \n" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
 	"stallCause\x12&\n" +
-	"\x0efailure_domain\x18\x90\x03 \x01(\tR\rfailureDomain\"\x81\x03\n" +
+	"\x0efailure_domain\x18\x90\x03 \x01(\tR\rfailureDomain\x12\"\n" +
+	"\fdisk_warning\x18\xc8\x06 \x01(\tR\vdiskWarning\"\xd0\x03\n" +
 	"\vStoreStatus\x12+\n" +
 	"\x05store\x18\x01 \x01(\v2\x15.cutwater.StoreRecordR\x05store\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1d\n" +
@@ -4361,13 +4570,16 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\n" +
 	" \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12%\n" +
-	"\x0eis_catching_up\x18\x90\x03 \x01(\bR\fisCatchingUp\x1a9\n" +
+	"\x0eis_catching_up\x18\x90\x03 \x01(\bR\fisCatchingUp\x12 \n" +
+	"\vstall_cause\x18\xc8\x06 \x01(\tR\n" +
+	"stallCause\x12+\n" +
+	"\x11lagging_shard_ids\x18\xc9\x06 \x03(\x04R\x0flaggingShardIds\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"b\n" +
 	"\vShardStatus\x12-\n" +
 	"\x06report\x18\x01 \x01(\v2\x15.cutwater.ShardReportR\x06report\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\x85\v\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xc3\v\n" +
 	"\x10CoordinatorState\x12!\n" +
 	"\fapplied_term\x18\x01 \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12*\n" +
@@ -4395,7 +4607,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12M\n" +
 	"\x13maintenance_windows\x18\x91\x03 \x03(\v2\x1b.cutwater.MaintenanceWindowR\x12maintenanceWindows\x120\n" +
-	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLog\x1aV\n" +
+	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLog\x12<\n" +
+	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutages\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\x8f\x06\n" +
@@ -4433,7 +4646,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
 	"isComplete\x12/\n" +
-	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xbd\t\n" +
+	"\x13replaced_generation\x18\x04 \x01(\x04R\x12replacedGeneration\"\xfb\t\n" +
 	"\x12CoordinatorCommand\x12+\n" +
 	"\x11timestamp_ceiling\x18\x01 \x01(\x04R\x10timestampCeiling\x12,\n" +
 	"\x12allocates_shard_id\x18\x02 \x01(\bR\x10allocatesShardId\x12-\n" +
@@ -4457,14 +4670,22 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\tcollector\x18\xa0\x01 \x01(\v2\x18.cutwater.CollectorStateR\tcollector\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12K\n" +
 	"\x12maintenance_window\x18\x91\x03 \x01(\v2\x1b.cutwater.MaintenanceWindowR\x11maintenanceWindow\x120\n" +
-	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLogJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
+	"\tevent_log\x18\x92\x03 \x01(\v2\x12.cutwater.EventLogR\beventLog\x12<\n" +
+	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutagesJ\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"G\n" +
 	"\vRowForecast\x12\x1b\n" +
 	"\tload_rows\x18\x01 \x03(\fR\bloadRows\x12\x1b\n" +
 	"\tbyte_rows\x18\x02 \x03(\fR\bbyteRows\"W\n" +
 	"\x0eForecastStatus\x12\x1f\n" +
 	"\vstore_count\x18\x01 \x01(\rR\n" +
 	"storeCount\x12$\n" +
-	"\x0eis_in_progress\x18\x02 \x01(\bR\fisInProgress2\xa6\x0e\n" +
+	"\x0eis_in_progress\x18\x02 \x01(\bR\fisInProgress\"*\n" +
+	"\vShardIdList\x12\x1b\n" +
+	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\"\x9a\x01\n" +
+	"\fStoreOutages\x12J\n" +
+	"\fdurations_ms\x18\x01 \x03(\v2'.cutwater.StoreOutages.DurationsMsEntryR\vdurationsMs\x1a>\n" +
+	"\x10DurationsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x012\xa6\x0e\n" +
 	"\vCoordinator\x127\n" +
 	"\bIdentify\x12\x0f.cutwater.Empty\x1a\x1a.cutwater.IdentifyResponse\x12Q\n" +
 	"\x12AllocateTimestamps\x12\x1a.cutwater.TimestampRequest\x1a\x1b.cutwater.TimestampResponse(\x010\x01\x12M\n" +
@@ -4508,7 +4729,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -4553,190 +4774,199 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*CoordinatorCommand)(nil),            // 40: cutwater.CoordinatorCommand
 	(*RowForecast)(nil),                   // 41: cutwater.RowForecast
 	(*ForecastStatus)(nil),                // 42: cutwater.ForecastStatus
-	nil,                                   // 43: cutwater.HeartbeatRequest.EventsEntry
-	nil,                                   // 44: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 45: cutwater.HeartbeatRequest.ShardWatermarksEntry
-	nil,                                   // 46: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 47: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 48: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 49: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 50: cutwater.CollectorState.Feed
-	(*Build)(nil),                         // 51: cutwater.Build
-	(*CoordinatorGroup)(nil),              // 52: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 53: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 54: cutwater.ShardLocation
-	(*History)(nil),                       // 55: cutwater.History
-	(*ShardDescriptor)(nil),               // 56: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 57: cutwater.Membership
-	(*FeedStatus)(nil),                    // 58: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 59: cutwater.LinkFault
-	(*MaintenanceWindow)(nil),             // 60: cutwater.MaintenanceWindow
-	(*GatewayReport)(nil),                 // 61: cutwater.GatewayReport
-	(*Timeline)(nil),                      // 62: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 63: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 64: cutwater.TermCommand
-	(*EventLog)(nil),                      // 65: cutwater.EventLog
-	(*RegisterCommitsRequest)(nil),        // 66: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 67: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 68: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 69: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 70: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 71: cutwater.LinkReport
-	(*MaintenanceRequest)(nil),            // 72: cutwater.MaintenanceRequest
-	(*Event)(nil),                         // 73: cutwater.Event
-	(*ListEventsRequest)(nil),             // 74: cutwater.ListEventsRequest
-	(*TimestampResponse)(nil),             // 75: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 76: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 77: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 78: cutwater.RegisterCommitsResponse
+	(*ShardIdList)(nil),                   // 43: cutwater.ShardIdList
+	(*StoreOutages)(nil),                  // 44: cutwater.StoreOutages
+	nil,                                   // 45: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 46: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 47: cutwater.HeartbeatRequest.ShardWatermarksEntry
+	nil,                                   // 48: cutwater.HeartbeatRequest.LaggingVotersEntry
+	nil,                                   // 49: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 50: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 51: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 52: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 53: cutwater.CollectorState.Feed
+	nil,                                   // 54: cutwater.StoreOutages.DurationsMsEntry
+	(*Build)(nil),                         // 55: cutwater.Build
+	(*CoordinatorGroup)(nil),              // 56: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 57: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 58: cutwater.ShardLocation
+	(*History)(nil),                       // 59: cutwater.History
+	(*ShardDescriptor)(nil),               // 60: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 61: cutwater.Membership
+	(*FeedStatus)(nil),                    // 62: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 63: cutwater.LinkFault
+	(*MaintenanceWindow)(nil),             // 64: cutwater.MaintenanceWindow
+	(*GatewayReport)(nil),                 // 65: cutwater.GatewayReport
+	(*Timeline)(nil),                      // 66: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 67: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 68: cutwater.TermCommand
+	(*EventLog)(nil),                      // 69: cutwater.EventLog
+	(*RegisterCommitsRequest)(nil),        // 70: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 71: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 72: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 73: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 74: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 75: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 76: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 77: cutwater.Event
+	(*ListEventsRequest)(nil),             // 78: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 79: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 80: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 81: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 82: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	31,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	51,  // 2: cutwater.ProcessUsage.build:type_name -> cutwater.Build
+	55,  // 2: cutwater.ProcessUsage.build:type_name -> cutwater.Build
 	4,   // 3: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	52,  // 4: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	53,  // 5: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	56,  // 4: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	57,  // 5: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	6,   // 6: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
 	4,   // 7: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	54,  // 8: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	58,  // 8: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	7,   // 9: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	55,  // 10: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	56,  // 11: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	59,  // 10: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	60,  // 11: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,   // 12: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	12,  // 13: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	53,  // 14: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	57,  // 14: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	4,   // 15: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	11,  // 16: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	43,  // 17: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	44,  // 18: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	45,  // 17: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	46,  // 18: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
 	3,   // 19: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
 	31,  // 20: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
 	12,  // 21: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
 	5,   // 22: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	52,  // 23: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	45,  // 24: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
-	6,   // 25: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	53,  // 26: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,   // 27: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	56,  // 28: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	56,  // 29: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13,  // 30: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	52,  // 31: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17,  // 32: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 33: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,   // 34: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	55,  // 35: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	56,  // 36: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	57,  // 37: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	46,  // 38: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	34,  // 39: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	35,  // 40: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	36,  // 41: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	33,  // 42: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19,  // 43: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	58,  // 44: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	59,  // 45: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	55,  // 46: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	57,  // 47: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	60,  // 48: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	61,  // 49: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	3,   // 50: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 51: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 52: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	47,  // 53: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 54: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 55: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 56: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	57,  // 57: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 58: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	56,  // 59: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 60: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	48,  // 61: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39,  // 62: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	62,  // 63: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	63,  // 64: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	64,  // 65: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	56,  // 66: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 67: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	60,  // 68: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	65,  // 69: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	49,  // 70: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	50,  // 71: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	49,  // 72: cutwater.CollectorState.leases:type_name -> cutwater.CollectorState.Sample
-	4,   // 73: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	56,  // 74: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	56,  // 75: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	66,  // 76: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 77: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	62,  // 78: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	62,  // 79: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	63,  // 80: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	56,  // 81: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 82: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	60,  // 83: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	65,  // 84: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	67,  // 85: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	49,  // 86: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 87: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	68,  // 88: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 89: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 90: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 91: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 92: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 93: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 94: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	69,  // 95: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 96: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	62,  // 97: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	70,  // 98: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 99: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 100: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 101: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 102: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	66,  // 103: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 104: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 105: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	71,  // 106: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 107: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 108: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 109: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	72,  // 110: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	73,  // 111: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	74,  // 112: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	61,  // 113: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 114: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	75,  // 115: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 116: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 117: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 118: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 119: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 120: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 121: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	76,  // 122: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 123: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 124: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	77,  // 125: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 126: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 127: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 128: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 129: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	78,  // 130: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 131: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 132: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 133: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 134: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 135: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 136: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 137: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 138: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	65,  // 139: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 140: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	114, // [114:141] is the sub-list for method output_type
-	87,  // [87:114] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	56,  // 23: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	47,  // 24: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
+	48,  // 25: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
+	6,   // 26: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	57,  // 27: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,   // 28: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	60,  // 29: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	60,  // 30: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13,  // 31: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	56,  // 32: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17,  // 33: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 34: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,   // 35: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	59,  // 36: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	60,  // 37: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	61,  // 38: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	49,  // 39: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34,  // 40: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35,  // 41: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36,  // 42: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33,  // 43: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19,  // 44: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	62,  // 45: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	63,  // 46: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	59,  // 47: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	61,  // 48: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	64,  // 49: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	65,  // 50: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
+	3,   // 51: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 52: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 53: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	50,  // 54: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 55: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 56: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 57: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	61,  // 58: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 59: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	60,  // 60: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	60,  // 61: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	51,  // 62: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39,  // 63: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	66,  // 64: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	67,  // 65: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	68,  // 66: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	60,  // 67: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 68: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	64,  // 69: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	69,  // 70: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	44,  // 71: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	52,  // 72: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	53,  // 73: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	52,  // 74: cutwater.CollectorState.leases:type_name -> cutwater.CollectorState.Sample
+	4,   // 75: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	60,  // 76: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	60,  // 77: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	70,  // 78: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 79: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	66,  // 80: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	66,  // 81: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	67,  // 82: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	60,  // 83: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 84: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	64,  // 85: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	69,  // 86: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	44,  // 87: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	54,  // 88: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	43,  // 89: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	71,  // 90: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	52,  // 91: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 92: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	72,  // 93: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 94: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 95: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 96: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 97: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 98: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 99: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	73,  // 100: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 101: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	66,  // 102: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	74,  // 103: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 104: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 105: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 106: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 107: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	70,  // 108: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 109: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 110: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	75,  // 111: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 112: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 113: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 114: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	76,  // 115: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	77,  // 116: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	78,  // 117: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	65,  // 118: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 119: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	79,  // 120: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 121: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 122: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 123: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 124: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 125: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 126: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	80,  // 127: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 128: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 129: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	81,  // 130: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 131: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 132: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 133: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 134: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	82,  // 135: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 136: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 137: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 138: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 139: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 140: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 141: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 142: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 143: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	69,  // 144: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 145: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	119, // [119:146] is the sub-list for method output_type
+	92,  // [92:119] is the sub-list for method input_type
+	92,  // [92:92] is the sub-list for extension type_name
+	92,  // [92:92] is the sub-list for extension extendee
+	0,   // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -4758,7 +4988,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
