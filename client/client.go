@@ -123,11 +123,15 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 	return c.UpdateWithOptions(ctx, WriteOptions{}, update)
 }
 
+// maxLossCount is the number of conflicts after which an Update reserves its cell against younger writers.
+const maxLossCount = 4
+
 // UpdateWithOptions is Update with options for each commit.
 func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, update func(ReadWriter) error) (Timestamp, error) {
 	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	// contendedKey is the cell on which the previous attempt lost.
 	var contendedKey Key
+	lossCount := 0
 	for firstStart := Timestamp(0); ; {
 		startTime := time.Now()
 		transaction, err := c.Begin(ctx)
@@ -147,10 +151,10 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 		firstStart = cmp.Or(firstStart, transaction.StartTimestamp())
 		if len(conflict.Keys) > 0 {
 			reservesCell := writesContendedKey && slices.Contains(conflict.Keys, contendedKey)
-			if !reservesCell {
+			if lossCount++; !reservesCell {
 				contendedKey = conflict.Keys[0]
 			}
-			if c.awaitRetry(ctx, contendedKey, firstStart, time.Since(startTime), reservesCell) == nil {
+			if c.awaitRetry(ctx, contendedKey, firstStart, time.Since(startTime), reservesCell, reservesCell && lossCount >= maxLossCount) == nil {
 				continue
 			}
 		}
@@ -161,10 +165,12 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 }
 
 // awaitRetry waits in the queue of the transactions that lost a conflict on key. With
-// reservesCell, the read locks of younger transactions on key yield to the next attempt.
-func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration, reservesCell bool) error {
+// reservesCell, the read locks of younger transactions on key yield to the next attempt, and with
+// excludesWriters their writes too.
+func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration, reservesCell, excludesWriters bool) error {
 	request := &pb.AwaitRetryRequest{
-		Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds()), ReservesCell: reservesCell,
+		Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds()),
+		ReservesCell: reservesCell, ExcludesWriters: excludesWriters,
 	}
 	_, err := c.router.CallRow(ctx, rowcodec.EncodeRowKey(key.Table, key.Row), &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: request}})
 	return err

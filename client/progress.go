@@ -16,6 +16,8 @@ type BlockedRow struct {
 	Quarantined bool `json:"quarantined"`
 	// Timestamp is that of the oldest change that is waiting.
 	Timestamp Timestamp `json:"timestamp"`
+	// UntriedTimestamp, unless zero, is that of the oldest change that no failed run has seen.
+	UntriedTimestamp Timestamp `json:"-"`
 }
 
 // Progress is how far an observer has come.
@@ -71,7 +73,7 @@ func (c *Client) getSpanProgress(ctx context.Context, subscription Subscription,
 		progress.BlockedCount += int(shard.BlockedCount)
 		progress.QuarantinedCount += int(shard.QuarantinedCount)
 		for _, row := range shard.BlockedRows {
-			progress.BlockedRows = append(progress.BlockedRows, BlockedRow{decodeKey(row.Row, nil).Row, row.Cause, row.IsQuarantined, Timestamp(row.Timestamp)})
+			progress.BlockedRows = append(progress.BlockedRows, BlockedRow{decodeKey(row.Row, nil).Row, row.Cause, row.IsQuarantined, Timestamp(row.Timestamp), Timestamp(row.UntriedTimestamp)})
 		}
 	})
 	if err != nil {

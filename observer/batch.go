@@ -26,6 +26,9 @@ const (
 	maxConflictDelay = 500 * time.Millisecond
 )
 
+// errBegin marks a failure that no row has caused, so that halving the batch would only hold its claims longer.
+var errBegin = errors.New("begin a transaction")
+
 // claimedRow is a notified row with the claim that holds it.
 type claimedRow struct {
 	workerclient.NotifiedRow
@@ -73,7 +76,7 @@ func (r *batchRunner) process(ctx context.Context, begin beginFunc, rows []claim
 	case ctx.Err() != nil:
 		return
 	case err == nil:
-	case len(rows) > 1 && (isTooLargeForDisk || !errors.Is(err, client.ErrOverloaded)):
+	case len(rows) > 1 && (isTooLargeForDisk || !errors.Is(err, client.ErrOverloaded)) && !errors.Is(err, errBegin):
 		r.repeatedRowCount.Add(uint64(len(rows)))
 		if isRetryable(err) {
 			defer r.startPart(ctx, rows[len(rows)/2:])()
@@ -153,7 +156,7 @@ func (r *batchRunner) attemptTransaction(ctx context.Context, admission *runAdmi
 	}
 	transaction, err := begin(ctx)
 	if err != nil {
-		return nil, classifyClusterError(err)
+		return nil, fmt.Errorf("%w: %w", errBegin, classifyClusterError(err))
 	}
 	acks, err := r.readAcks(ctx, transaction, rows)
 	if err != nil {

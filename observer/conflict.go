@@ -53,5 +53,10 @@ func (r *batchRunner) startPart(ctx context.Context, rows []claimedRow) (finish 
 		defer r.slots.releaseSlot()
 		r.process(ctx, r.client.Begin, rows)
 	}()
-	return func() { <-done }
+	return func() {
+		// A large part needs a slot again after its wait, which batches that wait for their parts must not hold.
+		r.slots.releaseSlot()
+		<-done
+		r.slots.acquireSlot(context.WithoutCancel(ctx))
+	}
 }

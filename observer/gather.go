@@ -99,10 +99,9 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 		}
 		g.slots.releaseSlot()
 		isPaced := g.awaitRound(ctx, workContext)
-		round, err := g.client.BeginRound(ctx)
-		if err != nil {
-			_ = rpc.Sleep(ctx, claimRetryDelay)
-			continue
+		round := g.beginRound(ctx)
+		if round == nil {
+			return
 		}
 		claims := g.gatherClaims(ctx, workContext, round)
 		for _, claim := range claims {
@@ -111,6 +110,30 @@ func (g *gatherer) gatherBatches(ctx, workContext context.Context) {
 		g.startRound(workContext, round, claims)
 	}
 }
+
+// beginRound returns nil if ctx ends. While it gets no timestamp, it lets the claims that
+// have arrived expire, so that a worker which reaches the coordinators gets their rows.
+func (g *gatherer) beginRound(ctx context.Context) *workerclient.Round {
+	for ctx.Err() == nil {
+		attemptContext, cancel := context.WithTimeout(ctx, beginRoundTimeout)
+		round, err := g.client.BeginRound(attemptContext)
+		if cancel(); err == nil {
+			return round
+		} else if rpc.Sleep(ctx, claimRetryDelay) != nil {
+			break
+		}
+		g.mutex.Lock()
+		for _, claim := range g.claims {
+			claim.Finish()
+		}
+		g.claims = nil
+		g.mutex.Unlock()
+	}
+	return nil
+}
+
+// beginRoundTimeout exceeds a failover of the coordinators, and the round trip of a slow link.
+const beginRoundTimeout = 10 * time.Second
 
 // awaitRound returns when a store may have rows and the next round is due, or when ctx
 // ends. It reports whether that round follows another, and so is paced.

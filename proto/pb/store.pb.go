@@ -3492,9 +3492,11 @@ type AwaitRetryRequest struct {
 	// How long the last attempt took.
 	AttemptMicroseconds uint64 `protobuf:"varint,3,opt,name=attempt_microseconds,json=attemptMicroseconds,proto3" json:"attempt_microseconds,omitempty"`
 	// The transaction writes the cell, and keeps losing on it. Younger read locks then yield to it.
-	ReservesCell  bool `protobuf:"varint,4,opt,name=reserves_cell,json=reservesCell,proto3" json:"reserves_cell,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReservesCell bool `protobuf:"varint,4,opt,name=reserves_cell,json=reservesCell,proto3" json:"reserves_cell,omitempty"`
+	// It has lost so often that younger writes yield to it too.
+	ExcludesWriters bool `protobuf:"varint,400,opt,name=excludes_writers,json=excludesWriters,proto3" json:"excludes_writers,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AwaitRetryRequest) Reset() {
@@ -3551,6 +3553,13 @@ func (x *AwaitRetryRequest) GetAttemptMicroseconds() uint64 {
 func (x *AwaitRetryRequest) GetReservesCell() bool {
 	if x != nil {
 		return x.ReservesCell
+	}
+	return false
+}
+
+func (x *AwaitRetryRequest) GetExcludesWriters() bool {
+	if x != nil {
+		return x.ExcludesWriters
 	}
 	return false
 }
@@ -3984,9 +3993,11 @@ type BlockedRow struct {
 	Cause         string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
 	IsQuarantined bool                   `protobuf:"varint,3,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
 	// The oldest unprocessed change.
-	Timestamp     uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Timestamp uint64 `protobuf:"varint,4,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The oldest change that no failed run has seen, if the row is quarantined in spite of it.
+	UntriedTimestamp uint64 `protobuf:"varint,400,opt,name=untried_timestamp,json=untriedTimestamp,proto3" json:"untried_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BlockedRow) Reset() {
@@ -4043,6 +4054,13 @@ func (x *BlockedRow) GetIsQuarantined() bool {
 func (x *BlockedRow) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *BlockedRow) GetUntriedTimestamp() uint64 {
+	if x != nil {
+		return x.UntriedTimestamp
 	}
 	return 0
 }
@@ -5012,12 +5030,13 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\x12!\n" +
-	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\xb7\x01\n" +
+	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\xe3\x01\n" +
 	"\x11AwaitRetryRequest\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
-	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\"Y\n" +
+	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\x12*\n" +
+	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\"Y\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
 	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\"\xc5\x03\n" +
@@ -5057,13 +5076,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"primaryRow\x12\x1a\n" +
 	"\bobserver\x18\x06 \x01(\tR\bobserver\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12\x14\n" +
-	"\x05cause\x18\b \x01(\tR\x05cause\"y\n" +
+	"\x05cause\x18\b \x01(\tR\x05cause\"\xa7\x01\n" +
 	"\n" +
 	"BlockedRow\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\x12%\n" +
 	"\x0eis_quarantined\x18\x03 \x01(\bR\risQuarantined\x12\x1c\n" +
-	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\"L\n" +
+	"\ttimestamp\x18\x04 \x01(\x04R\ttimestamp\x12,\n" +
+	"\x11untried_timestamp\x18\x90\x03 \x01(\x04R\x10untriedTimestamp\"L\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12%\n" +
 	"\x0equantile_count\x18\x02 \x01(\rR\rquantileCount\"i\n" +

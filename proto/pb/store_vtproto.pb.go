@@ -1250,6 +1250,7 @@ func (m *AwaitRetryRequest) CloneVT() *AwaitRetryRequest {
 	r.FirstStartTimestamp = m.FirstStartTimestamp
 	r.AttemptMicroseconds = m.AttemptMicroseconds
 	r.ReservesCell = m.ReservesCell
+	r.ExcludesWriters = m.ExcludesWriters
 	if rhs := m.Column; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1422,6 +1423,7 @@ func (m *BlockedRow) CloneVT() *BlockedRow {
 	r.Cause = m.Cause
 	r.IsQuarantined = m.IsQuarantined
 	r.Timestamp = m.Timestamp
+	r.UntriedTimestamp = m.UntriedTimestamp
 	if rhs := m.Row; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3903,6 +3905,9 @@ func (this *AwaitRetryRequest) EqualVT(that *AwaitRetryRequest) bool {
 	if this.ReservesCell != that.ReservesCell {
 		return false
 	}
+	if this.ExcludesWriters != that.ExcludesWriters {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -4149,6 +4154,9 @@ func (this *BlockedRow) EqualVT(that *BlockedRow) bool {
 		return false
 	}
 	if this.Timestamp != that.Timestamp {
+		return false
+	}
+	if this.UntriedTimestamp != that.UntriedTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7648,6 +7656,18 @@ func (m *AwaitRetryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExcludesWriters {
+		i--
+		if m.ExcludesWriters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ReservesCell {
 		i--
 		if m.ReservesCell {
@@ -8085,6 +8105,13 @@ func (m *BlockedRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UntriedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntriedTimestamp))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Timestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
@@ -10086,6 +10113,9 @@ func (m *AwaitRetryRequest) SizeVT() (n int) {
 	if m.ReservesCell {
 		n += 2
 	}
+	if m.ExcludesWriters {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10265,6 +10295,9 @@ func (m *BlockedRow) SizeVT() (n int) {
 	}
 	if m.Timestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
+	}
+	if m.UntriedTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntriedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18039,6 +18072,26 @@ func (m *AwaitRetryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReservesCell = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesWriters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesWriters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19187,6 +19240,25 @@ func (m *BlockedRow) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntriedTimestamp", wireType)
+			}
+			m.UntriedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntriedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -27982,6 +28054,26 @@ func (m *AwaitRetryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReservesCell = bool(v != 0)
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesWriters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesWriters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29135,6 +29227,25 @@ func (m *BlockedRow) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntriedTimestamp", wireType)
+			}
+			m.UntriedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntriedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
@@ -41,6 +42,8 @@ type ConditionalWrite struct {
 	patches      [][]byte
 	proposedRows rowcodec.Batch
 	prefetch     writePrefetch
+	// isWaiting is set while it is in Manager.waitingWrites.
+	isWaiting bool
 }
 
 // Write is the change of a ConditionalWrite.
@@ -98,8 +101,22 @@ func (w *ConditionalWrite) Advance(m *Manager, inputs Inputs) Step {
 
 // Abort implements Operation.
 func (w *ConditionalWrite) Abort(m *Manager) {
-	if w.admitted != nil {
+	if w.setWaiting(m, false); w.admitted != nil {
 		m.locks.remove(w.admitted)
+	}
+}
+
+func (w *ConditionalWrite) setWaiting(m *Manager, isWaiting bool) {
+	if w.isWaiting == isWaiting {
+		return
+	}
+	w.isWaiting = isWaiting
+	for _, cell := range w.requested.writtenCells {
+		if isWaiting {
+			m.waitingWrites[cell] = append(m.waitingWrites[cell], w)
+		} else if m.waitingWrites[cell] = slices.DeleteFunc(m.waitingWrites[cell], func(other *ConditionalWrite) bool { return other == w }); len(m.waitingWrites[cell]) == 0 {
+			delete(m.waitingWrites, cell)
+		}
 	}
 }
 
@@ -117,7 +134,8 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 			awaited = holder
 		}
 	}
-	if w.admitted = selectRows(w.requested, w.admittedIndexes); w.admitted == nil {
+	w.admitted = selectRows(w.requested, w.admittedIndexes)
+	if w.setWaiting(m, w.admitted == nil); w.admitted == nil {
 		return newWaitStep(awaited.released)
 	}
 	w.admitted.Bound = max(m.timestamps.Confirmed, inputs.LastTimestamp)

@@ -23,6 +23,8 @@ type Lock struct {
 	isApplied bool
 	// isDecided is set once a release has been proposed.
 	isDecided bool
+	// firstStartTimestamp is that of the prewrite, or zero in a lock of an earlier leader.
+	firstStartTimestamp uint64
 	// isBeingChecked is set from TakeOldLocks to FinishCheck.
 	isBeingChecked bool
 	// streamDone, unless nil, is closed once the stream of the prewrite has ended. isDisconnected is

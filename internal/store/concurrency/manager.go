@@ -38,6 +38,8 @@ type Manager struct {
 	// timestamp. The channel is nil until a second operation waits.
 	latches     map[uint64]chan struct{}
 	retryQueues map[cellHash]*retryQueue
+	// waitingWrites has the conditional writes that wait for each cell. Younger read locks yield to them.
+	waitingWrites map[cellHash][]*ConditionalWrite
 	// earlyExpiries has, by start timestamp, the end of the TTL of each transaction that was
 	// kept alive before its primary lock had arrived.
 	earlyExpiries map[uint64]time.Time
@@ -57,6 +59,7 @@ func NewManager(state *pb.ShardState, locks mvcc.LockTable, now time.Time) *Mana
 		latches:              map[uint64]chan struct{}{},
 		earlyExpiries:        map[uint64]time.Time{},
 		retryQueues:          map[cellHash]*retryQueue{},
+		waitingWrites:        map[cellHash][]*ConditionalWrite{},
 		maxReadLockTimestamp: state.MaxReadLockTimestamp,
 	}
 	for _, records := range locks {

@@ -113,9 +113,10 @@ func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 		slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return isCommitted(cell, false) })) {
 		return newFailureStep(newConflict(laterCommitReason, lock, isCommitted))
 	}
-	isReserved := func(cell cellHash) bool { return m.isReserved(cell, p.firstStartTimestamp) }
-	if slices.ContainsFunc(lock.readCells, isReserved) {
-		return newFailureStep(newConflict("a writer that retries has reserved the cell", lock, func(cell cellHash, isWrite bool) bool { return !isWrite && isReserved(cell) }))
+	mustYield := func(cell cellHash, isWrite bool) bool { return m.mustYield(cell, isWrite, p.firstStartTimestamp) }
+	if slices.ContainsFunc(lock.readCells, func(cell cellHash) bool { return mustYield(cell, false) }) ||
+		len(m.retryQueues) > 0 && slices.ContainsFunc(lock.writtenCells, func(cell cellHash) bool { return mustYield(cell, true) }) {
+		return newFailureStep(newConflict("a writer that retries has reserved the cell", lock, mustYield))
 	}
 	if holder := m.locks.findHolder(lock.RowSpan, lock.lockedCells); holder != nil {
 		return p.yieldToHolder(m, holder)
@@ -124,7 +125,7 @@ func (p *prewrite) acquireLock(m *Manager, inputs Inputs) Step {
 	// every timestamp so far. The stable timestamp alone would pass the lag of older
 	// locks on to this one.
 	lock.Bound = max(p.startTimestamp, m.timestamps.Confirmed, inputs.LastTimestamp)
-	lock.streamDone = p.streamDone
+	lock.streamDone, lock.firstStartTimestamp = p.streamDone, p.firstStartTimestamp
 	m.locks.add(lock)
 	if p.admitted = lock; !m.recentCommits.isComplete(p.startTimestamp) {
 		return p.newConflictRead(mayMeetReadLocks)

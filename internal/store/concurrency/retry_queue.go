@@ -42,6 +42,8 @@ type retryQueue struct {
 	// reservedBy is the first start timestamp of that writer. Only younger transactions yield
 	// to it, so no reservation delays the oldest transaction, nor its own writer.
 	reservedBy uint64
+	// excludesWriters makes younger writes conflict too, until that writer or an older one has its turn.
+	excludesWriters bool
 }
 
 func (q *retryQueue) getDoubledCount() int { return max(2*q.admittedCount, 1) }
@@ -66,7 +68,7 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 	}
 	if request.ReservesCell && !m.isReserved(cell, request.FirstStartTimestamp) {
 		duration := min(2*time.Duration(request.AttemptMicroseconds)*time.Microsecond+reservationMargin, maxReservation)
-		q.reservedUntil, q.reservedBy = now.Add(duration), request.FirstStartTimestamp
+		q.reservedUntil, q.reservedBy, q.excludesWriters = now.Add(duration), request.FirstStartTimestamp, request.ExcludesWriters
 	}
 	retry := &Retry{request: request, queue: q, admitted: make(chan struct{})}
 	index, _ := slices.BinarySearchFunc(q.retries, retry, func(first, second *Retry) int {
@@ -112,6 +114,14 @@ func (m *Manager) isReserved(cell cellHash, firstStartTimestamp uint64) bool {
 	return q != nil && !q.reservedUntil.IsZero() && q.reservedBy < firstStartTimestamp
 }
 
+// mustYield reports whether a lock on cell would overtake an older writer.
+func (m *Manager) mustYield(cell cellHash, isWrite bool, firstStartTimestamp uint64) bool {
+	if m.isReserved(cell, firstStartTimestamp) && (!isWrite || m.retryQueues[cell].excludesWriters) {
+		return true
+	}
+	return !isWrite && slices.ContainsFunc(m.waitingWrites[cell], func(w *ConditionalWrite) bool { return w.request.StartTimestamp < firstStartTimestamp })
+}
+
 func (m *Manager) hasUndecidedLock(cell cellHash) bool {
 	holder := m.locks.findHolder(rowcodec.RowSpan{LastRow: rowcodec.MaxRow}, lockedCells{writtenCells: []cellHash{cell}})
 	return holder != nil && !holder.isDecided
@@ -125,7 +135,9 @@ func (m *Manager) admitRetries(lock *Lock, now time.Time) {
 	}
 	for _, cell := range lock.writtenCells {
 		if q := m.retryQueues[cell]; q != nil {
-			q.reservedUntil = time.Time{}
+			if !q.excludesWriters || !lock.IsConditionalWrite() && lock.firstStartTimestamp <= q.reservedBy {
+				q.reservedUntil = time.Time{}
+			}
 			m.admitFromQueue(cell, 1, now)
 		}
 	}

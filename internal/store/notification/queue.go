@@ -112,7 +112,7 @@ func (q *queue) add(notification mvcc.Notification, now time.Time) {
 	q.notificationCount, q.weight = q.notificationCount+1, q.weight+row.getWeight(1)
 	if row.blockage != nil && row.blockage.failureCount > 0 {
 		// The observer may succeed on the new version.
-		*row.blockage = blockage{cause: row.blockage.cause}
+		*row.blockage = blockage{cause: row.blockage.cause, failedVersionCount: row.blockage.failedVersionCount + 1, failedThrough: row.blockage.failedThrough}
 	}
 }
 
@@ -209,6 +209,7 @@ func (q *queue) take(list []*notifiedRow, c *Claim, minTimestamp, maxTimestamp u
 				break
 			}
 			q.assign(row, c)
+			row.claimedThrough = slices.Max(row.timestamps)
 			row.isClaimComplete, c.byteCount = true, c.byteCount+len(row.key)+maxRowResultBytes
 			c.rows = append(c.rows, &pb.NotifiedRow{Row: []byte(row.key), Timestamp: max(slices.Max(row.timestamps), minTimestamp)})
 		}
@@ -241,7 +242,7 @@ func (q *queue) release(row *notifiedRow, result *pb.NotifiedRow, now time.Time)
 	}
 	row.blockage = cmp.Or(row.blockage, &blockage{})
 	q.setBlocked(row, true)
-	row.blockage.recordFailure(result, now)
+	row.blockage.recordFailure(result, row.claimedThrough, now)
 }
 
 func (q *queue) expire(now time.Time) {

@@ -1,6 +1,7 @@
 package notification
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -28,6 +29,8 @@ type notifiedRow struct {
 	// claim is nil unless a worker holds the row. Otherwise the row is in the
 	// queue's ready or deferred list, or blocked.
 	claim *Claim
+	// claimedThrough is the newest notification at the last claim.
+	claimedThrough uint64
 	// isClaimComplete is set if claim was granted by this queue after the row's last reload.
 	isClaimComplete bool
 	// isBackfilled is set while the row has a notification at or below the queue's backfillTimestamp.
@@ -46,19 +49,36 @@ type blockage struct {
 	// failureCount counts only the failures that the row itself caused.
 	attemptCount, failureCount int
 	retryAt                    time.Time
+	// A new notification resets those, and failedVersionCount counts the resets after a failure.
+	failedVersionCount int
+	// failedThrough is the newest notification that a failed run has seen.
+	failedThrough uint64
 }
 
-func (b *blockage) recordFailure(result *pb.NotifiedRow, now time.Time) {
+func (b *blockage) recordFailure(result *pb.NotifiedRow, claimedThrough uint64, now time.Time) {
 	maxDelay := maxWaitingRetryDelay
 	if !result.IsWaiting {
-		b.failureCount, maxDelay = b.failureCount+1, maxQuarantineDelay
+		b.failureCount, b.failedThrough, maxDelay = b.failureCount+1, claimedThrough, maxQuarantineDelay
 	}
 	b.cause, b.retryAt = strings.Clone(result.Cause), now.Add(min(minRetryDelay<<min(b.attemptCount, 16), maxDelay))
 	b.attemptCount++
 }
 
 func (r *notifiedRow) isQuarantined() bool {
-	return r.blockage != nil && r.blockage.failureCount >= quarantineFailureCount
+	return r.blockage != nil && max(r.blockage.failureCount, r.blockage.failedVersionCount) >= quarantineFailureCount
+}
+
+// findUntriedTimestamp returns pb.BlockedRow.UntriedTimestamp.
+func (r *notifiedRow) findUntriedTimestamp() (oldest uint64) {
+	if r.blockage.failureCount >= quarantineFailureCount {
+		return 0
+	}
+	for _, timestamp := range r.timestamps {
+		if timestamp > r.blockage.failedThrough {
+			oldest = min(cmp.Or(oldest, timestamp), timestamp)
+		}
+	}
+	return oldest
 }
 
 func (r *notifiedRow) isHeldBy(claimID uint64) bool { return r.claim != nil && r.claim.id == claimID }
@@ -91,7 +111,7 @@ func (r *notifiedRow) addToProgress(response *pb.ProgressResponse) {
 		return
 	}
 	response.BlockedCount++
-	response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{Row: []byte(r.key), Cause: r.blockage.cause, Timestamp: oldest, IsQuarantined: isQuarantined})
+	response.BlockedRows = append(response.BlockedRows, &pb.BlockedRow{Row: []byte(r.key), Cause: r.blockage.cause, Timestamp: oldest, IsQuarantined: isQuarantined, UntriedTimestamp: r.findUntriedTimestamp()})
 }
 
 func (r *notifiedRow) describeState() (state, cause string) {
