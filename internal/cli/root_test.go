@@ -9,21 +9,23 @@ import (
 
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/tokentest"
 )
 
 func TestUsageErrorsExitWithCode2(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	for commandLine, expectedMessage := range map[string]string{
-		"":                                   "no command given",
-		"ingset":                             "Did you mean this?\n  ingest",
-		"--verbose":                          "unknown flag: --verbose",
-		"help ingset":                        `unknown command "ingset"`,
-		"completion tcsh":                    "tcsh",
-		"count":                              "missing argument URL",
-		"count a b":                          "expected one argument URL, got 2",
-		"count a --snapshot yesterday":       "--snapshot",
-		"count a --snapshot 0 --fresh":       "fresh",
+		"":                             "no command given",
+		"ingset":                       "Did you mean this?\n  ingest",
+		"--verbose":                    "unknown flag: --verbose",
+		"help ingset":                  `unknown command "ingset"`,
+		"completion tcsh":              "tcsh",
+		"count":                        "missing argument URL",
+		"count a b":                    "expected one argument URL, got 2",
+		"count a --snapshot yesterday": "--snapshot",
+		"count a --snapshot " + tokentest.NewToken(1, 5).String() + " --fresh": "fresh",
 		"count a --snapshot 1":               "convert-checkpoint",
 		"convert-checkpoint 1":               "index-id",
 		"watch --since-time 1":               "RFC 3339",

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // TemporarySuffix ends the name of the file that an interrupted ReplaceFile leaves.
@@ -48,4 +49,22 @@ func RecreateFile(root *os.Root, name string, mode fs.FileMode) (*os.File, error
 		return nil, err
 	}
 	return root.OpenFile(name, flags, mode)
+}
+
+// SyncParents makes the name of directory durable, and those of its ancestors below root. It stops
+// at a parent that this user may not read, in which the user has then created nothing.
+func SyncParents(directory, root string) error {
+	for directory != root && directory != filepath.Dir(directory) {
+		directory = filepath.Dir(directory)
+		parent, err := os.Open(directory)
+		if errors.Is(err, fs.ErrPermission) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := errors.Join(parent.Sync(), parent.Close()); err != nil && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
+			return err
+		}
+	}
+	return nil
 }

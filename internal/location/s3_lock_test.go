@@ -11,9 +11,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/location/s3test"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: requests that were delayed past the expiry of their lock replace the objects of its next owner.
@@ -89,4 +91,20 @@ func TestS3LockOutlastsOutageWithoutAnotherWriter(t *testing.T) {
 	})
 	<-leaseEnded
 	require.NoError(t, WriteBytes(ctx, directory, "file", []byte("content")))
+}
+
+// The condition of a deletion is the entity tag, which depends only on the content. MinIO ignores it.
+func TestS3DelayedDeletionKeepsLaterObject(t *testing.T) {
+	server, content := s3test.Start(t), []byte("unchanged rows")
+	directory := openTestPrefix(t, "export")
+	require.NoError(t, WriteBytes(t.Context(), directory, "file", content))
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method == http.MethodDelete {
+			assert.NoError(t, WriteBytes(t.Context(), directory, "file", content))
+		}
+		forward.ServeHTTP(response, request)
+	})
+	require.NoError(t, directory.RemoveFile(t.Context(), "file"))
+	_, err := ReadFile(t.Context(), directory, "file")
+	knownbug.ExpectFailure(t, "delayed-s3-deletion-removes-exported-file", func(t require.TestingT) { require.NoError(t, err) })
 }

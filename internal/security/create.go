@@ -15,10 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/cutwater/cutwater/internal/fileio"
-	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 )
 
 // The subdirectories that CreateFiles makes, one for each kind of recipient.
@@ -165,7 +162,7 @@ func (c *creator) ensureFile(relativePath string, mode fs.FileMode, content []by
 		c.files = append(c.files, File{Path: relativePath})
 		return nil
 	}
-	if err := cmp.Or(fileio.ReplaceFileWithMode(path, content, mode), raftlog.SyncAncestors(vfs.Default, filepath.Dir(path))); err != nil {
+	if err := cmp.Or(fileio.ReplaceFileWithMode(path, content, mode), fileio.SyncParents(filepath.Dir(path), filepath.Dir(filepath.Clean(c.directory)))); err != nil {
 		return err
 	}
 	c.files = append(c.files, File{Path: relativePath, IsCreated: true})

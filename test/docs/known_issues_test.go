@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// knownIssuesHeading starts the last section of the README.
+const knownIssuesHeading = "\n## Known issues\n"
+
 var (
 	knownBugMarkPattern = regexp.MustCompile(`(?m)^\s*(?:knownbug\.ExpectFailure\(t, |@unittest\.expectedFailure  # Known bug )"([^"]+)"`)
 	knownIssuePattern   = regexp.MustCompile("(?m)^\\| `([^`]+)` \\|")
@@ -24,8 +27,8 @@ func listMatchedNames(pattern *regexp.Regexp, text string) (names []string) {
 }
 
 func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
-	page, err := os.ReadFile(moduleRoot + "/docs/reference/known-issues.md")
-	require.NoError(t, err)
+	_, section, hasSection := strings.Cut(readManual(t)["README.md"], knownIssuesHeading)
+	require.True(t, hasSection)
 
 	var sources strings.Builder
 	for _, source := range readFiles(t, os.DirFS(moduleRoot), "_test.go") {
@@ -38,20 +41,10 @@ func TestKnownIssuesAreTheBugsMarkedInTests(t *testing.T) {
 			sources.WriteString(source)
 		}
 	}
-	listedNames := listMatchedNames(knownIssuePattern, string(page))
-	require.Subset(t, listedNames, listMatchedNames(knownBugMarkPattern, sources.String()), "known-issues.md lacks a marked bug")
+	listedNames := listMatchedNames(knownIssuePattern, section)
+	require.Subset(t, listedNames, listMatchedNames(knownBugMarkPattern, sources.String()), "README.md lacks a marked bug")
 	// A test may pass its name to a function that sets the mark.
 	for _, name := range listedNames {
-		require.True(t, strings.Contains(sources.String(), `"`+name+`"`), "known-issues.md lists %s, which no test marks", name)
-	}
-}
-
-func TestReadmeNamesIssuesThatLoseDataOrAnswerWrongly(t *testing.T) {
-	pages := readManual(t)
-	_, section, hasSection := strings.Cut(pages["docs/reference/known-issues.md"], "\n## Wrong answers and data loss\n")
-	require.True(t, hasSection)
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, name := range listMatchedNames(knownIssuePattern, section) {
-		require.True(t, strings.Contains(pages["README.md"], "`"+name+"`"), "README.md does not name %s", name)
+		require.True(t, strings.Contains(sources.String(), `"`+name+`"`), "README.md lists %s, which no test marks", name)
 	}
 }
