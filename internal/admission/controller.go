@@ -88,12 +88,15 @@ type Controller struct {
 	// LargeGetSlots is acquired before QueryReadSlots by a get of many keys, which on a slow disk keeps
 	// its slot for seconds.
 	LargeGetSlots ReadSlots
+	// ReadMemory is for the large blocks, indexes and results of all reads of the engine.
+	ReadMemory *memory.Pool
 	// diskQuota is the last argument of SetDiskQuota.
-	diskQuota               atomic.Pointer[pb.DiskQuota]
-	diskReservations        diskReservations
-	backlogs                backlogs
-	lockBudget              lockBudget
-	writeBytes, unsentBytes atomic.Int64
+	diskQuota                               atomic.Pointer[pb.DiskQuota]
+	diskReservations                        diskReservations
+	backlogs                                backlogs
+	lockBudget                              lockBudget
+	writeBytes, unsentBytes                 atomic.Int64
+	queryRequestBytes, indexingRequestBytes atomic.Int64
 }
 
 // NewController returns a controller without reservations.
@@ -102,7 +105,7 @@ func NewController(config Config) *Controller {
 	return &Controller{
 		Config: config, backlogs: backlogs{byObserver: map[string]backlog{}},
 		QueryReadSlots: make(ReadSlots, readCount), IndexingReadSlots: make(ReadSlots, max(readCount, minIndexingReads)), SumReadSlots: make(ReadSlots, maxEngineReads),
-		LargeGetSlots: make(ReadSlots, max(readCount/readsPerLargeGet, 1)),
+		LargeGetSlots: make(ReadSlots, max(readCount/readsPerLargeGet, 1)), ReadMemory: memory.NewPool(config.MemoryBudget.Scale(maxReadBufferBytes)),
 	}
 }
 

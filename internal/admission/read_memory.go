@@ -18,7 +18,12 @@ const (
 	readsPerLargeGet = 8
 	// MaxUnsentBytes bounds the large responses of all streams, under that budget.
 	MaxUnsentBytes = 256 << 20
-	// minCountedBytes exempts small responses, whose number a stream bounds.
+	// maxReadBufferBytes is the limit of Controller.ReadMemory, under that budget.
+	maxReadBufferBytes = 256 << 20
+	// maxReadRequestBytes bounds the large read requests that are waiting or running, under that
+	// budget. The last one may exceed it, so that any size is admitted.
+	maxReadRequestBytes = 128 << 20
+	// minCountedBytes exempts small requests and responses, whose number a stream bounds.
 	minCountedBytes = 64 << 10
 	// RetryDelay passes before the client is told to repeat a discarded read or write.
 	RetryDelay = 100 * time.Millisecond
@@ -30,6 +35,22 @@ func GetCountedBytes(response *pb.ReadResponse) int64 {
 		return int64(byteCount)
 	}
 	return 0
+}
+
+// AdmitRead counts request until release is called. If it is not admitted, the client must repeat it
+// after RetryDelay. Queries and indexing each have the limit, so that neither delays the other.
+func (c *Controller) AdmitRead(request *pb.ReadRequest) (release func(), isAdmitted bool) {
+	byteCount, total := int64(request.SizeVT()), &c.queryRequestBytes
+	if byteCount < minCountedBytes {
+		return func() {}, true
+	} else if request.IsIndexing {
+		total = &c.indexingRequestBytes
+	}
+	if total.Add(byteCount)-byteCount >= c.MemoryBudget.Scale(maxReadRequestBytes) {
+		total.Add(-byteCount)
+		return nil, false
+	}
+	return func() { total.Add(-byteCount) }, true
 }
 
 // ReadSlots is a semaphore of reads of the engine.

@@ -33,6 +33,7 @@ type Iterator struct {
 	// fileCursors has the runs of the partition at partitionIndex, which is -1 until a seek.
 	fileCursors    []table.Cursor
 	partitionIndex int
+	largeBuffers   table.LargeBuffers
 	merger         kv.Merger
 	// upper is that of the last seek. If endsAtPartition is set, target ends before it.
 	upper                        []byte
@@ -50,7 +51,7 @@ var iteratorPool = sync.Pool{New: func() any { return new(Iterator) }}
 func (v *View) NewIterator(options IteratorOptions) *Iterator {
 	it := iteratorPool.Get().(*Iterator)
 	it.options, it.schema, it.partitions, it.partitionIndex = options, v.Schema, v.Partitions, -1
-	it.localIndexes = v.LocalIndexes
+	it.localIndexes, it.largeBuffers.Account = v.LocalIndexes, v.Memory
 	interval := options.getInterval()
 	for _, unflushed := range v.memtables {
 		it.memoryCursors = unflushed.AppendCursors(it.memoryCursors, interval, options.hasInterval())

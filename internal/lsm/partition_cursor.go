@@ -37,6 +37,7 @@ func (it *Iterator) selectPartition() {
 	for _, run := range it.partitions[index].Runs {
 		if it.mayHaveKeys(run) {
 			it.fileCursors = append(it.fileCursors, table.NewCursor(run, it.options.AfterTimestamp, it.localIndexes, &it.err))
+			it.fileCursors[len(it.fileCursors)-1].LargeBuffers = &it.largeBuffers
 		}
 	}
 }
@@ -56,4 +57,5 @@ func (it *Iterator) closeFileCursors() {
 		it.fileCursors[index].Close()
 	}
 	it.fileCursors = it.fileCursors[:0]
+	it.largeBuffers.Release()
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm/kv"
 	"github.com/cutwater/cutwater/internal/lsm/memtable"
 	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/internal/memory"
 )
 
 // View is the content of a tree at one moment. It must be closed.
@@ -19,6 +20,8 @@ type View struct {
 	SkippedDigest *kv.Digest
 	// LocalIndexes, if not nil, keeps the reads of the view out of the index cache.
 	LocalIndexes *table.LocalIndexes
+	// Memory, if not nil, is charged for large buffers. All iterators are then on one goroutine.
+	Memory *memory.Account
 
 	memtables []*memtable.Table
 	version   *version

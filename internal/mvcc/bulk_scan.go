@@ -32,13 +32,15 @@ type RowScanResult struct {
 // columns. A cell is a set, and a counter that is not zero an add. References come last
 // in their row: a copy if the version that they refer to is in the row, else a set.
 func (r *Reader) AppendRows(batch rowcodec.Batch, options RowScanOptions) (RowScanResult, error) {
-	scan := rowScan{reader: r, RowScanResult: RowScanResult{Rows: batch}}
+	scan := rowScan{reader: r, maxRowBytes: options.MaxRowBytes, RowScanResult: RowScanResult{Rows: batch}}
 	r.startScan(nil)
 	for columnCount := 0; r.iterator.IsValid(); columnCount++ {
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
 		if len(r.columnPrefix) < rowPrefixLength || !bytes.Equal(key[:rowPrefixLength], r.columnPrefix[:rowPrefixLength]) {
-			if scan.finishRow(); len(scan.Rows) >= options.MaxBytes || columnCount >= maxScannedColumns {
+			if err := scan.finishRow(); err != nil {
+				return RowScanResult{}, err
+			} else if len(scan.Rows) >= options.MaxBytes || columnCount >= maxScannedColumns {
 				scan.ResumeRow = DecodeRow(key)
 				break
 			}
@@ -48,8 +50,9 @@ func (r *Reader) AppendRows(batch rowcodec.Batch, options RowScanOptions) (RowSc
 		family, escapedColumn := rowcodec.Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := (family == rowcodec.FamilyCell && !options.OmitsCells) || (family == rowcodec.FamilyCounter && !options.OmitsCounters)
 		if isSelected && escapedColumn[0] != rowcodec.ReservedColumnPrefix && (key.getTimestamp() <= options.Timestamp || r.advanceToVersion(options.Timestamp)) {
-			if scan.addColumn(family, escapedColumn[:len(escapedColumn)-1]); len(scan.mutations) > options.MaxRowBytes {
-				return RowScanResult{}, fmt.Errorf("row %.200q exceeds the limit of %d bytes", scan.row, options.MaxRowBytes)
+			scan.addColumn(family, escapedColumn[:len(escapedColumn)-1])
+			if err := scan.checkRowSize(len(scan.mutations) + scan.referenceBytes); err != nil {
+				return RowScanResult{}, err
 			}
 		}
 		// Most columns have one version.
@@ -57,7 +60,9 @@ func (r *Reader) AppendRows(batch rowcodec.Batch, options RowScanOptions) (RowSc
 			r.skipColumn()
 		}
 	}
-	scan.finishRow()
+	if err := scan.finishRow(); err != nil {
+		return RowScanResult{}, err
+	}
 	return scan.RowScanResult, nil
 }
 
@@ -65,6 +70,7 @@ func (r *Reader) AppendRows(batch rowcodec.Batch, options RowScanOptions) (RowSc
 type rowScan struct {
 	RowScanResult
 	reader           *Reader
+	maxRowBytes      int
 	row, previousRow []byte
 	mutations        rowcodec.Mutations
 	// values and references are the row's cells. names holds their slices.
@@ -72,6 +78,8 @@ type rowScan struct {
 	references []referenceCell
 	names      []byte
 	encodedSum []byte
+	// referenceBytes is the size of references as copies.
+	referenceBytes int
 }
 
 type cellVersion struct {
@@ -105,18 +113,33 @@ func (s *rowScan) addColumn(family rowcodec.Family, escapedColumn []byte) {
 	case key.getKind() == kindReference:
 		s.names = append(s.names, r.getValue()...)
 		s.references = append(s.references, referenceCell{column, s.names[start+len(column):]})
+		s.referenceBytes += len(s.names) - start
 	}
 }
 
-func (s *rowScan) finishRow() {
+// checkRowSize fails if the row, which has reached byteCount, is too large. Otherwise it charges that memory.
+func (s *rowScan) checkRowSize(byteCount int) error {
+	if byteCount > s.maxRowBytes {
+		return fmt.Errorf("row %.200q exceeds the limit of %d bytes", s.row, s.maxRowBytes)
+	}
+	s.reader.chargeResult(byteCount)
+	return nil
+}
+
+func (s *rowScan) finishRow() error {
 	for _, reference := range s.references {
 		s.mutations = s.mutations.Append(s.resolveReference(reference))
+		if err := s.checkRowSize(len(s.mutations)); err != nil {
+			return err
+		}
 	}
 	if len(s.mutations) > 0 {
 		s.Rows = s.Rows.Append(s.previousRow, s.row, s.mutations)
 		s.row, s.previousRow = s.previousRow, s.row
 	}
 	s.mutations, s.values, s.references, s.names = s.mutations[:0], s.values[:0], s.references[:0], s.names[:0]
+	s.referenceBytes = 0
+	return nil
 }
 
 // resolveReference seeks only for a version that has been overwritten.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 
@@ -15,6 +16,8 @@ const (
 	// maxPooledChangeBytes keeps the buffers of unusually large rows out of the pool.
 	maxPooledChangeBytes = 1 << 20
 	maxSplitRows         = 64
+	// maxKeyExpansion exceeds what prefix compression saves on ordinary URLs.
+	maxKeyExpansion = 4
 )
 
 // changeBufferPool lets a scan allocate its result once, at its final size.
@@ -30,7 +33,8 @@ type ChangeOptions struct {
 	// StartColumn is as in ScanOptions.
 	StartColumn *pb.ColumnAddress
 	// The scan stops at the first row boundary after it has MaxBytes of changes, or inside
-	// a row of which alone it has that much.
+	// a row of which alone it has that much. Clients expand the key of each change, so the
+	// whole keys count too, divided by maxKeyExpansion.
 	MaxBytes int
 	// If PartitionCount is not zero, only the groups whose hash has that remainder are read.
 	PartitionIndex, PartitionCount uint32
@@ -69,6 +73,7 @@ func (r *Reader) appendChanges(changes rowcodec.Batch, options ChangeOptions) (_
 		column = appendEscaped(nil, options.Column)
 	}
 	var scan changeScan
+	keyBytes, rowKeyBytes, maxKeyBytes := 0, 0, min(options.MaxBytes, math.MaxInt/maxKeyExpansion)*maxKeyExpansion
 	finishRow := func() {
 		if len(scan.mutations) > 0 {
 			row = appendUnescaped(row[:0], rowPrefix[1:len(rowPrefix)-1])
@@ -82,19 +87,20 @@ func (r *Reader) appendChanges(changes rowcodec.Batch, options ChangeOptions) (_
 		key := r.getKey()
 		rowPrefixLength := getRowPrefixLength(key)
 		if !bytes.Equal(key[:rowPrefixLength], rowPrefix) {
-			if finishRow(); len(changes) >= options.MaxBytes || columnCount >= maxScannedColumns {
+			if finishRow(); len(changes) >= options.MaxBytes || keyBytes >= maxKeyBytes || columnCount >= maxScannedColumns {
 				return changes, Position{Row: DecodeRow(key)}, r.listSplitRows(columnCount*3/4 + 1)
 			}
-			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
+			rowPrefix, rowKeyBytes = append(rowPrefix[:0], key[:rowPrefixLength]...), 0
 		}
 		r.columnPrefix = append(r.columnPrefix[:0], key.getColumnPrefix()...)
 		family, escapedColumn := rowcodec.Family(key[rowPrefixLength]), r.columnPrefix[rowPrefixLength+1:]
 		isSelected := bytes.Equal(escapedColumn, column) || (column == nil && escapedColumn[0] != rowcodec.ReservedColumnPrefix)
 		if isSelected && (family == rowcodec.FamilyCell || family == rowcodec.FamilyCounter) && options.isInPartition(key) {
-			if len(scan.mutations) >= options.MaxBytes {
+			if len(scan.mutations) >= options.MaxBytes || rowKeyBytes >= maxKeyBytes {
 				finishRow()
 				return changes, decodePosition(key), nil
 			}
+			keyBytes, rowKeyBytes = keyBytes+len(r.columnPrefix), rowKeyBytes+len(r.columnPrefix)
 			scan.column = appendUnescaped(scan.column[:0], escapedColumn[:len(escapedColumn)-1])
 			if family == rowcodec.FamilyCell {
 				scan.addCell(r)
@@ -155,7 +161,9 @@ func (s *changeScan) readVersion(r *Reader, buffer []byte) rowcodec.Mutation {
 	if r.getKey().getKind() == kindTombstone {
 		return rowcodec.Mutation{Operation: rowcodec.OperationDelete, Column: s.column, Value: buffer}
 	}
-	return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: append(buffer, r.loadScannedValue()...)}
+	value := r.loadScannedValue()
+	r.chargeResult(len(value))
+	return rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: s.column, Value: append(buffer, value...)}
 }
 
 // addCounter ignores rollups: the deltas that one includes stay until the safe point

@@ -6,7 +6,8 @@ import (
 	"github.com/cutwater/cutwater/internal/lsm"
 )
 
-// expander holds the versions of one column from a patch on, until its bases have followed.
+// expander holds the versions of one column from a patch on, until its bases have followed. Those are
+// at most MaxPatchCount + 1, however many versions the column keeps.
 type expander struct {
 	// versions has the newest first. The elements past its length keep their buffers.
 	versions        []heldVersion
@@ -29,7 +30,7 @@ func (e *expander) holdVersion(key dataKey, value []byte, isBaseOnly bool) {
 
 // emitVersions expands the held patches, and emits the versions that are still needed then.
 func (e *expander) emitVersions(columnPrefix []byte, emit lsm.Visitor) error {
-	// A column with an invalid patch stays as it is: its reads fail, and other rows are collected.
+	// A chain with an invalid patch stays as it is: its reads fail, and other rows are collected.
 	isExpanded := e.expandPatches()
 	for _, held := range e.versions {
 		if held.isBaseOnly && isExpanded {

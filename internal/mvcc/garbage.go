@@ -118,7 +118,7 @@ func (c *collector) visitEntry(rawKey, value []byte) error {
 	return c.keepEntry(key, value, needRead)
 }
 
-// keepEntry records what an entry points to, and emits it now or at the end of its column.
+// keepEntry records what an entry points to, and emits it now or once its chain of patches has reached a whole value.
 func (c *collector) keepEntry(key dataKey, value []byte, keyNeed need) error {
 	isHeld := len(c.expander.versions) > 0
 	if versionKind := key.getKind(); versionKind == kindReference {
@@ -130,11 +130,13 @@ func (c *collector) keepEntry(key dataKey, value []byte, keyNeed need) error {
 		}
 		c.addNeed(storedPatch(value).appendBasePrefix(c.targetPrefix[:0], key), baseNeed)
 	}
-	if isHeld {
-		c.expander.holdVersion(key, value, keyNeed == needExpansion)
+	if !isHeld {
+		return c.emit(key, value)
+	}
+	if c.expander.holdVersion(key, value, keyNeed == needExpansion); key.getKind() == kindPatch {
 		return nil
 	}
-	return c.emit(key, value)
+	return c.expander.emitVersions(key.getColumnPrefix(), c.emit)
 }
 
 func (c *collector) addNeed(targetPrefix []byte, added need) {
@@ -158,7 +160,7 @@ func (c *collector) visitOlderEntry(key dataKey, value []byte, keyNeed need) err
 	return c.keepEntry(key, value, keyNeed)
 }
 
-// finishColumn writes the held versions of a cell, or the rollup of a counter unless its sum is zero.
+// finishColumn writes the held patches of a cell, which lack their base, or the rollup of a counter unless its sum is zero.
 func (c *collector) finishColumn() (err error) {
 	if len(c.expander.versions) > 0 {
 		err = c.expander.emitVersions(c.newest.getColumnPrefix(), c.emit)

@@ -25,6 +25,10 @@ const (
 	stepsBeforeSeek = 16
 	// maxScannedColumns bounds the work of one scan that returns few cells.
 	maxScannedColumns = 100_000
+	// minChargedResultBytes exempts the results that the number of concurrent reads bounds.
+	minChargedResultBytes = 1 << 20
+	// resultCopyCount covers a result in a buffer that grows, and in its response.
+	resultCopyCount = 3
 )
 
 // Reader reads committed data from one consistent view of the engine. It does
@@ -55,6 +59,8 @@ type Reader struct {
 	results      resultArena
 	// chain is nil until a patch is read.
 	chain *patchChain
+	// resultBytes is the greatest argument of chargeResult.
+	resultBytes int
 }
 
 // NewReader returns a reader of the rows [start, end).
@@ -75,6 +81,7 @@ func (r *Reader) Close() error {
 	if r.referenceIterator != nil {
 		err = cmp.Or(err, r.referenceIterator.Close())
 	}
+	r.view.Memory.ReleaseBytes(resultCopyCount * int64(r.resultBytes))
 	if r.chain != nil {
 		patchChainPool.Put(r.chain)
 		r.chain = nil
@@ -307,7 +314,17 @@ func (r *Reader) cloneValue(value []byte) []byte {
 	if r.MaxValueBytes > 0 {
 		value = value[:min(len(value), r.MaxValueBytes)]
 	}
+	r.chargeResult(len(value))
 	return r.results.copyBytes(value)
+}
+
+// chargeResult charges the view's account for a value or a row of byteCount. Only the largest
+// counts, since a large one ends a read.
+func (r *Reader) chargeResult(byteCount int) {
+	if byteCount >= minChargedResultBytes && byteCount > r.resultBytes {
+		r.view.Memory.ChargeBytes(resultCopyCount * int64(byteCount-r.resultBytes))
+		r.resultBytes = byteCount
+	}
 }
 
 func (r *Reader) getKey() dataKey { return r.iterator.GetKey() }

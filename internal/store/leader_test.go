@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/invariants"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -41,4 +42,22 @@ func TestViewThatOpensAfterCollectionRefusesCollectedTimestamp(t *testing.T) {
 	require.ErrorAs(t, readOldVersion(), &failure)
 	require.Equal(t, pb.Failure_TOO_OLD, failure.Code)
 	require.Equal(t, 1, readCount)
+}
+
+func TestPanicOfEngineReadFailsOnlyThatRead(t *testing.T) {
+	if invariants.Enabled {
+		t.Skip("this build crashes at any panic")
+	}
+	f := startFixture(t)
+	f.setCells("x", "a")
+	r := f.getReplica("a")
+	require.NoError(t, r.BecomeLeader(1))
+	l := leader.FindByReplica(r)
+	require.ErrorContains(t, l.ReadEngine(nil, rowcodec.MaxRow, 0, func(*mvcc.Reader) { panic("invalid value") }), "panicked: invalid value")
+	var cell *pb.Cell
+	require.NoError(t, l.ReadEngine(nil, rowcodec.MaxRow, 0, func(reader *mvcc.Reader) {
+		cells, _ := reader.Scan(mvcc.ScanOptions{Family: rowcodec.FamilyCell, Timestamp: f.lastTimestamp, MaxCells: 1, MaxBytes: 100})
+		cell = cells[0]
+	}))
+	require.Equal(t, "x", string(cell.Value))
 }

@@ -15,6 +15,22 @@ import (
 type Entry struct {
 	SharedLength  int
 	Suffix, Value []byte
+	// DeferredValue, if not nil, replaces Value.
+	DeferredValue ValueLoader
+}
+
+// ValueLoader reads a value that is too large for each cursor of a merge to hold.
+type ValueLoader interface {
+	// LoadValue returns false after a failed read, which the cursor has reported.
+	LoadValue() (value []byte, isLoaded bool)
+}
+
+// loadValue is ValueLoader.LoadValue for any entry.
+func (e *Entry) loadValue() (value []byte, isLoaded bool) {
+	if e.DeferredValue == nil {
+		return e.Value, true
+	}
+	return e.DeferredValue.LoadValue()
 }
 
 // CompareWithTarget reports whether the key is below target. It steps through ascending

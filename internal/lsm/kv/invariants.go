@@ -9,8 +9,11 @@ import (
 // checkDuplicates panics if an input has the current key with another value.
 func (m *Merger) checkDuplicates() {
 	for _, input := range m.inputs {
-		if input.Entry != nil && bytes.Equal(m.Key[input.SharedLength:], input.Suffix) && !bytes.Equal(m.Value, input.Value) {
-			invariants.Fail("key %q has the values %.100q and %.100q", m.Key, m.Value, input.Value)
+		if input.Entry == nil || !bytes.Equal(m.Key[input.SharedLength:], input.Suffix) {
+			continue
+		}
+		if value, isLoaded := input.loadValue(); isLoaded && !bytes.Equal(m.Value, value) {
+			invariants.Fail("key %q has the values %.100q and %.100q", m.Key, m.Value, value)
 		}
 	}
 }

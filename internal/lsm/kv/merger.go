@@ -178,7 +178,8 @@ func (m *Merger) Advance() {
 			m.setWinner(winner)
 			return
 		}
-		m.SkippedDigest.AddEntry(m.Key, m.inputs[winner.getInputIndex()].Value)
+		duplicate, _ := m.inputs[winner.getInputIndex()].loadValue()
+		m.SkippedDigest.AddEntry(m.Key, duplicate)
 	}
 }
 
@@ -193,6 +194,9 @@ func (m *Merger) setWinner(winner orderCode) {
 	if winner.getOffset() <= m.upperMatchedLength {
 		length := crbytes.CommonPrefix(m.Key, m.upper)
 		m.upperMatchedLength, m.HasEntry = length, bytes.Compare(m.Key[length:], m.upper[length:]) < 0
+	}
+	if e.DeferredValue != nil && m.HasEntry {
+		m.Value, m.HasEntry = e.DeferredValue.LoadValue()
 	}
 }
 

@@ -43,21 +43,23 @@ func (r *blockReader) release() {
 }
 
 // readBlock returns the block at the offsets [start, end). If it has to read, it reads ahead up to windowEnd.
-func (r *blockReader) readBlock(f *File, start, end, windowEnd int64) (*decodedBlock, error) {
+func (r *blockReader) readBlock(f *File, start, end, windowEnd int64, buffers *LargeBuffers) (*decodedBlock, error) {
 	if start < r.windowOffset || end > r.windowOffset+int64(len(r.window)) {
+		buffers.chargeBlock(windowEnd - start)
 		r.window, r.windowOffset = slices.Grow(r.window[:0], int(windowEnd-start))[:windowEnd-start], start
 		if err := f.readAt(r.window, start); err != nil {
 			r.window = r.window[:0]
 			return nil, err
 		}
 	}
-	return r.decodeBlock(f, start, r.window[start-r.windowOffset:end-r.windowOffset], nil)
+	return r.decodeBlock(f, start, r.window[start-r.windowOffset:end-r.windowOffset], nil, buffers)
 }
 
 // decodeBlock returns at least the entries of group, or all if that is nil. They are valid until the next call.
-func (r *blockReader) decodeBlock(f *File, offset int64, stored, group []byte) (block *decodedBlock, err error) {
+func (r *blockReader) decodeBlock(f *File, offset int64, stored, group []byte, buffers *LargeBuffers) (block *decodedBlock, err error) {
 	payload, err := openBlock(stored)
 	if err == nil {
+		buffers.chargeBlock(measureDecodedBytes(payload, stored[len(payload)]))
 		block, err = r.decodePayload(&f.directory.Options.Schema, payload, stored[len(payload)], group)
 	}
 	if err != nil {
@@ -96,7 +98,8 @@ func (d *Directory) findCachedEntries(address blockAddress, group []byte) *decod
 
 // readGroup reads and caches what findCachedEntries lacks. The reads of all runs share a few decoders,
 // whose buffers so stay in the processor's caches.
-func (f *File) readGroup(address blockAddress, length int, group []byte) (*decodedBlock, error) {
+func (f *File) readGroup(address blockAddress, length int, group []byte, buffers *LargeBuffers) (*decodedBlock, error) {
+	buffers.chargeBlock(int64(length))
 	stored := storedBlockPool.Get().(*[]byte)
 	if *stored = slices.Grow((*stored)[:0], length)[:length]; length <= maxPooledBytes {
 		defer storedBlockPool.Put(stored)
@@ -110,7 +113,7 @@ func (f *File) readGroup(address blockAddress, length int, group []byte) (*decod
 	if f.directory.blocks.admitBlock(address) {
 		cache, group = f.directory.blocks, nil
 	}
-	block, err := reader.decodeBlock(f, address.offset, *stored, group)
+	block, err := reader.decodeBlock(f, address.offset, *stored, group, buffers)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,9 @@ type Cursor struct {
 	// Sections with no key above afterTimestamp are skipped.
 	afterTimestamp uint64
 	localIndexes   *LocalIndexes
+	// LargeBuffers, if set before the first seek, lets the entries have a DeferredValue.
+	LargeBuffers      *LargeBuffers
+	chargedIndexBytes int
 	// IsDeferred is for an iterator to set while its last seek has not reached the cursor.
 	IsDeferred bool
 	// group is that of the last seek, if any. The cursor decodes no other.
@@ -92,6 +95,7 @@ func (c *Cursor) enterSection(number int) bool {
 	f := c.Run.File
 	for ; number < len(f.sections) && bytes.Compare(f.sections[number].separator, c.upper) < 0; number++ {
 		if s := &f.sections[number]; c.afterTimestamp == 0 || s.maxTimestamp > c.afterTimestamp {
+			c.chargeIndex(s)
 			index, err := f.getSectionIndex(s, c.localIndexes)
 			c.sectionNumber, c.index = number, index
 			return c.recordError(err)
@@ -145,23 +149,28 @@ func (c *Cursor) loadEntries(s *Section, number int) (err error) {
 	}
 	// A seek finds its key in one of the first two blocks.
 	isPointRead := c.group != nil && c.sequentialCount < 2
-	if c.decoded = nil; isPointRead {
+	if c.decoded, c.DeferredValue = nil, nil; isPointRead {
 		c.decoded = f.directory.findCachedEntries(address, c.group)
 	}
 	switch {
 	case c.decoded != nil:
 	case isPointRead && !isSameBlock:
-		c.decoded, err = f.readGroup(address, end-start, c.group)
+		c.decoded, err = f.readGroup(address, end-start, c.group, c.LargeBuffers)
 	default:
 		if c.reader == nil {
 			c.reader = acquireBlockReader()
 		}
 		// The longer a scan has run, the further it reads ahead.
 		_, windowEnd := c.index.getBlockExtent(min(number+c.sequentialCount/2, c.index.countBlocks()-1))
-		c.decoded, err = c.reader.readBlock(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd))
+		if windowEnd-start >= minLargeBytes {
+			windowEnd = end
+		}
+		c.decoded, err = c.reader.readBlock(f, address.offset, s.offset+int64(end), s.offset+int64(windowEnd), c.LargeBuffers)
 	}
 	if c.address = address; err != nil {
 		c.address = blockAddress{}
+	} else {
+		c.deferLargeValue()
 	}
 	return err
 }

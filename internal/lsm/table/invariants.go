@@ -57,7 +57,7 @@ func (f *File) checkSection(number int, digest *kv.Digest) error {
 	}
 	var reader blockReader
 	decodeBlock := func(start, end int) *decodedBlock {
-		decoded, err := reader.decodeBlock(f, s.offset+int64(start), data[start:end], nil)
+		decoded, err := reader.decodeBlock(f, s.offset+int64(start), data[start:end], nil, nil)
 		invariants.Check(err == nil, "a block in section %d of file %d has a valid checksum, but: %v", number, f.Number, err)
 		return decoded
 	}

@@ -55,6 +55,12 @@ func (c Call) PrepareToWait() {
 	}
 }
 
+// ScheduleRetry responds with pb.ErrPending after admission.RetryDelay, without retaining the request.
+func (c Call) ScheduleRetry() {
+	rejected := Call{Request: &pb.Request{Id: c.Id}, Stream: c.Stream}
+	time.AfterFunc(admission.RetryDelay, func() { rejected.Stream.Respond(rejected, nil, pb.ErrPending) })
+}
+
 func (c Call) confirmLeadership(l *Leader) error {
 	if c.Batch != nil {
 		return c.Batch.ConfirmLeadership()

@@ -7,10 +7,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/commit"
@@ -141,6 +146,8 @@ func (l *Leader) finishConfirmation(lastTimestamp uint64, err error) error {
 func (l *Leader) ReadEngine(start, end []byte, timestamp uint64, read func(*mvcc.Reader)) error {
 	view := l.Replica.Storage.Tree.OpenView()
 	defer view.Close()
+	view.Memory = &memory.Account{Pool: l.set.Admission.ReadMemory}
+	defer view.Memory.Close()
 	reader := mvcc.NewReader(view, start, end)
 	var err error
 	// Both checks follow the opening of the view, since the deletions that they
@@ -152,12 +159,28 @@ func (l *Leader) ReadEngine(start, end []byte, timestamp uint64, read func(*mvcc
 	} else if historyStart := l.set.Router.GetHistoryStart(); timestamp != 0 && timestamp < historyStart {
 		// Other reads at this timestamp may have seen commits that are now lost.
 		err = pb.NewFailure(pb.Failure_TOO_OLD, "timestamp %d precedes the restore or the recovery from a lost quorum at %d", timestamp, historyStart)
-	} else {
-		read(reader)
+	} else if err := l.runGuardedRead(reader, read); err != nil {
+		// Closing the reader would return its buffers to their pools, and record what it has found.
+		return err
 	}
 	closeError := reader.Close()
 	if errors.Is(closeError, mvcc.ErrDanglingReference) {
 		return closeError
 	}
 	return cmp.Or(l.set.Engine.CheckError(closeError), err)
+}
+
+// runGuardedRead turns a panic of read into an error. A read changes no state of the shard, while a
+// crash would repeat on each next leader of the same rows. A build that checks invariants still crashes.
+func (l *Leader) runGuardedRead(reader *mvcc.Reader, read func(*mvcc.Reader)) (err error) {
+	defer func() {
+		if invariants.Enabled {
+			return
+		} else if value := recover(); value != nil {
+			slog.Error("read panicked", "shard", l.Shard.Id, "panic", value, "stack", string(debug.Stack()))
+			err = fmt.Errorf("read of shard %d panicked: %v", l.Shard.Id, value)
+		}
+	}()
+	read(reader)
+	return nil
 }

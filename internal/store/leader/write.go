@@ -2,9 +2,7 @@ package leader
 
 import (
 	"errors"
-	"time"
 
-	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/commit"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
@@ -16,9 +14,7 @@ import (
 func (l *Leader) ServeWrite(c Call) {
 	operation, err := l.newOperation(&c)
 	if errors.Is(err, pb.ErrPending) {
-		// The delayed response does not retain the rows.
-		rejected := Call{Request: &pb.Request{Id: c.Id}, Stream: c.Stream}
-		time.AfterFunc(admission.RetryDelay, func() { rejected.Stream.Respond(rejected, nil, pb.ErrPending) })
+		c.ScheduleRetry()
 		return
 	} else if err == nil {
 		c.AdmittedRestore, err = l.AdmitCall(c)

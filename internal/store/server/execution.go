@@ -44,6 +44,14 @@ func (s *clientStream) executeCall(c leader.Call, l *leader.Leader) {
 	if !isKnown {
 		h = unknownRequestHandler
 	}
+	if read := c.GetRead(); read != nil {
+		release, isAdmitted := s.server.Admission.AdmitRead(read)
+		if !isAdmitted {
+			c.ScheduleRetry()
+			return
+		}
+		defer release()
+	}
 	var err error
 	if h.scope >= scopeLeader && l == nil {
 		err = pb.ErrWrongStore
