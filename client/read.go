@@ -215,6 +215,9 @@ func (r *reader) scanPage(ctx context.Context, family rowcodec.Family, start *pb
 	if err == nil {
 		err = checkToken(ctx, r.router, r.checkedToken)
 	}
+	if err == nil {
+		err = routing.ChargeRead(ctx, response.Read)
+	}
 	if err != nil {
 		return nil, start, err
 	}

@@ -68,6 +68,8 @@ func (g *cellGet) readInParallel(ctx context.Context, indexes []int, maxValueByt
 	call.Handle = func(low, _ int, response *pb.Response) (int, error) {
 		if isAccepted, err := g.clock.acceptResponse(response.Read); !isAccepted {
 			return 0, err
+		} else if err := routing.ChargeRead(ctx, response.Read); err != nil {
+			return 0, err
 		}
 		for offset, cell := range response.Read.Cells {
 			if g.byteCount.Add(int64(len(cell.Value))) > g.maxBytes {

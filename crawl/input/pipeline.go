@@ -42,6 +42,9 @@ type Budget struct {
 	// MaxLinkBytes, unless zero, leaves a JSON line unparsed, as Record.Line, if its resolved links
 	// exceed both that size and the line. It also replaces maxResultBytes.
 	MaxLinkBytes int
+	// ReserveRecord, if not nil, is jsonl.LineReader.ReserveRecord, on any goroutine. For input that is
+	// compressed, ZIP or WARC it first gets crawl.MaxRecordBytes. ReadRecords returns its error.
+	ReserveRecord func(byteCount int64) error
 
 	parallelism   int
 	parserSlots   *semaphore.Weighted
@@ -90,6 +93,13 @@ func newPipeline(options Options) *pipeline {
 		skipCount: options.SkipCount - contextCount, contextCount: contextCount, batches: make(chan *batch, 2*options.Budget.parallelism),
 		findRequest: options.FindRequest, onWait: options.OnWait, hasTrustedFraming: options.HasTrustedFraming, overrides: options.Overrides,
 	}
+}
+
+func (p *pipeline) reserveRecord(byteCount int64) error {
+	if p.ReserveRecord == nil {
+		return nil
+	}
+	return markReadError(p.ReserveRecord(byteCount))
 }
 
 // addTask queues parse, which holds byteCount bytes of input.

@@ -162,10 +162,17 @@ func (s *splitter) splitInput(ctx context.Context, reader io.Reader) error {
 		defer spooled.closeFile()
 		input = spooled
 	}
-	if format, isCompressed := detectCodec(stream); isCompressed {
+	format, isCompressed := detectCodec(stream)
+	isArchive := !isCompressed && hasPrefix(stream, zipMagic) && len(s.entryNames) < maxArchiveDepth
+	if isCompressed || isArchive {
+		if err := s.pipeline.reserveRecord(crawl.MaxRecordBytes); err != nil {
+			return err
+		}
+	}
+	if isCompressed {
 		s.members = newMemberReader(input, format)
 		err = s.splitMembers(ctx)
-	} else if hasPrefix(stream, zipMagic) && len(s.entryNames) < maxArchiveDepth {
+	} else if isArchive {
 		return s.splitArchive(ctx, input)
 	} else {
 		err = s.splitContent(ctx, stream)
@@ -282,6 +289,9 @@ func (s *splitter) startWARCReader(stream io.Reader) {
 }
 
 func (s *splitter) splitWARC(ctx context.Context, stream io.Reader) error {
+	if err := s.pipeline.reserveRecord(crawl.MaxRecordBytes); err != nil {
+		return err
+	}
 	s.startWARCReader(stream)
 	for {
 		record, err := s.records.ReadRecord()
@@ -339,6 +349,7 @@ func (s *splitter) addWARCRecord(ctx context.Context, record *warc.Record) error
 func (s *splitter) splitLines(ctx context.Context, stream io.Reader) error {
 	earlierCount := s.recordCount
 	lines := jsonl.NewLineReader(stream)
+	lines.ReserveRecord = s.pipeline.reserveRecord
 	for {
 		line, err := lines.ReadLine()
 		s.recordCount = earlierCount + lines.GetLineNumber()

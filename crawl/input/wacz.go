@@ -3,6 +3,7 @@ package input
 import (
 	"archive/zip"
 	"context"
+	"errors"
 	"io"
 	"path"
 	"regexp"
@@ -29,8 +30,8 @@ func (s *splitter) splitArchive(ctx context.Context, input source) error {
 	if err != nil {
 		return err
 	}
-	archive, err := zip.NewReader(file, file.Size())
-	if isReadError(err) {
+	archive, err := openArchive(file)
+	if isReadError(err) || errors.Is(err, errLargeZIPDirectory) {
 		return err
 	} else if err != nil {
 		return crawl.NewRejection(crawl.ReasonUnsupportedFormat, "input is a ZIP archive whose directory is missing or corrupt, as after an incomplete download: %w", err)

@@ -3,6 +3,7 @@ package input
 import (
 	"archive/zip"
 	"bytes"
+	"fmt"
 	"hash/crc32"
 	"maps"
 	"math/rand/v2"
@@ -124,4 +125,22 @@ func TestFlippedBitInWACZAltersNoChange(t *testing.T) {
 			require.True(t, len(changes) == len(intact) || len(changes) < len(records), "trial %d lost a change without a rejection", trial)
 		}
 	}
+}
+
+func TestZIPDirectoryIsLimitedButItsEntriesAreNot(t *testing.T) {
+	const nameBytes = 60_000
+	record := []byte(formatWARCRecord(0))
+	contentByName := map[string][]byte{"archive/a.warc": record, "datapackage.json": nil}
+	for index := range maxZIPDirectoryBytes/nameBytes + 1 {
+		contentByName[fmt.Sprintf("%0*d", nameBytes, index)] = nil
+	}
+	archive := writeZIP(t, zip.Store, contentByName)
+	for _, file := range [][]byte{archive, writeZIP(t, zip.Deflate, map[string][]byte{"crawl.wacz": archive})} {
+		records := readAll(t, file)
+		require.Len(t, records, 1)
+		require.ErrorContains(t, records[0].Err, "directory exceeds the limit")
+	}
+	padded := writeZIP(t, zip.Store, map[string][]byte{"archive/a.warc": record, "datapackage.json": make([]byte, maxZIPDirectoryBytes)})
+	records := readAll(t, writeZIP(t, zip.Deflate, map[string][]byte{"crawl.wacz": padded}))
+	require.Equal(t, listChanges(readAll(t, record)), listChanges(records))
 }

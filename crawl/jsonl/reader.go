@@ -21,6 +21,10 @@ var ErrWARCRecord = crawl.NewRejection(crawl.ReasonUnsupportedFormat,
 
 // LineReader splits a stream into lines. It is not safe for concurrent use.
 type LineReader struct {
+	// ReserveRecord, if not nil, gets the size of a record before the reader buffers that much of
+	// it. It may block. ReadLine returns its error as one of the stream.
+	ReserveRecord func(byteCount int64) error
+
 	reader     *bufio.Reader
 	lineNumber int64
 	// continuationCount is the number of lines that were joined to the last one returned.
@@ -82,6 +86,9 @@ func (r *LineReader) readIndentedObject() ([]byte, error) {
 			continue
 		}
 		if byteCount += int64(1 + len(line)); byteCount <= crawl.MaxLineBytes {
+			if err := r.reserveRecord(byteCount); err != nil {
+				return nil, err
+			}
 			// A tab is invalid inside a string, as the line break was.
 			object = append(append(object, '\t'), line...)
 		}
@@ -109,7 +116,7 @@ func (r *LineReader) readPhysicalLine() ([]byte, error) {
 		return nil, newLineLengthRejection(int64(len(line)))
 	}
 	if len(line) > 0 {
-		return line, nil
+		return line, r.reserveRecord(int64(len(line)))
 	}
 	return nil, err
 }
@@ -122,6 +129,9 @@ func (r *LineReader) readLongLine(chunk []byte) ([]byte, error) {
 	for err := bufio.ErrBufferFull; ; chunk, err = r.reader.ReadSlice('\n') {
 		byteCount += int64(len(chunk))
 		if byteCount <= maxRawLineBytes {
+			if err := r.reserveRecord(byteCount); err != nil {
+				return nil, err
+			}
 			chunks = append(chunks, bytes.Clone(chunk))
 		} else {
 			chunks = nil
@@ -134,6 +144,13 @@ func (r *LineReader) readLongLine(chunk []byte) ([]byte, error) {
 			return bytes.Join(chunks, nil), err
 		}
 	}
+}
+
+func (r *LineReader) reserveRecord(byteCount int64) error {
+	if r.ReserveRecord == nil {
+		return nil
+	}
+	return r.ReserveRecord(byteCount)
 }
 
 func newLineLengthRejection(byteCount int64) error {

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"net/http"
@@ -170,46 +169,4 @@ func (r *bodyReader) Close() error {
 	err := r.incoming.setReadDeadline(time.Now())
 	<-readDone
 	return err
-}
-
-// largeRecordDetector calls onLargeRecord once, before its reader returns data
-// that may decode to a record of more than maxLineBytes: a longer line, or the
-// start of a body that is not plain JSON Lines and so may be compressed.
-type largeRecordDetector struct {
-	reader       io.Reader
-	maxLineBytes int
-	// onLargeRecord may block. Its error fails the read. It is nil once called.
-	onLargeRecord func() error
-
-	hasStarted bool
-	lineBytes  int
-}
-
-func (d *largeRecordDetector) Read(buffer []byte) (int, error) {
-	if d.onLargeRecord == nil {
-		return d.reader.Read(buffer)
-	}
-	// A line that starts and ends within one read is then short enough.
-	byteCount, err := d.reader.Read(buffer[:min(len(buffer), d.maxLineBytes)])
-	if byteCount == 0 {
-		return 0, err
-	}
-	content := buffer[:byteCount]
-	// 0xEF starts a UTF-8 byte order mark.
-	isLarge := !d.hasStarted && bytes.IndexByte([]byte("{ \t\r\n\xEF"), content[0]) < 0
-	d.hasStarted = true
-	if newline := bytes.IndexByte(content, '\n'); newline < 0 {
-		d.lineBytes += byteCount
-	} else {
-		isLarge = isLarge || d.lineBytes+newline > d.maxLineBytes
-		d.lineBytes = byteCount - 1 - bytes.LastIndexByte(content, '\n')
-	}
-	if isLarge || d.lineBytes > d.maxLineBytes {
-		onLargeRecord := d.onLargeRecord
-		d.onLargeRecord = nil
-		if err := onLargeRecord(); err != nil {
-			return 0, err
-		}
-	}
-	return byteCount, err
 }

@@ -26,6 +26,7 @@ type request struct {
 	grantedScope security.Scope
 	// restoreBody is the body of a request to /v1/restore/.
 	restoreBody []byte
+	memory      requestMemory
 }
 
 // newHandler returns the handler of the whole API. It answers 503 until the index
@@ -146,6 +147,8 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	// Queries are frequent, and pin only through cursorPins.
 	if r.timeout != queryTimeout {
 		ctx = client.WithPinPurpose(ctx, fmt.Sprintf("%s from %s", incoming.URL.EscapedPath(), incoming.RemoteAddr))
+	} else {
+		ctx = s.meterReads(ctx, incoming)
 	}
 	if kind := r.getEventKind(incoming); kind != "" {
 		finishEvent := s.beginRequestEvent(kind, incoming)

@@ -26,7 +26,7 @@ type ingestLimits struct {
 	maxParsingRequests int64
 	// parseParallelism bounds the goroutines that parse one body.
 	parseParallelism int
-	// maxLargeRecordRequests bounds the requests that are compressed or have a line
+	// maxLargeRecordRequests bounds the requests that are compressed, WARC or have a record
 	// over largeRecordBytes. Each may buffer a few records of crawl.MaxLineBytes.
 	maxLargeRecordRequests int64
 	largeRecordBytes       int
@@ -137,12 +137,8 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 	if err != nil {
 		return nil, err
 	}
-	limits := &s.limits
 	body := newBodyReader(incoming)
 	defer body.Close()
-	acquireSlot, releaseSlot := s.newLargeRecordSlot(ctx)
-	defer releaseSlot()
-	reader := &largeRecordDetector{reader: body, maxLineBytes: limits.largeRecordBytes, onLargeRecord: acquireSlot}
 
 	response := &api.IngestResponse{
 		SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}, Rejections: []api.Rejection{},
@@ -151,7 +147,7 @@ func (s *service) submitRecords(ctx context.Context, incoming *request, submissi
 		return s.submitVersion(ctx, held, isBlocked, submission, response)
 	}}
 	var submitErr error
-	err = s.readRecords(ctx, reader, body, incoming.ContentLength, overrides, func(record input.Record) error {
+	err = s.readRecords(ctx, body, incoming.ContentLength, overrides, func(record input.Record) error {
 		if record.Line == nil {
 			submitErr = s.submitRecord(ctx, record, blocked, response)
 		} else {
@@ -227,22 +223,28 @@ func (s *service) submitVersion(ctx context.Context, held heldVersion, isBlocked
 }
 
 // newLargeRecordSlot returns functions that take and return one of
-// s.largeRecordSlots. release may run before, during or after acquire.
-func (s *service) newLargeRecordSlot(ctx context.Context) (acquire func() error, release func()) {
+// s.largeRecordSlots, which only a record over largeRecordBytes needs. release may run before, during or after acquire.
+func (s *service) newLargeRecordSlot(ctx context.Context) (acquire func(recordBytes int64) error, release func()) {
 	limits := &s.limits
 	ctx, cancel := context.WithCancel(ctx)
 	var mutex sync.Mutex
 	isHeld := false
-	acquire = func() error {
+	acquire = func(recordBytes int64) error {
+		if recordBytes <= int64(limits.largeRecordBytes) {
+			return nil
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
+		if isHeld {
+			return ctx.Err()
+		}
 		waitContext, cancelWait := context.WithTimeout(ctx, limits.largeRecordTimeout)
 		defer cancelWait()
 		if isHeld = s.largeRecordSlots.Acquire(waitContext, 1) == nil; isHeld || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		return newError(api.CodeOverloaded,
-			"gateway is at its limit of %d concurrent requests that are compressed, are not JSON Lines or have a line over %d bytes",
+			"gateway is at its limit of %d concurrent requests that are compressed, are not JSON Lines or have a record over %d bytes",
 			limits.maxLargeRecordRequests, limits.largeRecordBytes)
 	}
 	release = func() {

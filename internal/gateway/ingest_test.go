@@ -17,7 +17,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"pgregory.net/rapid"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl"
@@ -158,27 +157,37 @@ func TestLargeRecordRequestsHaveTheirOwnLimit(t *testing.T) {
 	require.EqualValues(t, 1, response.Committed)
 }
 
-func TestLargeRecordDetectorFindsExactlyTheLongLines(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		const maxLineBytes = 8
-		lengths := rapid.SliceOfN(rapid.IntRange(0, maxLineBytes+1), 1, 6).Draw(t, "lengths")
-		lines := make([]string, len(lengths))
-		for index, length := range lengths {
-			lines[index] = strings.Repeat("{", length)
+func TestExactlyTheLargeRecordsOfEachFormatNeedSlot(t *testing.T) {
+	const largeRecordBytes = 1000
+	limits := defaultIngestLimits
+	limits.maxLargeRecordRequests, limits.largeRecordBytes, limits.largeRecordTimeout = 0, largeRecordBytes, time.Millisecond
+	gateway := startGateway(t, clustertest.Start(t, clustertest.Options{}), limits)
+	formatRecord := func(byteCount int) string { return `{"a":"` + strings.Repeat("a", byteCount-len(`{"a":""}`)) + "\"}\n" }
+	formatIndented := func(lineCount int) string {
+		return "{\n" + strings.Repeat("  \"a\": 1,\n", lineCount) + "  \"b\": 1\n}\n"
+	}
+	const warcRecord = "WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n"
+	for name, test := range map[string]struct {
+		body    string
+		isLarge bool
+	}{
+		"lines at the limit":      {strings.Repeat(formatRecord(largeRecordBytes), 3), false},
+		"line above the limit":    {formatRecord(10) + formatRecord(largeRecordBytes+1), true},
+		"line above the buffer":   {formatRecord(300 << 10), true},
+		"small indented objects":  {strings.Repeat(formatIndented(50), 10), false},
+		"large indented object":   {formatIndented(200), true},
+		"WARC after a blank line": {"\r\n" + warcRecord, true},
+		"ZIP":                     {"PK\x03\x04", true},
+	} {
+		// A body without a length has another parser.
+		for _, body := range []io.Reader{strings.NewReader(test.body), iotest.HalfReader(strings.NewReader(test.body))} {
+			if _, err := gateway.Ingest(t.Context(), body); test.isLarge {
+				require.ErrorContains(t, err, "have a record over 1000 bytes", name)
+			} else {
+				require.NoError(t, err, name)
+			}
 		}
-		var reader io.Reader = strings.NewReader(strings.Join(lines, "\n"))
-		if rapid.Bool().Draw(t, "readsOneByte") {
-			reader = iotest.OneByteReader(reader)
-		}
-		isDetected := false
-		content, err := io.ReadAll(&largeRecordDetector{reader: reader, maxLineBytes: maxLineBytes, onLargeRecord: func() error {
-			isDetected = true
-			return nil
-		}})
-		require.NoError(t, err)
-		require.Equal(t, strings.Join(lines, "\n"), string(content))
-		require.Equal(t, slices.Max(lengths) > maxLineBytes, isDetected)
-	})
+	}
 }
 
 // ingestWithRetries repeats body until the gateway accepts it.

@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/routing"
 )
 
 const (
@@ -14,6 +16,10 @@ const (
 	minReservationBytes = 256 << 10
 	// listItemBytes estimates an item of a list as read, converted and encoded.
 	listItemBytes = 1 << 10
+	// readCopyCount covers a cell as received, decoded, and encoded in a buffer that grows.
+	readCopyCount = 5
+	// minMeteredBytes exempts the queries whose estimate is below minReservationBytes, unless it is far off.
+	minMeteredBytes = 2 * minReservationBytes
 )
 
 // estimatePageMemory assumes the longest links, as they are received in both versions of
@@ -31,16 +37,65 @@ func (l ingestLimits) scaleTo(budget memory.Budget) ingestLimits {
 	return l
 }
 
-// reserveMemory takes byteCount of the memory for large reads until the request has
-// been answered. It fails with api.CodeOverloaded if that much is not free.
+// requestMemory is what one request holds of the memory for large reads: the greater of its
+// estimate and of what its reads have shown that it needs.
+type requestMemory struct {
+	// readBytes is the size of the stores' responses.
+	readBytes atomic.Int64
+	// service.reservationMutex guards the rest. err is set once the request has been refused.
+	estimatedBytes, heldBytes int64
+	err                       error
+}
+
+// reserveMemory adds byteCount to the estimate of a request, which holds that much of the memory for
+// large reads until it has been answered. It fails with api.CodeOverloaded if that much is not free.
 func (s *service) reserveMemory(incoming *request, byteCount int64) error {
 	if byteCount < minReservationBytes {
 		return nil
 	}
-	if !s.readMemory.TryAcquire(byteCount) {
-		return newError(api.CodeOverloaded, "gateway cannot reserve %d bytes for the request: others hold its %d bytes for large reads, a share of --memory",
-			byteCount, s.limits.maxReservedBytes)
+	s.reservationMutex.Lock()
+	defer s.reservationMutex.Unlock()
+	incoming.memory.estimatedBytes += byteCount
+	return s.growReservation(incoming, incoming.memory.estimatedBytes)
+}
+
+// meterReads returns a context whose reads extend the reservation of a query beyond its estimate.
+// No query needs more than half of the memory for that, so the largest succeeds beside change feeds.
+func (s *service) meterReads(ctx context.Context, incoming *request) context.Context {
+	return routing.WithReadMeter(ctx, func(byteCount int64) error {
+		neededBytes := readCopyCount * incoming.memory.readBytes.Add(byteCount)
+		if neededBytes < minMeteredBytes {
+			return nil
+		}
+		s.reservationMutex.Lock()
+		defer s.reservationMutex.Unlock()
+		return s.growReservation(incoming, min(neededBytes, s.limits.maxReservedBytes/2))
+	})
+}
+
+// growReservation makes a request hold at least totalBytes. A refused request releases all that it
+// holds before any other is refused, so one of them always ends. The caller holds s.reservationMutex.
+func (s *service) growReservation(incoming *request, totalBytes int64) error {
+	reservation := &incoming.memory
+	if reservation.err != nil || totalBytes <= reservation.heldBytes {
+		return reservation.err
 	}
-	context.AfterFunc(incoming.Context(), func() { s.readMemory.Release(byteCount) })
+	release := func(cause error) {
+		s.readMemory.Release(reservation.heldBytes)
+		reservation.heldBytes, reservation.err = 0, cause
+	}
+	if !s.readMemory.TryAcquire(totalBytes - reservation.heldBytes) {
+		release(newError(api.CodeOverloaded, "gateway cannot reserve %d bytes for the request: others hold its %d bytes for large reads, a share of --memory",
+			totalBytes, s.limits.maxReservedBytes))
+		return reservation.err
+	}
+	if reservation.heldBytes == 0 {
+		context.AfterFunc(incoming.Context(), func() {
+			s.reservationMutex.Lock()
+			defer s.reservationMutex.Unlock()
+			release(incoming.Context().Err())
+		})
+	}
+	reservation.heldBytes = totalBytes
 	return nil
 }

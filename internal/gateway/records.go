@@ -50,8 +50,11 @@ func parseInputOverrides(incoming *request) (overrides input.Overrides, err erro
 
 // readRecords is revisit.ReadStream for a request body, except that handle must not
 // keep a record's Change, and gets a line past maxUnreservedLinkBytes unparsed. Closing
-// body must interrupt a read of reader.
-func (s *service) readRecords(ctx context.Context, reader io.Reader, body io.Closer, contentLength int64, overrides input.Overrides, handle func(input.Record) error) error {
+// body must interrupt a read.
+func (s *service) readRecords(ctx context.Context, body io.ReadCloser, contentLength int64, overrides input.Overrides, handle func(input.Record) error) error {
+	reserveRecord, releaseSlot := s.newLargeRecordSlot(ctx)
+	defer releaseSlot()
+	var reader io.Reader = body
 	if contentLength > 0 && contentLength <= maxSequentialBodyBytes {
 		defer closeOnCancel(ctx, body)()
 		head := make([]byte, 1)
@@ -61,11 +64,11 @@ func (s *service) readRecords(ctx context.Context, reader io.Reader, body io.Clo
 		if reader = io.MultiReader(bytes.NewReader(head), reader); head[0] == '{' {
 			sequential, _ := sequentialParserPool.Get().(*sequentialParser)
 			defer sequentialParserPool.Put(sequential)
-			return sequential.readLines(reader, s.parserSlots, handle)
+			return sequential.readLines(reader, s.parserSlots, reserveRecord, handle)
 		}
 	}
 	budget := input.NewBudget(s.limits.parseParallelism)
-	budget.MaxLinkBytes = maxUnreservedLinkBytes
+	budget.MaxLinkBytes, budget.ReserveRecord = maxUnreservedLinkBytes, reserveRecord
 	err := revisit.ReadStream(ctx, reader, budget, overrides, handle)
 	if err != nil {
 		return err
@@ -103,10 +106,11 @@ func closeOnCancel(ctx context.Context, body io.Closer) (stop func()) {
 	}
 }
 
-func (p *sequentialParser) readLines(reader io.Reader, slots chan struct{}, handle func(input.Record) error) error {
+func (p *sequentialParser) readLines(reader io.Reader, slots chan struct{}, reserveRecord func(int64) error, handle func(input.Record) error) error {
 	p.buffer.Reset(reader)
 	defer p.buffer.Reset(nil)
 	lines := jsonl.NewLineReader(p.buffer)
+	lines.ReserveRecord = reserveRecord
 	var change crawl.Change
 	for {
 		// The body is shorter than the limit on a line, so every other error is the stream's.

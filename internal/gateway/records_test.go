@@ -28,7 +28,7 @@ func TestSequentialAndParallelParsingYieldTheSameRecords(t *testing.T) {
 		content := strings.Join(rapid.SliceOfN(anyLine, 2, 6).Draw(t, "lines"), "\n")
 		listRecords := func(contentLength int) (records []string) {
 			body := io.NopCloser(strings.NewReader(content))
-			require.NoError(t, newParsingService().readRecords(t.Context(), body, body, int64(contentLength), input.Overrides{}, func(record input.Record) error {
+			require.NoError(t, newParsingService().readRecords(t.Context(), body, int64(contentLength), input.Overrides{}, func(record input.Record) error {
 				description := fmt.Append(nil, record.Position, record.Err, record.LinkStats)
 				if record.Change != nil {
 					description = jsonl.AppendLine(description, record.Change)
@@ -46,7 +46,7 @@ func TestCancellationInterruptsSequentialParsing(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	body, writer := io.Pipe()
 	go func() { _, _ = io.WriteString(writer, "{}\n") }()
-	err := newParsingService().readRecords(ctx, body, body, 100, input.Overrides{}, func(input.Record) error {
+	err := newParsingService().readRecords(ctx, body, 100, input.Overrides{}, func(input.Record) error {
 		cancel()
 		return nil
 	})

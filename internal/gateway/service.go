@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,7 @@ type service struct {
 	largeRecordSlots    *semaphore.Weighted
 	batchExpansionSlots *semaphore.Weighted
 	readMemory          *semaphore.Weighted
+	reservationMutex    sync.Mutex
 	feedMemory          *changefeed.Memory
 	counters            ingestCounters
 

@@ -95,6 +95,10 @@ func (c *Cursor) enterSection(number int) bool {
 	f := c.Run.File
 	for ; number < len(f.sections) && bytes.Compare(f.sections[number].separator, c.upper) < 0; number++ {
 		if s := &f.sections[number]; c.afterTimestamp == 0 || s.maxTimestamp > c.afterTimestamp {
+			if s.indexLength >= minLargeBytes && c.index != nil && c.sectionNumber == number {
+				// The cache may have evicted so large an index since the last seek.
+				return true
+			}
 			c.chargeIndex(s)
 			index, err := f.getSectionIndex(s, c.localIndexes)
 			c.sectionNumber, c.index = number, index

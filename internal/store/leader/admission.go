@@ -24,8 +24,9 @@ func (l *Leader) admitWrite(c *Call, rows rowcodec.Batch, rowCount int) (err err
 		}
 	}
 	// The backlog of a frozen shard must not hide the failure of AdmitCall.
-	if len(request.Notifications.ThrottledCounts) > 0 && !l.isFrozen {
-		drainedObservers, isBulk, deadline := request.Transaction.DrainedObservers, c.GetConditionalWrite().GetIsBulk(), c.Deadline
+	throttlesWrites := len(request.Notifications.ThrottledCounts) > 0
+	if (throttlesWrites || (request.Notifications.MemoryBytes > 0 && l.IsJobRunning(JobSpill))) && !l.isFrozen {
+		drainedObservers, isBulk, deadline := request.Transaction.DrainedObservers, throttlesWrites && c.GetConditionalWrite().GetIsBulk(), c.Deadline
 		request.AdmitToShard = func() error {
 			if err := l.checkBacklogs(rows, drainedObservers); err != nil || !isBulk {
 				return err
@@ -81,18 +82,28 @@ func (l *Leader) measureNotifications(rows rowcodec.Batch) (total admission.Noti
 // checkBacklogs rejects writes that notify an observer that throttles writes, while its backlog is
 // full. An observer's own writes end its lag, so its backlog never rejects them, even if they notify
 // it. Nor does it reject a correction of the rows on which it has failed.
+//
+// Any write waits, by pb.ErrPending, while a queue that it notifies exceeds its memory limit and is
+// being spilled. A spill needs no worker, so that wait ends.
 func (l *Leader) checkBacklogs(rows rowcodec.Batch, drainedObservers []string) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	queues := l.indexes.Notifications
 	for _, column := range l.Replica.GetState().ObservedColumns {
-		isFull := column.ThrottlesWrites && !slices.Contains(drainedObservers, column.Observer) && queues.IsFull(column.Observer) &&
+		hasFullBacklog := column.ThrottlesWrites && queues.IsFull(column.Observer)
+		isFull := hasFullBacklog && !slices.Contains(drainedObservers, column.Observer) &&
 			hasMutation(rows, func(row []byte, mutation rowcodec.Mutation) bool {
 				return mvcc.IsObserved(column, row, mutation) && !queues.HasFailedRow(column.Observer, row)
 			})
 		if isFull {
 			queues.RecordWaitingObservers(column.Observer, drainedObservers)
 			return pb.NewFailure(pb.Failure_OVERLOADED, "in shard %d, %s", l.Shard.Id, queues.DescribeBacklog(column.Observer))
+		}
+		if hasFullBacklog && notifiesObserver(rows, column) {
+			queues.RecordExemptWrite(column.Observer)
+		}
+		if queues.ExceedsMemoryLimit(column) && l.IsJobRunning(JobSpill) && notifiesObserver(rows, column) {
+			return pb.ErrPending
 		}
 	}
 	return nil

@@ -1,5 +1,11 @@
 package notification
 
+import (
+	"math"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
 // The memory of notifications is estimated from their weight, which is the length of the row
 // key and notificationOverhead for each.
 const (
@@ -32,6 +38,23 @@ func (s *Queues) AddThrottlingRows(rowCounts map[string]int64) {
 // SetMemoryLimit bounds the memory of each observer's queue, in addition to the backlog limit.
 func (s *Queues) SetMemoryLimit(byteCount int64) {
 	s.maxWeight = int(max(byteCount/memoryPerWeight, minWeightLimit))
+}
+
+// RecordExemptWrite records that the full backlog of observer has admitted a write. No refusal
+// bounds such writes, so the queue is spilled once it exceeds getThrottlingWeightLimit.
+func (s *Queues) RecordExemptWrite(observer string) { s.isLimitBypassed[observer] = true }
+
+// getThrottlingWeightLimit is twice the weight at which a backlog is full, so that a spill leaves it full.
+func (s *Queues) getThrottlingWeightLimit() int { return 2 * min(s.maxWeight, math.MaxInt/2) }
+
+// ExceedsMemoryLimit reports whether the writes that notify the observer of column must wait for a
+// spill that is in progress.
+func (s *Queues) ExceedsMemoryLimit(column *pb.ObservedColumn) bool {
+	limit, q := s.maxWeight, s.byObserver[column.Observer]
+	if column.ThrottlesWrites {
+		limit = s.getThrottlingWeightLimit()
+	}
+	return q != nil && q.weight > limit
 }
 
 // getReadyWeightLimit returns the weight above which rows that are not blocked are spilled.

@@ -38,6 +38,8 @@ type Queues struct {
 	maxWeight  int
 	getWakeup  func(observer string) func()
 	byObserver map[string]*queue
+	// isLimitBypassed has the observers that throttle writes, and whose full backlog has admitted one.
+	isLimitBypassed map[string]bool
 	// pendingFinishes has the requests that are between ListProcessed and Finish.
 	pendingFinishes map[*pb.FinishClaimRequest]struct{}
 }
@@ -47,7 +49,7 @@ type Queues struct {
 func NewQueues(state *pb.ShardState, maxBacklog int, getWakeup func(observer string) func()) *Queues {
 	return &Queues{
 		Columns: state.ObservedColumns, Spills: state.Spills, maxBacklog: maxBacklog, maxWeight: math.MaxInt, getWakeup: getWakeup,
-		byObserver: map[string]*queue{}, pendingFinishes: map[*pb.FinishClaimRequest]struct{}{},
+		byObserver: map[string]*queue{}, isLimitBypassed: map[string]bool{}, pendingFinishes: map[*pb.FinishClaimRequest]struct{}{},
 	}
 }
 
@@ -72,7 +74,10 @@ func (s *Queues) Add(notifications []mvcc.Notification, now time.Time) {
 }
 
 // RemoveObserver drops the queue of observer.
-func (s *Queues) RemoveObserver(observer string) { delete(s.byObserver, observer) }
+func (s *Queues) RemoveObserver(observer string) {
+	delete(s.byObserver, observer)
+	delete(s.isLimitBypassed, observer)
+}
 
 // IsFull reports whether the backlog of observer is at its limit.
 //

@@ -17,6 +17,7 @@ import (
 // An observer that does not throttle writes can lag without limit. Beyond the backlog limit,
 // its notifications are spilled: they leave the memory of every replica, and become one
 // record in each row. A pass over the spilled rows reloads them at the pace of the workers.
+// One that throttles writes spills only what its own writes add beyond its memory limit.
 //
 // Invariant: each record that is not discarded is in a span of its observer's pb.Spill whose
 // OldestTimestamp and FirstVersion are at most its own.
@@ -47,11 +48,16 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 	for observer, q := range s.byObserver {
 		readyLimit := queueSize{limit, s.getReadyWeightLimit()}
 		if registration.FindColumn(s.Columns, observer).GetThrottlesWrites() {
-			if s.Spills.GetByObserver()[observer] == nil {
+			if !s.IsFull(observer) {
+				delete(s.isLimitBypassed, observer)
+			}
+			if s.Spills.GetByObserver()[observer] == nil && (!s.isLimitBypassed[observer] || q.weight <= s.getThrottlingWeightLimit()) {
 				continue
 			}
 			// Refused writes do not bound the reloads of an earlier spill, so the rows that fail spill again.
-			readyLimit = queueSize{math.MaxInt, math.MaxInt}
+			if readyLimit = (queueSize{math.MaxInt, math.MaxInt}); s.isLimitBypassed[observer] {
+				readyLimit.weight = s.getThrottlingWeightLimit()
+			}
 		}
 		if rows := s.selectExcess(observer, q, readyLimit, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
 			steps = append(steps, SpillStep{Observer: observer, Rows: rows})
