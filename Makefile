@@ -82,7 +82,7 @@ check-links: $(VENV)/installed ## Compare link extraction with Python libraries 
 	$(VENV)/bin/python test/linkcheck/compare.py "$${CUTWATER_CORPUS_DIR:?set it to a directory of WARC files}"
 
 check-parquet: build $(CLIENTS_VENV)/installed ## Compare a Parquet export, read with DuckDB, with the JSON Lines export.
-	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_local_cluster test_parquet test_data_tools
+	cd test/clients && ../../$(CLIENTS_VENV)/bin/python -B -m unittest test_local_cluster test_parquet test_data_tools test_kafka_messages
 
 check-python: build $(SEARCH_VENV)/installed $(LINT_VENV)/installed ## Install and test the Python client, and keep a tantivy index current through crashes.
 	$(SEARCH_VENV)/bin/python -m pip install --quiet --disable-pip-version-check ./python

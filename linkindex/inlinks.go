@@ -28,7 +28,7 @@ func CountInlinks(ctx context.Context, reader client.Reader, targets []string) (
 }
 
 // ListInlinks returns up to limit links to target, a normalized URL, in a fixed
-// order: sources on other hosts, by domain, and then those on the same host. If afterSource is not
+// order: sources on other hosts, by reversed host name, and then those on the same host. If afterSource is not
 // empty, the list starts after that source. A limit of zero means all.
 func ListInlinks(ctx context.Context, reader client.Reader, target, afterSource string, limit int) ([]Inlink, error) {
 	rows, err := getInlinkRange(target, afterSource)

@@ -70,8 +70,8 @@ func readStream(reader io.Reader) (records []Record, err error) {
 
 // assumeGET is for a test of framing whose file has one response before its damage, which may hide a POST.
 func assumeGET(t *testing.T) {
-	testOptions.Overrides.AssumesGET = true
-	t.Cleanup(func() { testOptions.Overrides.AssumesGET = false })
+	testOptions.AssumesGET = true
+	t.Cleanup(func() { testOptions.AssumesGET = false })
 }
 
 func readAll(t *testing.T, data []byte) []Record {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Ingests a Kafka topic, and commits each offset only after Cutwater has committed its page.
+"""Ingests a Kafka topic, and commits each offset only after Cutwater has committed or rejected its page.
 
 Each message is one page change in JSON. After a kill, the messages since the last committed
 offset are ingested again, which has no effect on the index.
@@ -7,6 +7,7 @@ offset are ingested again, which has no effect on the index.
 
 import argparse
 import codecs
+import re
 import signal
 import subprocess
 import sys
@@ -20,6 +21,7 @@ MESSAGES_PER_POLL = 1000
 POLL_TIMEOUT_SECONDS = 0.05
 # The partitions of a killed consumer are assigned again after this long.
 SESSION_TIMEOUT_MILLISECONDS = 10_000
+REJECTION_PATTERN = re.compile(r"^stdin: line (\d+)")
 
 
 class IngestProcess:
@@ -31,22 +33,33 @@ class IngestProcess:
             ["cutwater", "ingest", "-", "--print-acks", *arguments],
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
             start_new_session=True,
         )
         self._input = cast(IO[bytes], self._process.stdin)
         self.written_count = 0
         self.acknowledged_count = 0
+        # The partition and offset of each line from acknowledged_count on.
+        self._sources: deque[str] = deque()
         self._reader = threading.Thread(target=self._read_acks, daemon=True)
         self._reader.start()
 
     def _read_acks(self) -> None:
+        """Both outputs share one pipe, so the message about a record precedes its ack."""
         for line in cast(IO[bytes], self._process.stdout):
-            self.acknowledged_count = int(line)
+            if line.strip().isdigit():
+                for _ in range(int(line) - self.acknowledged_count):
+                    self._sources.popleft()
+                self.acknowledged_count = int(line)
+            else:
+                message = line.decode(errors="replace")
+                sys.stderr.write(REJECTION_PATTERN.sub(lambda match: self._sources[int(match[1]) - self.acknowledged_count - 1], message))
 
     def is_running(self) -> bool:
         return self._reader.is_alive()
 
-    def write_line(self, line: bytes) -> None:
+    def write_line(self, line: bytes, source: str) -> None:
+        self._sources.append(source)
         self._input.write(line)
         self.written_count += 1
 
@@ -63,13 +76,17 @@ class IngestProcess:
         return self._process.wait()
 
 
+def describe_message(message: Message) -> str:
+    return f"partition {message.partition()}, offset {message.offset()}"
+
+
 def convert_to_line(message: Message) -> bytes | None:
     """Returns exactly one record, since the acks count records. Skips any message that is no JSON object."""
     value = (message.value() or b"").removeprefix(codecs.BOM_UTF8).strip()
     if value.startswith(b"{"):
         # Like a line break, a tab is valid between the tokens of JSON, and invalid in a string.
         return value.replace(b"\r", b"\t").replace(b"\n", b"\t") + b"\n"
-    print(f"partition {message.partition()}, offset {message.offset()}: skipped, expected a JSON object", file=sys.stderr)
+    print(f"{describe_message(message)}: skipped, expected a JSON object", file=sys.stderr)
     return None
 
 
@@ -110,7 +127,7 @@ def copy_messages(consumer: Consumer, ingest: IngestProcess, tracker: OffsetTrac
             if error := message.error():
                 raise KafkaException(error)
             if line := convert_to_line(message):
-                ingest.write_line(line)
+                ingest.write_line(line, describe_message(message))
             tracker.add_message(message, ingest.written_count)
         ingest.flush_input()
         tracker.commit_offsets(ingest.acknowledged_count)

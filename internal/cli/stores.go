@@ -33,7 +33,7 @@ func drainStore(ctx context.Context, connection *connection, storeName string) e
 func newDeclareLostCommand() *cobra.Command {
 	return newStoreOperationCommand(&cobra.Command{
 		Use:   "declare-lost STORE",
-		Short: "Declare that the disk of a store is permanently lost",
+		Short: "Declare that the disk of a store is lost, and rebuild its replicas now",
 		Long: `Declare that the disk of the store named STORE, which is down, will not come back.
 Its replicas are rebuilt immediately, and restarted replicas stop waiting for
 it before they vote. Data is safe as long as no other disk has been rolled back.`,

@@ -1,0 +1,78 @@
+//go:build unix
+
+package endtoend
+
+import (
+	"archive/zip"
+	"bytes"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/internal/migration"
+)
+
+// previousReleaseCommit is that of v0.4.0.
+const previousReleaseCommit = "07d2e145"
+
+// buildPreviousRelease returns the path of a binary that it has built from the repository's history.
+func buildPreviousRelease(t *testing.T) string {
+	if exec.Command("git", "-C", moduleRoot, "cat-file", "-e", previousReleaseCommit).Run() != nil {
+		t.Skipf("the checkout lacks commit %s", previousReleaseCommit)
+	}
+	content, err := exec.Command("git", "-C", moduleRoot, "archive", "--format=zip", previousReleaseCommit).Output()
+	require.NoError(t, err)
+	archive, err := zip.NewReader(bytes.NewReader(content), int64(len(content)))
+	require.NoError(t, err)
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, archive))
+	binaryPath := filepath.Join(directory, "cutwater")
+	output, err := exec.Command("go", "build", "-C", directory, "-trimpath", "-buildvcs=false", "-pgo=off", "-o", binaryPath, "./cmd/cutwater").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	return binaryPath
+}
+
+func TestRollingUpgradeFromPreviousReleaseFailsNoRequest(t *testing.T) {
+	if !*upgradeFlag {
+		t.Skip("run by make check-upgrade")
+	}
+	go func() { _, _ = buildBinary() }() // newCommand reports the error.
+	const newBinary = ""
+	oldBinary, d := buildPreviousRelease(t), newDeployment(t, 3, "--split-bytes=4MiB")
+	for _, p := range d.listProcesses() {
+		p.binaryPath = oldBinary
+	}
+	startProcesses(d.listProcesses()...)
+	waitUntilReady(d.listProcesses()...)
+	f := &upgradeFixture{deployment: d, load: newBalancedLoad(d)}
+	clients, loadContext := f.load.startClients(t.Context())
+	f.loadContext = loadContext
+	t.Cleanup(func() { _ = clients.Wait() }) // The test's context has ended by then.
+
+	f.beginPhase("upgrade")
+	f.restartWithBinary(newBinary, syscall.SIGTERM, d.listProcesses()...)
+	require.EqualValues(t, migration.FirstClusterVersion, decodeJSON[admin.UpgradeStatus](t, d.runClient(t, nil, "upgrade", "status")).ClusterVersion)
+
+	f.beginPhase("rollback")
+	f.restartWithBinary(oldBinary, syscall.SIGTERM, d.listProcesses()...)
+
+	// One gateway and one worker keep the old release.
+	f.beginPhase("finalize")
+	f.restartWithBinary(newBinary, syscall.SIGTERM, slices.Concat(d.stores, d.coordinators, d.workers[:1], d.gateways[:1])...)
+	waitUntil(t, "the upgrade is finalized", func() bool {
+		status, err := d.gateway.FinalizeUpgrade(t.Context())
+		return err == nil && status.ClusterVersion == migration.MaxClusterVersion && status.PendingShardCount == 0
+	})
+
+	f.beginPhase("late nodes")
+	f.restartWithBinary(newBinary, syscall.SIGTERM, d.workers[1], d.gateways[1])
+	f.load.isStopping.Store(true)
+	require.NoError(t, clients.Wait())
+	d.requireGeneratedCrawl(t, *seedFlag, f.load.claimedCount.Load())
+}
