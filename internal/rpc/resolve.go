@@ -49,6 +49,10 @@ func (r *hostResolver) resolveHost(ctx context.Context, host string) ([]string, 
 	for slowTimer := time.After(slowLookupDuration); ; {
 		select {
 		case result := <-results:
+			// Only a name server's answer that host does not exist removes its last addresses.
+			if addresses, isKnown := r.lastAddresses.Load(host); isKnown && result.Err != nil {
+				return addresses.([]string), nil
+			}
 			return result.Val.([]string), result.Err
 		case <-slowTimer:
 			if addresses, isKnown := r.lastAddresses.Load(host); isKnown {

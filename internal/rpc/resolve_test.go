@@ -44,3 +44,22 @@ func TestLookupThatOutlastsOneDialServesTheNext(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestLastAddressesServeUntilHostIsNotFound(t *testing.T) {
+	expected := []string{"127.0.0.1"}
+	var lookupError error
+	resolver := hostResolver{lookUpHost: func(context.Context, string) ([]string, error) {
+		if lookupError != nil {
+			return nil, lookupError
+		}
+		return expected, nil
+	}}
+	for _, lookupError = range []error{nil, &net.DNSError{Err: "server misbehaving", IsTemporary: true}} {
+		addresses, err := resolver.resolveHost(t.Context(), "store.invalid")
+		require.NoError(t, err)
+		require.Equal(t, expected, addresses)
+	}
+	lookupError = &net.DNSError{IsNotFound: true}
+	_, err := resolver.resolveHost(t.Context(), "store.invalid")
+	require.ErrorIs(t, err, lookupError)
+}

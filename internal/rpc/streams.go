@@ -110,6 +110,10 @@ func openFramedStream(ctx context.Context, description *grpc.StreamDesc, client 
 		// Reading the status ends the call's context.
 		defer close(s.done)
 		s.err = call.RecvMsg(&s.response)
+		if cause := ctx.Err(); cause != nil && errors.Is(s.err, io.EOF) {
+			// The end of ctx discards later messages, and gRPC may still receive the server's status.
+			s.err = status.FromContextError(cause).Err()
+		}
 	}()
 	s.frames = connection.OpenStream(call.Context(), id)
 	return s, nil

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net"
@@ -59,6 +60,29 @@ func TestStatusFollowsAllMessagesOfStream(t *testing.T) {
 		_, err = stream.Recv()
 		require.ErrorIs(t, err, expectedError)
 	}
+}
+
+// lateStatusStream receives the server's status OK between the end of its context and gRPC's reaction to that.
+type lateStatusStream struct{ grpc.ClientStream }
+
+func (s lateStatusStream) RecvMsg(any) error {
+	<-s.Context().Done()
+	return io.EOF
+}
+
+// Failure: the stream has discarded the messages after the cancellation, and reports that it is complete.
+func TestCancelledStreamDoesNotEndInEOF(t *testing.T) {
+	connection := dialEchoServer(t, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	open := func(ctx context.Context, description *grpc.StreamDesc, client *grpc.ClientConn, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+		call, err := client.NewStream(ctx, description, method)
+		return lateStatusStream{call}, err
+	}
+	stream, err := openFramedStream(ctx, &pb.Link_ServiceDesc.Streams[0], connection, pb.Link_Forward_FullMethodName, open)
+	require.NoError(t, err)
+	cancel()
+	require.Equal(t, codes.Canceled, status.Code(stream.RecvMsg(&pb.TunnelChunk{})))
 }
 
 func TestStreamWithoutHandlerFails(t *testing.T) {
