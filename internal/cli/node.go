@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,7 @@ func newNodeCommand(command *cobra.Command, areCoordinatorsOptional bool, run fu
 		ctx, cancel := context.WithCancelCause(command.Context())
 		defer cancel(nil)
 		if exitOnStdinClose {
-			go exitAfterClose(command.InOrStdin(), func() { cancel(errStdinClosed) })
+			go exitAfterClose(openPolledInput(command.InOrStdin()), func() { cancel(errStdinClosed) })
 		}
 		if options.budget == 0 {
 			options.budget = getDefaultBudget(command.Name(), memory.ReadAvailable(), options.logger)
@@ -172,6 +173,28 @@ func newNodeLogger(output io.Writer, level slog.Level, isJSON bool) *slog.Logger
 		return slog.New(slog.NewJSONHandler(output, options))
 	}
 	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// openPolledInput returns a reader of input that waits in Go's poller, if input is a pipe or socket, and
+// otherwise input. A read that blocks in the kernel can delay a stop of the world by 60 s in Go 1.26:
+// the stop misses a goroutine that is entering the system call, and no timer wakes sysmon.
+func openPolledInput(input io.Reader) io.Reader {
+	file, isFile := input.(*os.File)
+	if !isFile {
+		return input
+	}
+	// A terminal shares its flags with the shell.
+	if info, err := file.Stat(); err != nil || info.Mode()&(os.ModeNamedPipe|os.ModeSocket) == 0 {
+		return input
+	}
+	descriptor, err := syscall.Dup(int(file.Fd()))
+	if err != nil {
+		return input
+	}
+	syscall.CloseOnExec(descriptor)
+	// After a failure, the reads block as those of input do.
+	_ = syscall.SetNonblock(descriptor, true)
+	return os.NewFile(uintptr(descriptor), file.Name())
 }
 
 // exitAfterClose calls stop once stdin has ended, and ends the process if that
