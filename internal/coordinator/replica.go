@@ -44,6 +44,7 @@ func (c *coordinator) saveState(state *pb.CoordinatorState) error {
 func (c *coordinator) startReplica(state *pb.CoordinatorState) (err error) {
 	r := &replica{coordinator: c}
 	r.State = metadata.Load(state, c.node.GetClusterID())
+	r.publishDirectory()
 	r.Group, err = c.host.NewGroup(multiraft.GroupConfig{
 		GroupID: membership.GroupID, Membership: state.Membership, Applied: multiraft.GetAppliedPosition(state), AppliedChecksum: state.AppliedChecksum, StateMachine: r,
 		CheckTransferTarget: c.peers.CheckTransferTarget,
@@ -92,7 +93,16 @@ func (r *replica) Apply(entries []multiraft.Entry) error {
 			}
 		}
 	}
+	r.publishDirectory()
 	return nil
+}
+
+// publishDirectory lets a follower, too, forward connections to the stores and use them as peers.
+func (r *replica) publishDirectory() {
+	router := r.coordinator.router
+	if directory := r.State.GetNewerDirectory(router.GetDirectory().Version); directory != nil {
+		router.UpdateDirectory(directory)
+	}
 }
 
 // BecomeLeader implements multiraft.StateMachine.

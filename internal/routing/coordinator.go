@@ -120,6 +120,7 @@ func tryCoordinators[Request, Response any](ctx context.Context, r *Router,
 		})
 		if status.Code(err) == codes.DeadlineExceeded && ctx.Err() == nil {
 			r.links.ReportStall(rpc.GetAddress(connection))
+			r.links.CheckConnection(connection)
 			r.markSilent(connection)
 		}
 		if historyError := r.learnHistory(findHistory(response, err)); historyError != nil {

@@ -1,6 +1,9 @@
 package routing
 
 import (
+	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -42,17 +45,31 @@ func (r *Router) getStoreTimeoutExtension(connection *grpc.ClientConn) time.Dura
 
 // setDirectory also tells the link table the members of the cluster.
 func (r *Router) setDirectory(directory *Directory) {
+	r.setLinkMembers(maps.Values(directory.Stores))
+	r.directory.Store(directory)
+}
+
+// SetInitialPeers lets stores, from an earlier process's directory, forward connections until the
+// router has a directory. Without them, a process that reaches no coordinator never gets one.
+func (r *Router) SetInitialPeers(stores []*pb.StoreRecord) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.GetDirectory().Version == 0 {
+		r.setLinkMembers(slices.Values(stores))
+	}
+}
+
+func (r *Router) setLinkMembers(stores iter.Seq[*pb.StoreRecord]) {
 	var members tunnel.Members
 	for _, connection := range r.coordinators.connections {
 		members.Coordinators = append(members.Coordinators, rpc.GetAddress(connection))
 	}
-	for _, store := range directory.Stores {
+	for store := range stores {
 		if !store.IsLost {
 			members.Stores = append(members.Stores, store.Address)
 		}
 	}
 	r.links.SetMembers(members)
-	r.directory.Store(directory)
 }
 
 // reportLinkFaults keeps the faults of this process in the cluster's status.

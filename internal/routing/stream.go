@@ -328,6 +328,7 @@ func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 		if silence += delay; silence >= timing.StreamIdleTimeout+uploadTime+c.router.getStoreTimeoutExtension(c.connection) {
 			stream.cancel(fmt.Errorf("store at %s: %w", c.connection.Target(), errStoreSilent))
 			c.router.links.ReportStall(rpc.GetAddress(c.connection))
+			c.router.links.CheckConnection(c.connection)
 		}
 	}
 }

@@ -173,6 +173,7 @@ func (r *Router) requestFromOracle(stream *timestampStream, request *pb.Timestam
 		if err != nil {
 			if code := status.Code(err); code == codes.Canceled || code == codes.DeadlineExceeded {
 				r.links.ReportTimeout(rpc.GetAddress(connection))
+				r.links.CheckConnection(connection)
 				r.markSilent(connection)
 			}
 			return err

@@ -141,6 +141,7 @@ func (h *heartbeater) reportBarriers() (_ *pb.Barriers, err error) {
 		h.barriers.stored.Store(stored)
 		h.barriers.coordinatorGroup.Store(stored.CoordinatorGroup)
 		h.coordinatorPosition.Store(stored.CoordinatorPosition)
+		h.router.SetInitialPeers(stored.Stores)
 	}
 	if h.reported == nil {
 		return stored, nil

@@ -71,6 +71,8 @@ type link struct {
 	// delay is the time.Duration of the last slow probe while isMeasuringDelay is set, or zero.
 	delay            atomic.Int64
 	isMeasuringDelay atomic.Bool
+	// history belongs to the goroutine that has set isRepairing.
+	history searchHistory
 }
 
 func (l *link) recordRequest() {
@@ -162,7 +164,10 @@ func (l *link) waitUntil(timeout time.Duration, condition func() bool) bool {
 // Without one the link becomes direct, so that attempts to reconnect load no peer.
 func (l *link) replacePath() {
 	previousAddress, wasUnreachable := l.path.Load().peerAddress, l.isUnreachable.Load()
-	peerAddress, err := l.table.findPath(l.address, previousAddress, wasUnreachable)
+	peerAddress, err := l.table.findPath(l.address, previousAddress, l.selectPeers(wasUnreachable))
+	if err == nil {
+		l.history = searchHistory{}
+	}
 	if errors.Is(err, context.DeadlineExceeded) {
 		l.startDelayMeasurement()
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
@@ -47,16 +48,8 @@ func (t *Table) probePathWithin(ctx context.Context, peerAddress, address string
 
 // findPath returns a path on which the node at address answers, or else directPath and
 // the error of currentPath.
-func (t *Table) findPath(address, currentPath string, isRepeated bool) (peerAddress string, err error) {
-	peerCount := maxPeerCount
-	if isRepeated {
-		peerCount = 1
-	}
-	peers := slices.DeleteFunc(rankPeers(*t.members.Load(), address), func(peer string) bool {
-		l := t.findLink(peer)
-		return peer == currentPath || t.ownAddress.Load() == peer || (l != nil && (l.isSilent() || l.getFault() != nil))
-	})
-	paths := append(slices.Compact([]string{currentPath, directPath}), peers[:min(peerCount, len(peers))]...)
+func (t *Table) findPath(address, currentPath string, peers []string) (peerAddress string, err error) {
+	paths := append(slices.Compact([]string{currentPath, directPath}), peers...)
 
 	type result struct {
 		path string
@@ -94,6 +87,54 @@ func (t *Table) findPath(address, currentPath string, isRepeated bool) (peerAddr
 		}
 	}
 	return directPath, err
+}
+
+// searchHistory describes the searches of a link since the last that found a path.
+type searchHistory struct {
+	searchCount int
+	// attemptCounts has the number of searches that have tried each peer.
+	attemptCounts map[string]int
+}
+
+// selectPeers returns the peers for the next search, and records them. Those that have failed least
+// often come first, so the searches reach every member.
+//
+// A cut may separate all stores from each other, or from this process. So the first search includes a
+// coordinator, and the repeated ones alternate between coordinators and stores.
+func (l *link) selectPeers(isRepeated bool) (selected []string) {
+	t, history, members := l.table, &l.history, *l.table.members.Load()
+	peers := slices.DeleteFunc(rankPeers(members, l.address), func(peer string) bool {
+		other := t.findLink(peer)
+		return peer == l.path.Load().peerAddress || t.ownAddress.Load() == peer || (other != nil && (other.isSilent() || other.getFault() != nil))
+	})
+	if len(peers) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(peers, func(first, second string) int { return history.attemptCounts[first] - history.attemptCounts[second] })
+	isCoordinator := func(peer string) bool { return slices.Contains(members.Coordinators, peer) }
+	if isRepeated {
+		// A peer that forwards another link is likely to be outside of this cut too.
+		faults := t.ListFaults()
+		index := slices.IndexFunc(peers, func(peer string) bool {
+			return history.attemptCounts[peer] == 0 && slices.ContainsFunc(faults, func(fault *pb.LinkFault) bool { return fault.PeerAddress == peer })
+		})
+		if index < 0 {
+			index = slices.IndexFunc(peers, func(peer string) bool { return isCoordinator(peer) == (history.searchCount%2 == 1) })
+		}
+		selected = []string{peers[max(index, 0)]}
+	} else {
+		selected = peers[:min(maxPeerCount, len(peers))]
+		if index := slices.IndexFunc(peers, isCoordinator); index >= len(selected) {
+			selected[len(selected)-1] = peers[index]
+		}
+	}
+	if history.searchCount++; history.attemptCounts == nil {
+		history.attemptCounts = map[string]int{}
+	}
+	for _, peer := range selected {
+		history.attemptCounts[peer]++
+	}
+	return selected
 }
 
 // rankPeers returns the members other than address, the most promising first and in

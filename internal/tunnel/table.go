@@ -29,6 +29,8 @@ type Table struct {
 	// links maps each address that has been dialed to its *link.
 	links   sync.Map
 	members atomic.Pointer[Members]
+	// checkedClients has each *grpc.ClientConn for which CheckConnection is running.
+	checkedClients sync.Map
 	// ownAddress holds a string once the process is a node that forwards.
 	ownAddress atomic.Value
 	// requestSignal wakes checkLinks, and faultSignal WaitForFault.
