@@ -27,10 +27,10 @@ import (
 )
 
 // newStore connects the components, from the lowest layer up. It does no I/O.
-func newStore(ctx context.Context, n *node.Node, config Config, router *routing.Router) *store {
+func newStore(ctx context.Context, n *node.Node, config Config, router *routing.Router, gate *startGate) *store {
 	splitBytes, logRetentionBytes := storage.GetDefaultSizes(n.Disk, config.MemoryBytes)
 	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, logRetentionBytes)
-	s := &store{node: n, config: config, ctx: ctx, router: router, barriers: barrierState{signal: make(chan struct{}, 1)}, heartbeatSignal: make(chan struct{}, 1)}
+	s := &store{node: n, config: config, ctx: ctx, router: router, gate: gate, barriers: barrierState{signal: make(chan struct{}, 1)}, heartbeatSignal: make(chan struct{}, 1)}
 	peers := &shipping.Client{
 		ResolveAddress: s.ResolveAddress,
 		Dial:           func(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, n.DialOptions) },
@@ -39,6 +39,8 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 		FS: n.FS, DataDirectory: n.DataDirectory, Disk: n.Disk, IOBudget: n.IOBudget, CPUScheduler: n.Scheduler, MemoryBytes: config.MemoryBytes, SplitBytes: cmp.Or(config.SplitBytes, splitBytes),
 		Logger: n.Logger, Events: &s.events, Tasks: &s.tasks, OpenLog: n.OpenLog, SyncDirectory: n.SyncDirectory, Fail: n.Fail,
 		RepairFromPeer: func(file table.FileDescriptor) error {
+			// The stores that have the file may be starting too, and need one of this store's first.
+			gate.serveOnce.Do(n.Serve)
 			return peers.RepairFile(ctx, s.engine.Directory, file, s.listRepairSources())
 		},
 	})
@@ -84,18 +86,22 @@ func (s *store) openEngine() error {
 	return err
 }
 
-// startServer follows the first heartbeat, which tells a new store its cluster ID.
-func (s *store) startServer() {
+// registerServices follows the first heartbeat, which tells a new store its cluster ID. Call
+// startServer once the replicas are open.
+func (s *store) registerServices() (startServer func()) {
 	importer := importing.New(s.ctx, importing.Config{NodeID: s.node.GetID(), Engine: s.engine, Replicas: s.replicas, Admission: s.admission, Router: s.router})
-	s.tasks.Go(importer.RunCleanup)
 	service := server.New(server.Config{
 		StoreName: s.node.Name, ClusterID: s.node.GetClusterID(), NodeID: s.node.GetID(), Router: s.router, Relay: s.router.StartRelayServer(s.node.GetID()),
 		Admission: s.admission, Replicas: s.replicas, Leaders: s.leaders, Pipeline: s.pipeline, Dispatcher: s.dispatcher, Resharder: s.resharder,
 		Importer: importer, DescribeStore: s.describeStore, CheckLeadershipOffer: s.checkLeadershipOffer,
 	})
-	service.PublishMetrics(s.node.Monitor)
 	pb.RegisterStoreServer(s.node.Server, service)
 	pb.RegisterFilesServer(s.node.Server, &shipping.Service{NodeID: s.node.GetID(), Engine: s.engine, FindShard: s.replicas.FindStoredShard})
 	pb.RegisterRegistryRelayServer(s.node.Server, s.router.StartRegistryRelay(s.node.GetID()))
-	s.node.Serve()
+	return func() {
+		s.tasks.Go(importer.RunCleanup)
+		service.PublishMetrics(s.node.Monitor)
+		s.gate.isOpen.Store(true)
+		s.gate.serveOnce.Do(s.node.Serve)
+	}
 }

@@ -81,7 +81,7 @@ func (f *fixture) startStore() {
 	started, result := make(chan *store), make(chan error, 1)
 	go func() {
 		result <- node.Run(ctx, config, "store", func(ctx context.Context, n *node.Node) error {
-			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes, SplitBytes: f.splitBytes}, new(routing.Router))
+			s := newStore(ctx, n, Config{MemoryBytes: testMemoryBytes, SplitBytes: f.splitBytes}, new(routing.Router), &startGate{})
 			if err := s.openEngine(); err != nil {
 				return err
 			}

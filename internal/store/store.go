@@ -13,6 +13,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -64,6 +65,7 @@ type store struct {
 	router *routing.Router
 	// host is nil until the store has registered with the coordinators.
 	host *multiraft.Host
+	gate *startGate
 
 	events     events.Counters
 	engine     *storage.Engine
@@ -96,6 +98,8 @@ func Run(ctx context.Context, config Config) error {
 	config.MemoryBytes = cmp.Or(config.MemoryBytes, storage.GetDefaultMemoryBytes(config.Node.MemoryBudget))
 	config.MaxBacklog = cmp.Or(config.MaxBacklog, 20_000)
 	config.Node.DefersRaftLog, config.Node.HeadroomBytes = true, diskspace.StoreHeadroomBytes
+	gate := &startGate{}
+	config.Node.ServerOptions = slices.Concat(config.Node.ServerOptions, gate.listServerOptions())
 	return node.Run(ctx, config.Node, "store", func(ctx context.Context, n *node.Node) error {
 		if capacityBytes := n.Disk.GetCapacityBytes(); n.GetClusterID() == 0 && capacityBytes < diskspace.MinStoreCapacityBytes {
 			return fmt.Errorf("data directory %s has %d MiB of disk space available, and a new store needs %d MiB", n.DataDirectory, capacityBytes>>20, diskspace.MinStoreCapacityBytes>>20)
@@ -105,7 +109,7 @@ func Run(ctx context.Context, config Config) error {
 			return err
 		}
 		defer router.Close()
-		return newStore(ctx, n, config, router).run()
+		return newStore(ctx, n, config, router, gate).run()
 	})
 }
 
@@ -120,10 +124,16 @@ func (s *store) run() (err error) {
 	if err := s.node.OpenRaftLog(); err != nil {
 		return err
 	}
+	startServer := s.registerServices()
+	defer func() {
+		// A repair in openEngine starts the server, whose reads may start other repairs.
+		s.node.Server.Stop()
+		s.tasks.Wait()
+		err = errors.Join(err, s.engine.Close())
+	}()
 	if err := s.openEngine(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.engine.Close()) }()
 	if err := heartbeats.storeInitialLimit(hasRunInFirstGroup); err != nil {
 		return err
 	}
@@ -140,7 +150,7 @@ func (s *store) run() (err error) {
 		s.node.Fail(err)
 	} else {
 		s.node.AttachHost(s.host)
-		s.startServer()
+		startServer()
 		s.publishMetrics(heartbeats)
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.resolveAcceptedLoss)

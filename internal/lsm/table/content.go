@@ -77,14 +77,31 @@ func (d *Directory) unindexFile(f *File) {
 }
 
 // listSectionNumbers returns the builder's number of each section of f.
-func (f *File) listSectionNumbers() (numbers []int) {
-	bitmap := new(big.Int).SetBytes(f.content.Sections)
-	for number := range max(bitmap.BitLen(), len(f.sections)) {
-		if f.content.IsWhole() || bitmap.Bit(number) != 0 {
+func (f *File) listSectionNumbers() []int { return f.content.listSectionNumbers(len(f.sections)) }
+
+// listSectionNumbers returns the builder's numbers. wholeSectionCount applies if c is whole.
+func (c Content) listSectionNumbers(wholeSectionCount int) (numbers []int) {
+	bitmap := new(big.Int).SetBytes(c.Sections)
+	for number := range max(bitmap.BitLen(), wholeSectionCount) {
+		if c.IsWhole() || bitmap.Bit(number) != 0 {
 			numbers = append(numbers, number)
 		}
 	}
 	return numbers
+}
+
+// SelectSection returns the content of the section at index in a file that has c. The result has no ID
+// if there is no such section.
+func (c Content) SelectSection(index int) Content {
+	number := index
+	if !c.IsWhole() {
+		numbers := c.listSectionNumbers(0)
+		if index >= len(numbers) {
+			return Content{}
+		}
+		number = numbers[index]
+	}
+	return Content{ID: c.ID, Sections: new(big.Int).SetBit(new(big.Int), number, 1).Bytes()}
 }
 
 // SelectSections returns the sections of content, which f must cover, and the sealed index block of

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -16,6 +17,53 @@ type CorruptionError struct {
 }
 
 func (e *CorruptionError) Unwrap() error { return e.error }
+
+// UnrepairedError lists the damaged sections that RepairFile has not obtained. The rest of the file is intact.
+type UnrepairedError struct {
+	// SectionIndexes are positions in the local file.
+	SectionIndexes []int
+}
+
+func (e *UnrepairedError) Error() string {
+	return fmt.Sprintf("sections %v remain damaged", e.SectionIndexes)
+}
+
+func (e *UnrepairedError) Unwrap() error { return ErrIncompleteTransfer }
+
+// UsesAnySection reports whether a read of r can reach a section of f whose index is in indexes.
+func (r Runs) UsesAnySection(f *File, indexes []int) bool {
+	return slices.ContainsFunc(r, func(run *Run) bool {
+		if run.File != f {
+			return false
+		}
+		first, last := run.FindSectionNumbers()
+		return slices.ContainsFunc(indexes, func(index int) bool { return first <= index && index <= last })
+	})
+}
+
+// AssembleIndexBlock returns the index block of file, from those of its single sections. It needs no
+// copy that has all of them. file must be from Runs.DescribeFiles, whose DiskBytes includes the index.
+func AssembleIndexBlock(file FileDescriptor, fetchIndexBlock func(Content) ([]byte, error)) ([]byte, error) {
+	var fileIndex []byte
+	byteCount := int64(blockTrailerBytes + footerBytes)
+	for index := 0; byteCount < file.DiskBytes; index++ {
+		block, err := fetchIndexBlock(file.SelectSection(index))
+		if err != nil {
+			return nil, err
+		}
+		entry, err := openIndexBlock(block)
+		if err != nil {
+			return nil, err
+		}
+		var layout File
+		layout.decodeFileIndex(entry)
+		fileIndex, byteCount = append(fileIndex, entry...), byteCount+int64(len(entry))+layout.getSectionOffset(len(layout.sections))
+	}
+	if byteCount != file.DiskBytes {
+		return nil, fmt.Errorf("%w: the sections of the copies make a file of %d bytes, expected %d", ErrIncompleteTransfer, byteCount, file.DiskBytes)
+	}
+	return sealBlock(fileIndex, 0, encodingPlain), nil
+}
 
 // RetainFile returns the open file with number, or nil. The caller must release it.
 func (d *Directory) RetainFile(number uint64) *File {
@@ -50,7 +98,8 @@ func (f *File) CheckSections(index, maxBytes int) (nextIndex int, err error) {
 }
 
 // RepairFile restores the file with number, which may be open or missing, from a copy that has indexBlock.
-// It overwrites only damaged sections and the index, so an interrupted repair adds no damage.
+// It overwrites only damaged sections and the index, so an interrupted repair adds no damage. It skips
+// a section for which fetchSection returns ErrIncompleteTransfer, and then returns an UnrepairedError.
 func (d *Directory) RepairFile(number uint64, indexBlock []byte, fetchSection func(index int) ([]byte, error)) (err error) {
 	fileIndex, err := openIndexBlock(indexBlock)
 	if err != nil {
@@ -74,6 +123,7 @@ func (d *Directory) RepairFile(number uint64, indexBlock []byte, fetchSection fu
 	}
 	defer func() { err = errors.Join(err, layout.handle.Close()) }()
 	var buffer []byte
+	var unrepairedIndexes []int
 	for index := range layout.sections {
 		s := &layout.sections[index]
 		if buffer, err = layout.ReadSection(s, buffer); errors.Is(err, ErrCorrupted) {
@@ -84,10 +134,15 @@ func (d *Directory) RepairFile(number uint64, indexBlock []byte, fetchSection fu
 				_, err = layout.handle.WriteAt(buffer, s.offset)
 			}
 		}
-		if err != nil {
+		if errors.Is(err, ErrIncompleteTransfer) {
+			unrepairedIndexes = append(unrepairedIndexes, index)
+		} else if err != nil {
 			return err
 		}
 	}
 	_, err = layout.handle.WriteAt(tail, indexOffset)
-	return errors.Join(err, layout.handle.Sync(), d.handle.Sync())
+	if err = errors.Join(err, layout.handle.Sync(), d.handle.Sync()); err == nil && len(unrepairedIndexes) > 0 {
+		return &UnrepairedError{unrepairedIndexes}
+	}
+	return err
 }

@@ -3,6 +3,8 @@ package shipping
 import (
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
@@ -15,26 +17,49 @@ import (
 // repairTimeout bounds the search for a copy, during which reads of the damaged blocks are retried.
 const repairTimeout = 15 * time.Second
 
-// RepairFile repairs a local file from the first of the stores that provides its content. It asks
-// again those that do not answer.
+// RepairFile repairs a local file from the stores that provide parts of its content. It repeats the
+// search while one of them does not answer.
 func (c *Client) RepairFile(ctx context.Context, directory *lsm.Directory, file table.FileDescriptor, nodeIDs []uint64) error {
-	backoff, deadline := rpc.Backoff{Initial: 100 * time.Millisecond, Max: time.Second}, time.Now().Add(repairTimeout)
-	for len(nodeIDs) > 0 && time.Now().Before(deadline) {
-		var failedIDs []uint64
-		for _, nodeID := range nodeIDs {
-			err := c.callPeer(nodeID, func(peer pb.FilesClient) error {
-				return transfer.RepairFile(ctx, directory, file, peerSource{peer, extraSourceStallTimeout})
-			})
-			if !errors.Is(err, table.ErrIncompleteTransfer) {
-				return err
-			}
-			if !errors.Is(err, transfer.ErrFileNotFound) {
-				failedIDs = append(failedIDs, nodeID)
-			}
-		}
-		if nodeIDs = failedIDs; backoff.Wait(ctx) != nil {
-			return context.Canceled
+	var peers []*repairSource
+	var sources []transfer.Source
+	for _, nodeID := range nodeIDs {
+		if connection, err := c.acquireConnection(nodeID); err == nil {
+			defer c.releaseConnection(connection)
+			peer := &repairSource{peerSource: peerSource{pb.NewFilesClient(connection), extraSourceStallTimeout}}
+			peers, sources = append(peers, peer), append(sources, peer)
 		}
 	}
-	return errors.New("no other store has provided a copy of the file")
+	for backoff, deadline := (rpc.Backoff{Initial: 100 * time.Millisecond, Max: time.Second}), time.Now().Add(repairTimeout); ; {
+		err := transfer.RepairFile(ctx, directory, file, sources...)
+		if !errors.Is(err, table.ErrIncompleteTransfer) {
+			return err
+		}
+		if time.Now().After(deadline) || !slices.ContainsFunc(peers, func(peer *repairSource) bool { return peer.err != nil }) {
+			return fmt.Errorf("no other store has provided a copy of the file: %w", err)
+		}
+		if backoff.Wait(ctx) != nil {
+			return context.Canceled
+		}
+		for _, peer := range peers {
+			peer.err = nil
+		}
+	}
+}
+
+// repairSource remembers a failure, so that a store that is down costs one timeout for all sections.
+type repairSource struct {
+	peerSource
+	err error
+}
+
+// ReadFile implements transfer.Source.
+func (s *repairSource) ReadFile(ctx context.Context, request transfer.Request, sink transfer.Sink) error {
+	if s.err != nil {
+		return s.err
+	}
+	err := s.peerSource.ReadFile(ctx, request, sink)
+	if !errors.Is(err, transfer.ErrFileNotFound) {
+		s.err = err
+	}
+	return err
 }

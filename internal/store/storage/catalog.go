@@ -60,50 +60,82 @@ type repairFunction func(file table.FileDescriptor, damage error) error
 
 func openCatalog(log *raftlog.Log, directory *lsm.Directory, repairFile repairFunction) (c *Catalog, err error) {
 	c = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
-	for _, shardID := range c.ListShards(RecordRuns) {
-		if err := c.openRuns(shardID, directory, repairFile); err != nil {
-			return nil, errors.Join(fmt.Errorf("open the runs of shard %d: %w", shardID, err), c.log.Close())
-		}
+	if err := c.openAllRuns(directory, repairFile); err != nil {
+		return nil, errors.Join(err, c.log.Close())
 	}
 	return c, nil
 }
 
-func (c *Catalog) openRuns(shardID uint64, directory *lsm.Directory, repairFile repairFunction) (err error) {
-	var list pb.RunList
-	if err := c.ReadRecord(shardID, RecordRuns, &list); err != nil {
-		return err
-	}
-	manifest := DecodeRuns(&list)
-	contents := map[uint64]table.Content{}
-	// After a failure these stay referenced, and so on disk.
-	var opened []*table.File
-	for _, file := range manifest.Files {
-		f, err := directory.OpenFile(file.Number)
-		if errors.Is(err, table.ErrCorrupted) {
-			if err = repairFile(file, err); err == nil {
-				f, err = directory.OpenFile(file.Number)
-			}
-		}
-		if err != nil {
+func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile repairFunction) error {
+	shardIDs, lists := c.ListShards(RecordRuns), map[uint64]*pb.RunList{}
+	var files []table.FileDescriptor
+	for _, shardID := range shardIDs {
+		lists[shardID] = &pb.RunList{}
+		if err := c.ReadRecord(shardID, RecordRuns, lists[shardID]); err != nil {
 			return err
 		}
-		contents[file.Number], opened = file.Content, append(opened, f)
+		files = append(files, DecodeRuns(lists[shardID]).Files...)
 	}
-	if c.runs[shardID], err = directory.OpenPartitions(manifest.Partitions); err != nil {
+	// After a failure these stay referenced, and so on disk.
+	opened, err := openFiles(directory, files, repairFile)
+	if err != nil {
 		return err
+	}
+	for _, shardID := range shardIDs {
+		if err := c.openRuns(shardID, lists[shardID], directory); err != nil {
+			return fmt.Errorf("open the runs of shard %d: %w", shardID, err)
+		}
 	}
 	for _, f := range opened {
 		f.Release()
 	}
+	return nil
+}
+
+// openFiles opens all intact files before it repairs any. The stores that are to provide the
+// damaged ones may be starting too, and waiting for those.
+func openFiles(directory *lsm.Directory, files []table.FileDescriptor, repairFile repairFunction) (opened []*table.File, _ error) {
+	openFile := func(file table.FileDescriptor) error {
+		f, err := directory.OpenFile(file.Number)
+		if err != nil {
+			return err
+		}
+		if opened = append(opened, f); f.GetContent().ID == (table.FileID{}) {
+			f.SetContent(file.Content)
+		}
+		return nil
+	}
+	var damagedFiles []table.FileDescriptor
+	for _, file := range files {
+		if err := openFile(file); errors.Is(err, table.ErrCorrupted) {
+			damagedFiles = append(damagedFiles, file)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	// A file that several shards use is repaired for the first.
+	for _, file := range damagedFiles {
+		err := openFile(file)
+		if errors.Is(err, table.ErrCorrupted) {
+			if err = repairFile(file, err); err == nil {
+				err = openFile(file)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return opened, nil
+}
+
+func (c *Catalog) openRuns(shardID uint64, list *pb.RunList, directory *lsm.Directory) (err error) {
+	if c.runs[shardID], err = directory.OpenPartitions(DecodeRuns(list).Partitions); err != nil {
+		return err
+	}
 	for _, run := range c.runs[shardID].ListRuns() {
-		if run.File.GetContent().ID != (table.FileID{}) {
-			continue
+		if run.File.GetContent().ID == (table.FileID{}) {
+			run.File.SetContent(table.Content{ID: table.NewAssignedFileID()})
 		}
-		content, exists := contents[run.FileNumber]
-		if !exists {
-			content.ID = table.NewAssignedFileID()
-		}
-		run.File.SetContent(content)
 	}
 	if len(list.Files) > 0 || len(list.Runs) == 0 {
 		return nil
@@ -149,6 +181,17 @@ func (c *Catalog) GetRuns(shardID uint64) lsm.Partitions {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.runs[shardID]
+}
+
+// mayUseSections returns false if f has stored runs, and none of them reaches a section whose index is in indexes.
+func (c *Catalog) mayUseSections(f *table.File, indexes []int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var runs table.Runs
+	for _, partitions := range c.runs {
+		runs = append(runs, partitions.ListRuns()...)
+	}
+	return runs.UsesAnySection(f, indexes) || !slices.ContainsFunc(runs, func(run *table.Run) bool { return run.File == f })
 }
 
 // Commit makes an edit durable, and then releases the runs that it replaces.

@@ -97,7 +97,8 @@ func NewEngine(ctx context.Context, config Config) *Engine {
 }
 
 // Open reads the catalog, and deletes the files that nothing uses. It returns the snapshot
-// transfers that an earlier process has not finished.
+// transfers that an earlier process has not finished. Call Close also if it fails: other stores may
+// read the files while it repairs one.
 func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	path := e.FS.PathJoin(e.DataDirectory, engineDirectoryName)
 	defer func() {
@@ -117,17 +118,25 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 		e.Catalog, err = openCatalog(log, e.Directory, e.repairFile)
 	}
 	if err != nil {
-		return nil, errors.Join(err, e.Directory.Close())
+		return nil, err
 	}
 	transfers, err = transfer.OpenReceivers(e.ctx, e.Directory)
 	if err = errors.Join(err, e.SyncDirectory(path), e.SyncDirectory(e.DataDirectory)); err != nil {
-		return nil, errors.Join(err, e.Close())
+		return nil, err
 	}
 	return transfers, nil
 }
 
 // Close must follow the end of all Tasks.
-func (e *Engine) Close() error { return errors.Join(e.Catalog.close(), e.Directory.Close()) }
+func (e *Engine) Close() (err error) {
+	if e.Catalog != nil {
+		err = e.Catalog.close()
+	}
+	if e.Directory != nil {
+		err = errors.Join(err, e.Directory.Close())
+	}
+	return err
+}
 
 // CheckError stops the node after a failed read or write of its disk. A
 // write that the disk budget rejected has not failed, and can be repeated, as can a transfer.

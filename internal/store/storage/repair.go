@@ -57,15 +57,30 @@ func (e *Engine) startRepair(damage *table.CorruptionError) bool {
 		defer f.Release()
 		err := e.repairFile(table.FileDescriptor{Number: f.Number, Content: f.GetContent()}, damage)
 		// A compaction may have replaced the file on all stores meanwhile.
-		if err != nil && e.ctx.Err() == nil && f.LiveBytes.Load() > 0 {
+		hasFailed := err != nil && e.ctx.Err() == nil && f.LiveBytes.Load() > 0
+		isUnused := hasFailed && e.isDamageUnused(f, err)
+		if hasFailed && !isUnused {
 			e.Fail(fmt.Errorf("data engine: %w", err))
 		}
 		// Reads that began before the repair may still report the damage.
 		_ = rpc.Sleep(e.ctx, repairInterval)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		delete(t.isRunning, number)
+		if delete(t.isRunning, number); isUnused {
+			t.counts[number]--
+		}
 	})
+	return true
+}
+
+// isDamageUnused reports whether the repair that returned err has left damage only in sections of f
+// that no stored run uses. Transfers omit such sections, so no other store may have them.
+func (e *Engine) isDamageUnused(f *table.File, err error) bool {
+	unrepaired, isPartial := errors.AsType[*table.UnrepairedError](err)
+	if !isPartial || e.Catalog.mayUseSections(f, unrepaired.SectionIndexes) {
+		return false
+	}
+	e.Logger.Warn("a run file remains damaged in sections that no shard uses", "error", err)
 	return true
 }
 

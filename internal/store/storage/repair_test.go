@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -49,4 +50,26 @@ func (f *schedulerFixture) damageFile(number uint64, offset int64) {
 	require.NoError(f.t, err)
 	_, err = damaged.WriteAt([]byte("damage"), offset)
 	require.NoError(f.t, err)
+}
+
+func TestUnrepairedSectionStopsTheNodeOnlyIfRunUsesIt(t *testing.T) {
+	runSchedulerTest(t, func(t *testing.T, f *schedulerFixture) {
+		engine, run := f.shard.engine, f.shard.Tree.GetPartitions()[0].Runs[0]
+		var failure error
+		engine.Fail = func(err error) { failure = err }
+		f.damageFile(run.File.Number, 0)
+		failRepair := func(sectionIndex int) {
+			engine.RepairFromPeer = func(table.FileDescriptor) error { return &table.UnrepairedError{SectionIndexes: []int{sectionIndex}} }
+			_, err := run.File.CheckSections(0, 1)
+			require.Error(t, engine.CheckError(err))
+			advanceTime(2 * repairInterval)
+		}
+		for range maxRepairCount + 1 {
+			failRepair(math.MaxInt)
+			require.NoError(t, failure)
+		}
+		_, lastUsedIndex := run.FindSectionNumbers()
+		failRepair(lastUsedIndex)
+		require.ErrorIs(t, failure, table.ErrCorrupted)
+	})
 }

@@ -1,6 +1,8 @@
 package shipping
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,6 +75,37 @@ func TestSplitOfDamagedFileWaitsForItsRepair(t *testing.T) {
 		f.SplitShard(fixture.BoundaryRow)
 		time.Sleep(5 * time.Second)
 		require.False(t, f.followers[0].HasExited())
+		f.requireIdenticalFiles()
+		f.requireRowsOn(f.followers[0])
+	})
+}
+
+// Failure: each store waits for the files of its peers before it serves its own, and exits.
+func TestStoresThatStartTogetherRepairEachOther(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		f.SplitShard(fixture.BoundaryRow)
+		f.overwriteRows(fixture.LeftRow, 8)
+		f.overwriteRows(fixture.RightRow, 12)
+		f.requireIdenticalFiles()
+		for _, node := range f.StoreNodes {
+			node.Stop()
+		}
+		for index, node := range f.StoreNodes {
+			paths := fixture.ListFiles(t, node.Disk, fixture.RunDirectory, ".run")
+			require.GreaterOrEqual(t, len(paths), 2)
+			// Local file numbers differ between stores.
+			slices.SortFunc(paths, func(first, second string) int {
+				return bytes.Compare(fixture.ReadFile(t, node.Disk, first), fixture.ReadFile(t, node.Disk, second))
+			})
+			require.NoError(t, node.Disk.Remove(paths[index%len(paths)]))
+		}
+		for _, node := range f.StoreNodes {
+			node.Start()
+		}
+		time.Sleep(2 * settleDuration)
+		for _, node := range f.StoreNodes {
+			require.False(t, node.HasExited(), node.Name)
+		}
 		f.requireIdenticalFiles()
 		f.requireRowsOn(f.followers[0])
 	})

@@ -1,0 +1,15 @@
+# One flipped bit stops a store although both peers have the block
+
+**Who found it:** a model testing run files.
+
+**How it showed:** after a split and two drains, a store with one damaged section exited. Each peer had that section, in a partial copy of the file.
+
+**Cause:** each request of a repair named the whole local file, and a peer serves only a copy that covers the request.
+
+**Fix:** a repair requests each damaged section by itself, from any store. The index comes from the open file, from a copy that covers it, or from the entries of single sections. Damage that remains only in sections which no run uses is logged, and does not stop the store.
+
+**Test:** `TestFileIsRepairedFromPartialCopies`, `TestRepairContinuesAfterSectionThatNoSourceHas` and `TestUnrepairedSectionStopsTheNodeOnlyIfRunUsesIt`.
+
+**Cost:** assembling an index takes one request for each section.
+
+**Limit:** a store still stops if a file's index is lost at its start, and no peer has one of the file's unused sections. The offsets of the other sections are then unknown.
