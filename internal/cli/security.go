@@ -111,13 +111,13 @@ func explainTLSDirectoryError(role string, err error) error {
 
 // reportExpiry logs when the certificate of config expires, and exports that as a metric.
 func reportExpiry(options nodeOptions, certificateName string, config *tls.Config) {
-	expiry := config.Certificates[0].Leaf.NotAfter
+	expiry := security.GetExpiry(config)
 	level, message := slog.LevelInfo, "using TLS"
 	if time.Until(expiry) < expiryWarningPeriod {
 		level, message = slog.LevelWarn, "a certificate expires soon; 'cutwater cert --help' says how to renew it"
 	}
 	options.logger.Log(context.Background(), level, message, "certificate", certificateName, "expires_at", expiry)
 	options.monitor.AddSource(func(scrape monitor.Scrape) {
-		scrape.AddGauge("certificate_expiry_timestamp_seconds", "When a certificate of the node expires.", float64(expiry.Unix()), "certificate", certificateName)
+		scrape.AddGauge("certificate_expiry_timestamp_seconds", "When a certificate of the node, or an authority of its chain, expires.", float64(expiry.Unix()), "certificate", certificateName)
 	})
 }

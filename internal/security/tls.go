@@ -59,15 +59,11 @@ func LoadNodeTLS(directory string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	intermediates := x509.NewCertPool()
-	for _, encoded := range certificate.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(encoded)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
-		}
-		intermediates.AddCert(intermediate)
+	intermediates, err := parseIntermediates(certificate)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{DNSName: NodeName, Roots: roots, Intermediates: intermediates}); err != nil {
+	if _, err := verifyNodeCertificate(certificate.Leaf, intermediates, roots); err != nil {
 		return nil, fmt.Errorf("%s is not a node certificate of an authority in %s: %w", path, CAFileName, err)
 	}
 	return &tls.Config{
