@@ -46,6 +46,8 @@ type Collector struct {
 	// mutex guards the fields below, and is held while state is replicated. So the log has the
 	// changes of the feeds and of the fence in the order in which they were decided.
 	mutex queue.LongMutex
+	// feedWarningTimes is keyed by the name of the feed.
+	feedWarningTimes map[string]time.Time
 	// state is nil until the first updateState.
 	state          *pb.CollectorState
 	earlierTermsNs int64

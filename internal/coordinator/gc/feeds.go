@@ -18,6 +18,9 @@ const (
 	// maxFeedCount bounds the collector's state, which each tick appends to the log.
 	maxFeedCount  = 64
 	defaultMaxLag = 24 * time.Hour
+	// feedWarningPeriod is how long the disk condition of the alert CutwaterFeedLagging holds before a feed
+	// yields. It covers the alert's minute, a scrape and an evaluation, and leaves time to react.
+	feedWarningPeriod = 3 * time.Minute
 )
 
 // UpdateFeeds returns once the change is durable. Each operation is idempotent, and only DELETE
@@ -78,18 +81,32 @@ func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
 	return nil
 }
 
-// listFeedTimestamps returns the positions of the feeds that have not expired.
+// updateFeedWarnings notes since when each feed has lagged past the retention while a disk was low.
+func (c *Collector) updateFeedWarnings() {
+	warningTimes := map[string]time.Time{}
+	for _, feed := range c.state.Feeds {
+		if c.pins.hasLowDisk() && c.getAge(feed.Position) > c.retention {
+			warningTimes[feed.Name] = cmp.Or(c.feedWarningTimes[feed.Name], time.Now())
+		}
+	}
+	c.feedWarningTimes = warningTimes
+}
+
+// listFeedTimestamps returns the positions of the feeds that have neither expired nor yielded to a disk.
 func (c *Collector) listFeedTimestamps() (timestamps []uint64) {
 	for _, feed := range c.state.Feeds {
-		if feed.ExpiryCause == "" {
+		warningTime, hasWarning := c.feedWarningTimes[feed.Name]
+		hasYielded := hasWarning && time.Since(warningTime) >= feedWarningPeriod && c.pins.hasYielded(feed.Position.Timestamp)
+		if feed.ExpiryCause == "" && !hasYielded {
 			timestamps = append(timestamps, feed.Position.Timestamp)
 		}
 	}
 	return timestamps
 }
 
-// expireFeeds follows each raise of the fence, which passes a feed only if that has yielded to a disk.
+// expireFeeds runs at each tick, and follows each raise of the fence, which passes a feed only if that has yielded to a disk.
 func (c *Collector) expireFeeds() {
+	c.updateFeedWarnings()
 	for _, feed := range c.state.Feeds {
 		switch {
 		case feed.ExpiryCause != "":

@@ -3,6 +3,8 @@ package gc
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,6 +15,10 @@ import (
 
 func TestOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
 	t.Parallel()
+	synctest.Test(t, testOnlyOlderFeedExpiresWhenLowDiskFills)
+}
+
+func testOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
 	term := leadership.NewTerm(t.Context(), 1, leadership.Config{State: metadata.Load(&pb.CoordinatorState{}, 1), Logger: slog.New(slog.DiscardHandler)})
 	collector := NewCollector(term, nil, 0)
 	now := &sample{Timestamp: 100, ElapsedNs: 1000, FlushedBytes: 5000}
@@ -27,6 +33,14 @@ func TestOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
 	for _, availableBytes := range []int64{1000, 900} {
 		collector.pins.recordDisk(1, &pb.DiskStatus{Level: pb.DiskStatus_LOW, AvailableBytes: availableBytes, ReserveBytes: 100 * pinCostDivisor}, 20)
 	}
+	// The alert has a minute of "for", and is scraped and evaluated every 15 s.
+	for _, delay := range []time.Duration{0, 90 * time.Second} {
+		time.Sleep(delay)
+		collector.raiseFence()
+		collector.expireFeeds()
+		require.Empty(t, listFeedStatuses(collector.state)[1].ExpiryCause, "the feed has expired before its alert")
+	}
+	time.Sleep(90 * time.Second)
 	collector.raiseFence()
 	collector.expireFeeds()
 	require.Equal(t, []*pb.FeedStatus{

@@ -138,7 +138,21 @@ func (t *pinTable) recordDisk(nodeID uint64, disk *pb.DiskStatus, timestamp uint
 	t.marks[nodeID] = diskMark{timestamp, disk.AvailableBytes, disk.OverheadBytes}
 }
 
-// raiseFence raises the fence to retained, or to the oldest pin or feed that has not yielded. It
+// hasLowDisk reports whether the last heartbeat of any store had a disk that is low on space.
+func (t *pinTable) hasLowDisk() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.marks) > 0
+}
+
+// hasYielded reports whether a filling disk needs the space that timestamp holds.
+func (t *pinTable) hasYielded(timestamp uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return timestamp < t.yieldedBelow
+}
+
+// raiseFence raises the fence to retained, to the oldest pin that has not yielded, or to the oldest feed. It
 // returns the fence, and the pins that the fence has passed.
 func (t *pinTable) raiseFence(retained uint64, now time.Time, feedTimestamps ...uint64) (fence uint64, revoked []*pb.PinRequest) {
 	t.mutex.Lock()
@@ -151,9 +165,7 @@ func (t *pinTable) raiseFence(retained uint64, now time.Time, feedTimestamps ...
 		}
 	}
 	for _, timestamp := range feedTimestamps {
-		if timestamp >= t.yieldedBelow {
-			fence = min(fence, timestamp)
-		}
+		fence = min(fence, timestamp)
 	}
 	t.fence = max(t.fence, fence)
 	for pinID, p := range t.pins {
