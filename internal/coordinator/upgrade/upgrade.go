@@ -52,7 +52,7 @@ func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 			obstacles = append(obstacles, fmt.Sprintf("%s supports only version %d", n.name, n.maxVersion))
 		}
 	}
-	if version == cluster.History.ClusterVersion || len(obstacles) == 0 {
+	if len(obstacles) == 0 {
 		return version, nil
 	}
 	if omittedCount := len(obstacles) - maxNamedNodeCount; omittedCount > 0 {

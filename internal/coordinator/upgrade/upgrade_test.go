@@ -20,7 +20,8 @@ func TestFinalVersionNeedsAllCoordinatorsAndRunningStores(t *testing.T) {
 	}{
 		{"follower", "live", 8, 8, 8, ""},
 		{"follower", "suspect", 8, 7, 8, ""},
-		{"down", "live", 7, 7, 7, ""},
+		{"follower", "live", 7, 7, 7, ""},
+		{"down", "live", 7, 7, 0, "coordinator c is down"},
 		{"follower", "draining", 8, 7, 0, "store s supports only version 7"},
 		{"learner", "live", 7, 8, 0, "coordinator c supports only version 7"},
 		{"down", "live", 8, 8, 0, "coordinator c is down"},
