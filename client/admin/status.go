@@ -34,6 +34,8 @@ type Status struct {
 	// IsLeaderNew reports that the coordinators' leader may not have received a heartbeat from every
 	// running store and worker yet.
 	IsLeaderNew bool `json:"leader_is_new"`
+	// TimestampDelay is how far new timestamps are behind the clock, because no quorum of stores writes their limit.
+	TimestampDelay time.Duration `json:"-"`
 	// SafePoint is the oldest timestamp that can still be read.
 	SafePoint client.Timestamp `json:"safe_point"`
 	// Pins has the oldest pinned snapshots that hold SafePoint back.
@@ -69,9 +71,11 @@ type CoordinatorStatus struct {
 	Address string `json:"address"`
 	// State is leader, follower, learner or down.
 	State string `json:"state"`
-	// StallCause, unless empty, is the log write or the apply that is overdue on the coordinator.
+	// StallCause, unless empty, is the overdue log write or apply, or the lag, of the coordinator.
 	StallCause string       `json:"stall_cause,omitempty"`
 	Usage      ProcessUsage `json:"usage"`
+	// DiskWarning, unless empty, describes the coordinator's lack of disk space.
+	DiskWarning string `json:"disk_warning,omitempty"`
 }
 
 // StoreStatus describes one store.
@@ -86,6 +90,8 @@ type StoreStatus struct {
 	LeaderCount  int    `json:"leader_count"`
 	// SlowCause, unless empty, is why the store transfers its leaderships.
 	SlowCause string `json:"slow_cause,omitempty"`
+	// StallCause, unless empty, is why the store runs but has replicas that cannot commit.
+	StallCause string `json:"stall_cause,omitempty"`
 	// Disk is nil until the coordinators' leader has received a heartbeat from the store.
 	Disk *DiskStatus `json:"disk,omitempty"`
 	// Events counts conflicts, resolved locks, splits and so on since the store started.
@@ -111,7 +117,7 @@ type ShardStatus struct {
 	// SizeBytes is the size before compression.
 	SizeBytes     int64   `json:"size_bytes"`
 	RowsPerSecond float64 `json:"rows_per_second"`
-	// Available is false if no leader answered. The later fields are then zero.
+	// Available is false if no quorum can commit, or if no leader answered, when the later fields are zero.
 	Available       bool             `json:"available"`
 	LockCount       int              `json:"lock_count"`
 	StableTimestamp client.Timestamp `json:"stable_timestamp"`
@@ -135,13 +141,13 @@ func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, e
 	if err != nil {
 		return nil, fmt.Errorf("check that the coordinators have a leader: %w", err)
 	}
-	status := newStatus(cluster)
+	status, health := newStatus(cluster), pb.NewReplicaHealth(cluster)
 	runProbes(len(cluster.Shards), func(index int) {
 		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
 		defer cancel()
 		response, err := c.router.CallRow(ctx, cluster.Shards[index].Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{}}})
 		target := &status.Shards[index]
-		target.Available = err == nil
+		target.Available = err == nil && !health.HasStalledQuorum(cluster.Shards[index].Report.Shard)
 		target.LockCount = int(response.GetProgress().GetLockedRowCount())
 		target.StableTimestamp = client.Timestamp(response.GetProgress().GetStableTimestamp())
 	})
@@ -204,12 +210,13 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 	status := &Status{
 		IsLeaderNew: cluster.IsLeaderNew, SafePoint: client.Timestamp(cluster.SafePoint), Events: map[string]uint64{}, Workers: convertWorkers(cluster.Workers),
 		Stores: make([]StoreStatus, len(cluster.Stores)), Shards: make([]ShardStatus, 0, len(cluster.Shards)), LinkFaults: convertLinkFaults(cluster), Pins: convertPins(cluster.Pins),
+		TimestampDelay:       time.Duration(cluster.TimestampDelayMs) * time.Millisecond,
 		Feeds:                convertFeeds(cluster.Feeds),
 		MaintenanceWindows:   convertMaintenanceWindows(cluster),
 		CoordinatorTolerance: newFaultTolerance(cluster.CoordinatorMembership),
 	}
 	for _, coordinator := range cluster.Coordinators {
-		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, coordinator.StallCause, newProcessUsage(coordinator.Usage)})
+		status.Coordinators = append(status.Coordinators, CoordinatorStatus{formatNodeID(coordinator.NodeId), coordinator.Address, coordinator.State, coordinator.StallCause, newProcessUsage(coordinator.Usage), coordinator.DiskWarning})
 	}
 	sortStoresByName(cluster.Stores)
 	stores := map[uint64]*StoreStatus{}
@@ -217,7 +224,7 @@ func newStatus(cluster *pb.ClusterStatus) *Status {
 		record := store.Store
 		status.Stores[index] = StoreStatus{
 			ID: formatNodeID(record.NodeId), Name: record.Name, Address: record.Address, FailureDomain: record.FailureDomain, Disk: convertDisk(store.Disk),
-			State: store.State, SlowCause: store.SlowCause, Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
+			State: store.State, SlowCause: store.SlowCause, StallCause: store.DescribeStall(), Events: store.Events, UptimeMilliseconds: store.UptimeMs, Usage: newProcessUsage(store.Usage),
 		}
 		stores[record.NodeId] = &status.Stores[index]
 		for name, count := range store.Events {

@@ -127,6 +127,14 @@ groups:
           summary: "{{ $labels.instance }} is much slower than the other stores."
           runbook: docs/operations/alerts.md#cutwaterstoreslow
 
+      - alert: CutwaterNodeStalled
+        expr: max by (job, node) (cutwater_cluster_node_stalled) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} runs, but has replicas that cannot commit."
+          runbook: docs/operations/alerts.md#cutwaternodestalled
+
       - alert: CutwaterFileRejected
         expr: cutwater_store_rejected_files_total > 0
         labels: {severity: critical}

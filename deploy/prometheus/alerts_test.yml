@@ -26,6 +26,7 @@ tests:
       - {series: 'cutwater_link_fault{job="cutwater", instance="a", address="b:7404", state="rerouted"}', values: 1x5}
       - {series: 'cutwater_link_fault{job="cutwater", instance="a", address="c:7404", state="unreachable"}', values: 1x5}
       - {series: 'cutwater_store_slow{job="cutwater", instance="d"}', values: 1x5}
+      - {series: 'cutwater_cluster_node_stalled{job="cutwater", instance="a", node="e"}', values: 1x5}
       - {series: 'cutwater_store_rejected_files_total{job="cutwater", instance="d"}', values: 0x4 1}
     alert_rule_test:
       - eval_time: 1m
@@ -43,6 +44,13 @@ tests:
             exp_annotations:
               summary: d is much slower than the other stores.
               runbook: docs/operations/alerts.md#cutwaterstoreslow
+      - eval_time: 1m
+        alertname: CutwaterNodeStalled
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater, node: e}
+            exp_annotations:
+              summary: e runs, but has replicas that cannot commit.
+              runbook: docs/operations/alerts.md#cutwaternodestalled
       - {eval_time: 4m, alertname: CutwaterFileRejected}
       - eval_time: 5m
         alertname: CutwaterFileRejected

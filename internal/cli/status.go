@@ -87,6 +87,11 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	}
 	rows.addRow("shards", fmt.Sprintf("%d of %d available, %s, %s",
 		len(status.Cluster.Shards)-unavailableCount, len(status.Cluster.Shards), humanize.IBytes(uint64(max(sizeBytes, 0))), formatCount(lockCount, "lock")))
+	for _, store := range status.Cluster.Stores {
+		if store.StallCause != "" {
+			rows.addRow("stalled", store.Name+": "+store.StallCause)
+		}
+	}
 	for _, wait := range status.RecoveryWaits {
 		rows.addRow("waiting", wait.Description)
 	}
@@ -118,6 +123,9 @@ func addNodeRows(rows table, cluster *admin.Status) {
 		state := coordinator.State
 		if coordinator.StallCause != "" {
 			state += ", stalled: " + coordinator.StallCause
+		}
+		if coordinator.DiskWarning != "" {
+			state += ", " + coordinator.DiskWarning
 		}
 		rows.addRow(coordinator.Address, state)
 	}

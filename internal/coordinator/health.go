@@ -44,7 +44,7 @@ func (c *coordinator) addHealth(identity *pb.IdentifyResponse) {
 	}
 	nodeSample, sample := c.sampleNodeHealth(r), r.Group.GetHealthSample()
 	identity.IsReady = !nodeSample.IsStarting && health.CheckTransferTarget(nodeSample, sample, 0) == nil
-	identity.AppliedIndex = sample.AppliedIndex
+	identity.AppliedIndex, identity.LaggingNodeIds, identity.DiskWarning = sample.AppliedIndex, r.Group.ListLaggingVoters(), c.getDiskWarning()
 	identity.QuorumRoundTripMs = uint32(c.peers.MeasureQuorumRoundTrip(r.State.GetMembership(), slices.Max).Milliseconds())
 	if err := c.host.CheckProgress(); err != nil {
 		identity.StallCause = err.Error()

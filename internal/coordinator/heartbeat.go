@@ -96,6 +96,7 @@ func (l *leader) buildHeartbeatResponse(request *pb.HeartbeatRequest) *pb.Heartb
 		RebuildAttempts: l.rebuilder.ExchangeAttempts(request.Barriers.GetRebuildAttempts()), DiskQuota: l.balancer.GetDiskQuota(),
 	}
 	l.balancer.AddSlowStores(response, nodeID)
+	response.SilentNodeIds, response.LaggingReplicaCount = l.balancer.ListSilentLeaders(nodeID), uint32(len(l.stores.ListLaggingShards(nodeID)))
 	if l.rebuilder.IsComplete() {
 		response.TimestampLimit = l.oracle.RenewRequestedLimit()
 	}

@@ -77,6 +77,7 @@ func (c *coordinator) startLeader(r *replica, termNumber uint64) *leader {
 		if l.rebuilder.Finish(l.oracle.Advance) == nil {
 			c.tasks.Go(l.collector.Run)
 			c.tasks.Go(l.directory.RunDrainChecks)
+			c.tasks.Go(l.stores.RunOutageCommits)
 			c.tasks.Go(func() { l.recorder.Run(c.node.AdvertiseAddress, func() *pb.ClusterStatus { return c.buildStatus(l) }) })
 			l.balancer.Run()
 		}

@@ -11,6 +11,7 @@ import (
 func (c *coordinator) publishMetrics() {
 	c.node.Monitor.AddSource(c.readMetrics)
 	c.node.Monitor.SetReadinessCheck(c.checkServing)
+	c.tasks.Go(c.publishDiskWarnings)
 }
 
 // readMetrics describes the cluster only on the leader, so that sums count it once.
@@ -33,7 +34,7 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("cluster_maintenance_windows", "Failure domains in a maintenance window.", float64(len(cluster.MaintenanceWindows)))
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
 	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas live voters.", float64(underReplicatedCount))
-	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader or a live quorum.", float64(leaderlessCount))
+	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader, or without a quorum that can commit.", float64(leaderlessCount))
 }
 
 func readFeedMetrics(scrape monitor.Scrape, feeds []*pb.FeedStatus) {
@@ -51,9 +52,13 @@ func readFeedMetrics(scrape monitor.Scrape, feeds []*pb.FeedStatus) {
 }
 
 func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
+	stalledNodes := map[string]bool{}
 	coordinatorCounts := map[string]int{"leader": 0, "follower": 0, "learner": 0, "down": 0}
 	for _, coordinator := range cluster.Coordinators {
 		coordinatorCounts[coordinator.State]++
+		if coordinator.StallCause != "" {
+			stalledNodes[coordinator.GetName()] = true
+		}
 	}
 	for state, count := range coordinatorCounts {
 		scrape.AddGauge("cluster_coordinators", "Coordinators by state.", float64(count), "state", state)
@@ -61,10 +66,16 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 	storeCounts := map[string]int{"live": 0, "draining": 0, "drained": 0, "suspect": 0, "dead": 0, "lost": 0}
 	lowDiskCount := 0
 	for _, store := range cluster.Stores {
+		if store.DescribeStall() != "" {
+			stalledNodes[store.Store.Name] = true
+		}
 		storeCounts[store.State]++
 		if store.Disk.GetLevel() != pb.DiskStatus_OK {
 			lowDiskCount++
 		}
+	}
+	for name := range stalledNodes {
+		scrape.AddFlag("cluster_node_stalled", "Present while the store or coordinator runs, and has a replica that cannot commit.", true, "node", name)
 	}
 	scrape.AddGauge("cluster_low_disks", "Stores whose disk is low or full.", float64(lowDiskCount))
 	for state, count := range storeCounts {
@@ -84,7 +95,7 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 // countUnhealthyShards does not trust a shard's last report alone: a leader that has
 // lost its quorum steps down without one.
 func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underReplicatedCount, leaderlessCount int) {
-	isUp := map[uint64]bool{}
+	isUp, health := map[uint64]bool{}, pb.NewReplicaHealth(cluster)
 	for _, store := range cluster.Stores {
 		isUp[store.Store.NodeId] = store.IsRunning()
 	}
@@ -98,7 +109,7 @@ func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underRep
 		if upVoterCount < replicaCount {
 			underReplicatedCount++
 		}
-		if !isUp[shard.LeaderNodeId] || !membership.HasQuorum(func(nodeID uint64) bool { return isUp[nodeID] }) {
+		if !isUp[shard.LeaderNodeId] || !membership.HasQuorum(func(nodeID uint64) bool { return health.CanCommit(shard.Report.Shard.Id, nodeID) }) {
 			leaderlessCount++
 		}
 	}

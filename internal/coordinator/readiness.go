@@ -3,7 +3,10 @@ package coordinator
 import (
 	"cmp"
 	"errors"
+	"slices"
 )
+
+var errLagging = errors.New("the coordinator lacks entries that its leader committed seconds ago")
 
 // checkCaughtUp succeeds if this coordinator is a voter that has caught up, and no
 // replaced member still counts toward the quorum.
@@ -32,6 +35,11 @@ func (c *coordinator) checkServing() error {
 			return errors.New(waits[0].Describe())
 		}
 		return errors.New("the coordinator has received no leader heartbeat within the election timeout")
+	}
+	for _, p := range c.peers.ListPeers() {
+		if p.IsUp && slices.Contains(p.Identity.LaggingNodeIds, c.node.GetID()) {
+			return errLagging
+		}
 	}
 	return nil
 }

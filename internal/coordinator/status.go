@@ -52,7 +52,7 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 	l.collector.AddStatus(cluster)
 	cluster.ImportedRestoreTimestamp = l.term.State.GetImportedRestoreTimestamp()
 	cluster.CoordinatorMembership = l.term.State.GetMembership()
-	cluster.IsLeaderNew = l.term.IsNew()
+	cluster.IsLeaderNew, cluster.TimestampDelayMs = l.term.IsNew(), l.oracle.GetTimestampDelay().Milliseconds()
 	cluster.LinkFaults = l.linkFaults.listFaults(time.Now())
 	cluster.Gateways, cluster.MaintenanceWindows = l.gateways.listGateways(time.Now()), l.term.State.ListMaintenanceWindows(l.term.Clock())
 	stores, hasReplicas := l.term.State.GetDirectory().GetStores(), directory.CollectMemberNodeIDs(cluster.Shards)
@@ -69,13 +69,19 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 		last := l.stores.GetHeartbeat(store.NodeId)
 		status.Events, status.UptimeMs, status.Disk, status.Usage = last.Events, last.UptimeMilliseconds, last.Disk, last.Usage
 		status.SlowCause, status.IsCatchingUp = l.balancer.GetSlowCause(store.NodeId), last.Health.IsCatchingUp
+		if status.IsRunning() {
+			status.StallCause, status.LaggingShardIds = last.StallCause, l.stores.ListLaggingShards(store.NodeId)
+		}
 		cluster.Stores = append(cluster.Stores, status)
 	}
 	peers := c.peers.ListPeers()
 	for _, p := range peers {
 		status := &pb.CoordinatorStatus{NodeId: p.Identity.GetNodeId(), Address: p.Address, State: "follower", Usage: p.Identity.GetUsage(), FailureDomain: p.Identity.GetFailureDomain()}
 		if p.IsUp {
-			status.StallCause = p.Identity.StallCause
+			status.StallCause, status.DiskWarning = p.Identity.StallCause, p.Identity.DiskWarning
+			if status.StallCause == "" && slices.Contains(l.term.Group.ListLaggingVoters(), status.NodeId) {
+				status.StallCause = errLagging.Error()
+			}
 		}
 		switch member := l.term.State.GetMembership().FindNode(status.NodeId); {
 		case status.NodeId == c.node.GetID():

@@ -53,6 +53,10 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 		return nil, fmt.Errorf("read cluster status: %w", err)
 	}
 	response.Cluster = cluster
+	if response.Index != nil {
+		// A difference of timestamps omits the time for which they have not advanced.
+		response.Index.LagMilliseconds += cluster.TimestampDelay.Milliseconds()
+	}
 	workerCounts := map[string]int{}
 	for _, worker := range cluster.Workers {
 		workerCounts[escapeBytes(worker.Observer)]++

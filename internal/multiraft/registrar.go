@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,8 @@ const (
 // that have arrived since the last one began, and waits for its end or for registrarOverlapDelay.
 type registrar[Request, Response any] struct {
 	pending *queue.Queue[registrarRequest[Request, Response]]
+	// callStartTimes has a *time.Time as the key of each unfinished call.
+	callStartTimes *sync.Map
 }
 
 type registrarRequest[Request, Response any] struct {
@@ -30,7 +33,7 @@ type registrarRequest[Request, Response any] struct {
 // startRegistrar runs a registrar until host closes. callService returns one response for each
 // request, in order, and fails only when the node stops.
 func startRegistrar[Request, Response any](host *Host, callService func([]Request) ([]Response, error)) registrar[Request, Response] {
-	r := registrar[Request, Response]{pending: queue.New[registrarRequest[Request, Response]]()}
+	r := registrar[Request, Response]{pending: queue.New[registrarRequest[Request, Response]](), callStartTimes: &sync.Map{}}
 	host.loops.Go(func() { r.serveRequests(host.closing, callService) })
 	return r
 }
@@ -65,12 +68,15 @@ func (r registrar[Request, Response]) serveRequests(closing <-chan struct{}, cal
 	}
 }
 
-func (registrar[Request, Response]) serveBatch(batch []registrarRequest[Request, Response], callService func([]Request) ([]Response, error)) error {
+func (r registrar[Request, Response]) serveBatch(batch []registrarRequest[Request, Response], callService func([]Request) ([]Response, error)) error {
 	requests := make([]Request, len(batch))
 	for index, pending := range batch {
 		requests[index] = pending.request
 	}
+	startTime := new(time.Now())
+	r.callStartTimes.Store(startTime, nil)
 	responses, err := callService(requests)
+	r.callStartTimes.Delete(startTime)
 	if err != nil {
 		return err
 	}
@@ -78,4 +84,12 @@ func (registrar[Request, Response]) serveBatch(batch []registrarRequest[Request,
 		pending.group.enqueueEvent(func() { pending.onDone(responses[index]) })
 	}
 	return nil
+}
+
+// getLongestCallAge returns zero without an unfinished call.
+func (r registrar[Request, Response]) getLongestCallAge() (age time.Duration) {
+	for startTime := range r.callStartTimes.Range {
+		age = max(age, time.Since(*startTime.(*time.Time)))
+	}
+	return age
 }

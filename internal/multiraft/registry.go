@@ -1,10 +1,13 @@
 package multiraft
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -42,6 +45,14 @@ func (g *Group) submitRegistryRequests(ready *replica.Ready) {
 	for _, onDone := range ready.MembershipRequests {
 		g.host.membershipRequests.submitRequest(g, g.id.Group, onDone)
 	}
+}
+
+// CheckRegistry fails while a call to Config.CommitRegistry, which must be set, is overdue. It does not block.
+func (h *Host) CheckRegistry() error {
+	if age := max(h.commitRequests.getLongestCallAge(), h.commitReads.getLongestCallAge()); age >= timing.StallTimeout {
+		return fmt.Errorf("a call to the coordinators' commit registry has been pending for %s", age.Round(time.Second))
+	}
+	return nil
 }
 
 // RenewCommitRegistrations has each leader register its last commit, for a CommitRegistry that has

@@ -109,10 +109,18 @@ func (g *Group) GetLogLagDuration() time.Duration {
 	return time.Duration(g.progress.lagDuration.Load())
 }
 
-// CheckProgress fails while a log write or an apply is overdue. It does not block.
-func (h *Host) CheckProgress() error {
+// CheckLogWrite fails while a log write is overdue. It does not block.
+func (h *Host) CheckLogWrite() error {
 	if age := h.getPendingWriteAge(); age >= timing.StallTimeout {
 		return fmt.Errorf("a write of the Raft log has been pending for %s", age.Round(time.Second))
+	}
+	return nil
+}
+
+// CheckProgress fails while a log write or an apply is overdue. It does not block.
+func (h *Host) CheckProgress() error {
+	if err := h.CheckLogWrite(); err != nil {
+		return err
 	}
 	if duration := time.Duration(h.longestStall.Load()); duration >= timing.StallTimeout {
 		return fmt.Errorf("a replica has applied no committed entry for %s", duration.Round(time.Second))

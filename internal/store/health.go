@@ -111,3 +111,12 @@ func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
 		h.tasks.Go(func() { h.host.ForceElections(slowNodeID, isCandidate) })
 	}
 }
+
+// replaceSilentLeaders forces elections in the shards whose leader does not reach the coordinators. It
+// commits nothing without their registry, but its Raft heartbeats keep the followers from campaigning.
+func (h *heartbeater) replaceSilentLeaders(response *pb.HeartbeatResponse) {
+	isCandidate := func(nodeID uint64) bool { return !slices.Contains(response.SilentNodeIds, nodeID) }
+	for _, nodeID := range response.SilentNodeIds {
+		h.tasks.Go(func() { h.host.ForceElections(nodeID, isCandidate) })
+	}
+}

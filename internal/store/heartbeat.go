@@ -49,6 +49,9 @@ type heartbeater struct {
 	peakDelayTime time.Time
 	slow          slowState
 	watermarks    dispatch.WatermarkSampler
+	limitRequest  atomic.Pointer[limitRequest]
+	// laggingReplicaCount is that of the last response.
+	laggingReplicaCount atomic.Uint32
 }
 
 func newHeartbeater(s *store) *heartbeater {
@@ -71,7 +74,9 @@ func (h *heartbeater) run() {
 		if delay := max(time.Since(startTime), h.host.TakeLongestDelay()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
 			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
+		h.trackLimitRequest(response)
 		h.applySlowStores(response)
+		h.replaceSilentLeaders(response)
 		h.refillCommitRegistry(response)
 		if response.FirstShard != nil {
 			h.replicas.CreateFirstReplica(response.FirstShard)
@@ -145,6 +150,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		ClusterVersion:   h.node.GetClusterVersion(),
 	}
 	h.watermarks.AddToHeartbeat(request)
+	h.addProgress(request)
 	request.CoordinatorPosition = h.coordinatorPosition.Load()
 	request.Disk.LogBytes = h.node.GetLogBytes()
 	request.Disk.GarbageBytes, request.Disk.MaxRunCount = h.engine.GetCompactionDebt()
@@ -187,6 +193,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		h.answeredHeartbeatCount.Add(1)
 	}
 	h.admission.SetDiskQuota(response.DiskQuota)
+	h.laggingReplicaCount.Store(response.LaggingReplicaCount)
 	return response, nil
 }
 

@@ -15,7 +15,7 @@ func (s *store) publishMetrics(heartbeats *heartbeater) {
 		s.readReplicaMetrics(scrape, now, heartbeats.startTime)
 		s.dispatcher.ReadMetrics(scrape, now, heartbeats.getLeaderlessSince())
 	})
-	s.node.Monitor.SetReadinessCheck(s.checkServing)
+	s.node.Monitor.SetReadinessCheck(heartbeats.checkServing)
 }
 
 func (s *store) readReplicaMetrics(scrape monitor.Scrape, now, startTime time.Time) {

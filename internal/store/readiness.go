@@ -32,15 +32,18 @@ func (s *store) checkCaughtUp() error {
 	return err
 }
 
-// checkServing succeeds if the store has caught up since its start, and is in touch and
-// making progress now.
-func (s *store) checkServing() error {
-	if err := cmp.Or(s.node.CheckReadiness(), s.host.CheckProgress()); err != nil {
+// checkServing succeeds if the store has caught up since its start, and all its replicas can
+// commit now.
+func (h *heartbeater) checkServing() error {
+	if err := cmp.Or(h.node.CheckReadiness(), h.checkProgress(), h.host.CheckRegistry()); err != nil {
 		return err
 	}
-	replicas := s.replicas.ListReplicas()
+	replicas := h.replicas.ListReplicas()
 	if count := countLeaderless(replicas); count > 0 {
 		return fmt.Errorf("%d of %d replicas have no leader", count, len(replicas))
+	}
+	if count := h.laggingReplicaCount.Load(); count > 0 {
+		return fmt.Errorf("%d of %d replicas are catching up with their leaders", count, len(replicas))
 	}
 	return nil
 }

@@ -1313,6 +1313,8 @@ type HeartbeatRequest struct {
 	StallCause string `protobuf:"bytes,840,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	// By node ID, the led shards in which the voter on that store lacks an entry that was committed seconds ago.
 	LaggingVoters map[uint64]*ShardIdList `protobuf:"bytes,841,rep,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The stall_cause is a disk write.
+	IsDiskStalled bool `protobuf:"varint,842,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1534,6 +1536,13 @@ func (x *HeartbeatRequest) GetLaggingVoters() map[uint64]*ShardIdList {
 		return x.LaggingVoters
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -4373,7 +4382,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xf2\f\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\x9b\r\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4407,7 +4416,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x12 \n" +
 	"\vstall_cause\x18\xc8\x06 \x01(\tR\n" +
 	"stallCause\x12U\n" +
-	"\x0elagging_voters\x18\xc9\x06 \x03(\v2-.cutwater.HeartbeatRequest.LaggingVotersEntryR\rlaggingVoters\x1a9\n" +
+	"\x0elagging_voters\x18\xc9\x06 \x03(\v2-.cutwater.HeartbeatRequest.LaggingVotersEntryR\rlaggingVoters\x12'\n" +
+	"\x0fis_disk_stalled\x18\xca\x06 \x01(\bR\risDiskStalled\x1a9\n" +
 	"\vEventsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aA\n" +

@@ -394,6 +394,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.ClusterVersion = m.ClusterVersion
 	r.WatermarkAgeMs = m.WatermarkAgeMs
 	r.StallCause = m.StallCause
+	r.IsDiskStalled = m.IsDiskStalled
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ShardReport, len(rhs))
 		for k, v := range rhs {
@@ -2091,6 +2092,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 				return false
 			}
 		}
+	}
+	if this.IsDiskStalled != that.IsDiskStalled {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4710,6 +4714,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskStalled {
+		i--
+		if m.IsDiskStalled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.LaggingVoters) > 0 {
 		for k := range m.LaggingVoters {
@@ -8244,6 +8260,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + l
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsDiskStalled {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13033,6 +13052,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LaggingVoters[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 842:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23760,6 +23799,26 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LaggingVoters[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 842:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskStalled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskStalled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

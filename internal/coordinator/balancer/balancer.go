@@ -40,7 +40,9 @@ type Balancer struct {
 	diskQuota    atomic.Pointer[pb.DiskQuota]
 	// slowCauses has an entry for each slow store's node ID. The map is replaced, never modified.
 	slowCauses atomic.Pointer[map[uint64]string]
-	forecast   forecastState
+	// silentLeaders has node IDs. The slice is replaced, never modified.
+	silentLeaders atomic.Pointer[[]uint64]
+	forecast      forecastState
 
 	// Run owns the remaining fields.
 	tasks         sync.WaitGroup
@@ -54,6 +56,7 @@ func New(term *leadership.Term, stores *directory.Tracker, config placement.Conf
 	config.BusyLoad = busyStoreLoad
 	b := &Balancer{term: term, stores: stores, replicaCount: config.ReplicaCount, planner: placement.NewPlanner(config), healthMonitor: health.NewClusterMonitor()}
 	b.slowCauses.Store(&map[uint64]string{})
+	b.silentLeaders.Store(new([]uint64))
 	return b
 }
 
@@ -96,6 +99,7 @@ func (b *Balancer) planOperations() {
 		}
 		shards[index], indexes[shard.ID] = shard, index
 	}
+	b.updateSilentLeaders(shards)
 	b.markSplitPieces(shards, indexes)
 	b.stores.RemoveMergedReports(indexes)
 	b.stores.UpdateRebuildDelays(stores, shards)

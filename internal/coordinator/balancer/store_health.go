@@ -11,13 +11,18 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// silentLeaderTimeout exceeds the time in which a store finds a new leader of the coordinators, or a tunnel to it.
+const silentLeaderTimeout = 3 * timing.StoreSuspectTimeout
+
 // updateStoreHealth adds the result of the health monitor to stores, and publishes it for heartbeats.
 func (b *Balancer) updateStoreHealth(stores []placement.Store) {
 	samples := map[uint64]health.StoreSample{}
 	for _, store := range stores {
-		if store.State == placement.StoreLive || store.State == placement.StoreSuspect {
-			sample := b.stores.GetHeartbeat(store.ID).Health
-			sample.IsOverdue = store.State == placement.StoreSuspect
+		// A store with a stalled disk is suspect or dead, and yet sends heartbeats.
+		last, isOverdue := b.stores.GetHeartbeat(store.ID), !b.stores.HasRecentHeartbeat(store.ID)
+		if store.State == placement.StoreLive || store.State == placement.StoreSuspect || (store.State == placement.StoreDead && !isOverdue && last.StallCause != "") {
+			sample := last.Health
+			sample.IsOverdue = isOverdue
 			samples[store.ID] = sample
 		}
 	}
@@ -49,7 +54,7 @@ func (b *Balancer) AddSlowStores(response *pb.HeartbeatResponse, nodeID uint64) 
 	}
 	response.SlowCause, response.SlowNodeIds = causes[nodeID], slices.Collect(maps.Keys(causes))
 	for _, store := range stores {
-		if last := b.stores.GetHeartbeat(store.NodeId); time.Since(last.Time) >= timing.StoreSuspectTimeout || last.Health.IsCatchingUp || causes[store.NodeId] != "" {
+		if last := b.stores.GetHeartbeat(store.NodeId); time.Since(last.Time) >= timing.StoreSuspectTimeout || last.Health.IsCatchingUp || last.StallCause != "" || causes[store.NodeId] != "" {
 			response.UnavailableNodeIds = append(response.UnavailableNodeIds, store.NodeId)
 		}
 	}
@@ -63,4 +68,23 @@ func (b *Balancer) GetSlowCause(nodeID uint64) string {
 // isTransferToSlowStore selects a transfer that would be repeated until its timeout, and block its shard in each attempt.
 func (b *Balancer) isTransferToSlowStore(operation *runningOperation) bool {
 	return operation.Kind == placement.TransferLeader && b.GetSlowCause(operation.To) != ""
+}
+
+// updateSilentLeaders selects the stores that have sent no heartbeat for silentLeaderTimeout, and are
+// voters of a shard that no running store is known to lead.
+func (b *Balancer) updateSilentLeaders(shards []placement.Shard) {
+	isSilent := map[uint64]bool{}
+	for _, shard := range shards {
+		for _, replica := range shard.Replicas {
+			if shard.Leader == 0 && !replica.Learner && min(time.Since(b.stores.GetHeartbeat(replica.Store).Time), time.Since(b.term.StartTime)) >= silentLeaderTimeout {
+				isSilent[replica.Store] = true
+			}
+		}
+	}
+	b.silentLeaders.Store(new(slices.Sorted(maps.Keys(isSilent))))
+}
+
+// ListSilentLeaders returns pb.HeartbeatResponse.SilentNodeIds for the store nodeID, which is silent no more.
+func (b *Balancer) ListSilentLeaders(nodeID uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(*b.silentLeaders.Load()), func(other uint64) bool { return other == nodeID })
 }

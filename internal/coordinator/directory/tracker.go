@@ -26,6 +26,10 @@ type Heartbeat struct {
 	Disk               *pb.DiskStatus
 	Generation         uint64
 	TimestampLimit     uint64
+	StallCause         string
+	// diskStallTime is that of the first of the consecutive heartbeats with a stalled disk, or zero.
+	diskStallTime time.Time
+	laggingVoters map[uint64]*pb.ShardIdList
 }
 
 // Tracker has the heartbeats and shard reports of one term. It is safe for concurrent use.
@@ -40,11 +44,20 @@ type Tracker struct {
 	lastStoreTimestamp uint64
 	// rebuildDelays is keyed by node ID.
 	rebuildDelays map[uint64]time.Duration
+	// inheritedOutages is that of the earlier terms, and nil until the first UpdateRebuildDelays.
+	inheritedOutages *pb.StoreOutages
+	// hasResponded is the set of the stores that have sent a heartbeat without a stalled disk.
+	hasResponded map[uint64]bool
+	// lagReporters has, for each lagging store, the set of the stores whose last heartbeat names it.
+	lagReporters map[uint64]map[uint64]bool
 }
 
 // NewTracker returns a tracker for which a store is dead after deadStoreTimeout without a heartbeat.
 func NewTracker(term *leadership.Term, deadStoreTimeout time.Duration) *Tracker {
-	return &Tracker{term: term, deadStoreTimeout: deadStoreTimeout, heartbeats: map[uint64]Heartbeat{}, reports: map[uint64]*pb.ShardStatus{}}
+	return &Tracker{
+		term: term, deadStoreTimeout: deadStoreTimeout, heartbeats: map[uint64]Heartbeat{}, reports: map[uint64]*pb.ShardStatus{},
+		lagReporters: map[uint64]map[uint64]bool{}, hasResponded: map[uint64]bool{},
+	}
 }
 
 // newHealthSample takes the previous heartbeat of the same store, or the zero value.
@@ -65,10 +78,15 @@ func newHealthSample(request *pb.HeartbeatRequest, previous Heartbeat) health.St
 func (t *Tracker) RecordHeartbeat(nodeID uint64, request *pb.HeartbeatRequest) error {
 	command := &pb.CoordinatorCommand{}
 	t.mutex.Lock()
+	t.updateLagReporters(nodeID, request)
 	t.heartbeats[nodeID] = Heartbeat{
 		Time: time.Now(), Events: request.Events, UptimeMilliseconds: request.UptimeMs, Usage: request.Usage, RecoveryWaits: request.RecoveryWaits,
 		Health: newHealthSample(request, t.heartbeats[nodeID]), Disk: request.Disk,
 		Generation: request.Generation, TimestampLimit: request.Barriers.GetTimestampLimit(),
+		StallCause: request.StallCause, diskStallTime: computeDiskStallTime(request, t.heartbeats[nodeID]), laggingVoters: request.LaggingVoters,
+	}
+	if t.heartbeats[nodeID].diskStallTime.IsZero() {
+		t.hasResponded[nodeID] = true
 	}
 	t.lastStoreTimestamp = max(t.lastStoreTimestamp, request.LastTimestamp)
 	for _, report := range request.Reports {
@@ -139,7 +157,7 @@ func (t *Tracker) IsAddressTaken(store *pb.StoreRecord) bool {
 // GetStoreState classifies a store by its record and its heartbeats.
 func (t *Tracker) GetStoreState(store *pb.StoreRecord) placement.StoreState {
 	switch age := t.getHeartbeatAge(store.NodeId); {
-	case store.IsLost || t.getOutageDuration(store) >= timing.StoreSuspectTimeout+t.getDeadStoreTimeout(store.NodeId) || t.IsAddressTaken(store):
+	case store.IsLost || (age >= timing.StoreSuspectTimeout && t.isRebuildDue(store)) || t.IsAddressTaken(store):
 		return placement.StoreDead
 	case age >= timing.StoreSuspectTimeout:
 		return placement.StoreSuspect
@@ -156,7 +174,7 @@ func (t *Tracker) ListPlacementStores() []placement.Store {
 	records := t.term.State.GetDirectory().GetStores()
 	domains := resolvePlacementDomains(records)
 	for index, store := range records {
-		stores = append(stores, placement.Store{ID: store.NodeId, FailureDomain: domains[index], State: t.GetStoreState(store)})
+		stores = append(stores, placement.Store{ID: store.NodeId, FailureDomain: domains[index], State: t.getPlacementState(store)})
 	}
 	return stores
 }

@@ -13,8 +13,8 @@ import (
 // MaxDuration bounds the time for which one mistaken command can suspend rebuilds.
 const MaxDuration = 7 * 24 * time.Hour
 
-// CheckRequest fails unless request is valid. A new window must leave a quorum of the coordinators
-// and of each shard running outside all windows, unless all nodes of its domain are down already.
+// CheckRequest fails unless request is valid. A window must leave a quorum of the coordinators
+// and of each shard able to commit outside all windows, unless all nodes of its domain are down already.
 func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) error {
 	domain := request.FailureDomain
 	if request.DurationMs < 0 || request.DurationMs > MaxDuration.Milliseconds() {
@@ -23,9 +23,6 @@ func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) err
 	hasWindow := map[string]bool{}
 	for _, window := range cluster.MaintenanceWindows {
 		hasWindow[window.FailureDomain] = true
-	}
-	if hasWindow[domain] {
-		return nil
 	}
 	isKnownDomain, isStopping, isRemaining := map[string]bool{}, map[uint64]bool{}, map[uint64]bool{}
 	addNode := func(nodeID uint64, nodeDomain string, isRunning bool) {
@@ -39,21 +36,23 @@ func CheckRequest(cluster *pb.ClusterStatus, request *pb.MaintenanceRequest) err
 	}
 	for _, coordinator := range cluster.Coordinators {
 		addNode(coordinator.NodeId, coordinator.FailureDomain, coordinator.IsRunning())
+		isRemaining[coordinator.NodeId] = isRemaining[coordinator.NodeId] && coordinator.StallCause == ""
 	}
 	delete(isKnownDomain, "")
-	if !isKnownDomain[domain] {
+	if !isKnownDomain[domain] && !hasWindow[domain] {
 		return fmt.Errorf("no node has the failure domain %.100q, expected one of %.500s", domain, fmt.Sprintf("%q", slices.Sorted(maps.Keys(isKnownDomain))))
 	}
-	losesQuorum := func(membership *pb.Membership) bool {
+	losesQuorum := func(membership *pb.Membership, canCommit func(nodeID uint64) bool) bool {
 		return request.DurationMs > 0 && slices.ContainsFunc(membership.Members, func(member *pb.Member) bool { return isStopping[member.NodeId] }) &&
-			!membership.HasQuorum(func(nodeID uint64) bool { return isRemaining[nodeID] })
+			!membership.HasQuorum(func(nodeID uint64) bool { return isRemaining[nodeID] && canCommit(nodeID) })
 	}
-	const advice = "start the nodes that are down, wait until they are ready, and end the other windows"
-	if losesQuorum(cluster.CoordinatorMembership) {
+	const advice = "start the nodes that are down, wait until all nodes are ready and status lists none as stalled, and end the other windows"
+	if losesQuorum(cluster.CoordinatorMembership, func(uint64) bool { return true }) {
 		return fmt.Errorf("the coordinators have no quorum without failure domain %q; %s", domain, advice)
 	}
+	health := pb.NewReplicaHealth(cluster)
 	for _, status := range cluster.Shards {
-		if shard := status.Report.Shard; losesQuorum(shard.Membership) {
+		if shard := status.Report.Shard; losesQuorum(shard.Membership, func(nodeID uint64) bool { return health.CanCommit(shard.Id, nodeID) }) {
 			return fmt.Errorf("shard %d has no quorum without failure domain %q; %s", shard.Id, domain, advice)
 		}
 	}

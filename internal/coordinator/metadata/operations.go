@@ -8,13 +8,16 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// applyOperations applies the cluster version, the maintenance window and the events of command.
+// applyOperations applies the cluster version, the maintenance window, the outages and the events of command.
 func (s *State) applyOperations(command *pb.CoordinatorCommand) {
 	state := s.stored
 	state.ClusterVersion = max(state.ClusterVersion, command.ClusterVersion)
 	if window := command.MaintenanceWindow; window != nil {
 		others := slices.DeleteFunc(slices.Clone(state.MaintenanceWindows), func(other *pb.MaintenanceWindow) bool { return other.FailureDomain == window.FailureDomain })
 		state.MaintenanceWindows = slices.Concat(others, []*pb.MaintenanceWindow{window})
+	}
+	if command.StoreOutages != nil {
+		state.StoreOutages = command.StoreOutages
 	}
 	s.Events.Append(command.EventLog)
 }
@@ -43,4 +46,11 @@ func (s *State) GetMaintenanceEnd(failureDomain string) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// GetStoreOutages returns nil before a leader has stored any.
+func (s *State) GetStoreOutages() *pb.StoreOutages {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.stored.StoreOutages
 }

@@ -56,6 +56,15 @@ func (o *Oracle) getClockTimestamp() uint64 {
 	return o.term.GetClockMilliseconds() << pb.TimestampCounterBits
 }
 
+// GetTimestampDelay returns how far the limit holds new timestamps behind the clock.
+func (o *Oracle) GetTimestampDelay() time.Duration {
+	reachable := max(max(o.term.State.GetTimestampLimit(), limitReserve)-limitReserve, o.GetLastTimestamp())
+	if reachable == 0 {
+		return 0
+	}
+	return max(pb.GetTimestampTime(o.getClockTimestamp()).Sub(pb.GetTimestampTime(reachable)), 0)
+}
+
 // RecordStoredLimit takes the limit of a heartbeat that the directory.Tracker has recorded.
 func (o *Oracle) RecordStoredLimit(limit uint64) {
 	if limit > o.term.State.GetTimestampLimit() {

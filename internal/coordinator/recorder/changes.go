@@ -28,6 +28,8 @@ type nodeState struct {
 type changeTracker struct {
 	nodes      map[nodeKey]nodeState
 	storeNames map[uint64]string
+	// isWorkerRunning has, by name, the workers that were listed in this term.
+	isWorkerRunning map[string]bool
 	// shards has the descriptors of the last status by ID, and is nil before the first.
 	shards map[uint64]*pb.ShardDescriptor
 	// leaderTerms has the last reported term of each of those.
@@ -37,7 +39,7 @@ type changeTracker struct {
 // newChangeTracker continues from the node states that earlier leaders have recorded in history, and
 // from the terms that they have granted.
 func newChangeTracker(history []*pb.Event, commits map[uint64]*pb.ShardCommit) *changeTracker {
-	t := &changeTracker{nodes: map[nodeKey]nodeState{}, storeNames: map[uint64]string{}, leaderTerms: map[uint64]uint64{}}
+	t := &changeTracker{nodes: map[nodeKey]nodeState{}, storeNames: map[uint64]string{}, isWorkerRunning: map[string]bool{}, leaderTerms: map[uint64]uint64{}}
 	for _, event := range history {
 		if event.Kind == pb.EventKindNodeState {
 			t.nodes[nodeKey{event.StoreName, event.CoordinatorAddress}] = nodeState{state: event.State}
@@ -51,7 +53,7 @@ func newChangeTracker(history []*pb.Event, commits map[uint64]*pb.ShardCommit) *
 
 // observeCluster returns events without an ID or a time.
 func (t *changeTracker) observeCluster(cluster *pb.ClusterStatus) []*pb.Event {
-	return slices.Concat(t.observeCoordinators(cluster.Coordinators), t.observeStores(cluster.Stores), t.observeLeaders(cluster.Shards), t.observeShards(cluster.Shards))
+	return slices.Concat(t.observeCoordinators(cluster.Coordinators), t.observeStores(cluster.Stores), t.observeWorkers(cluster.Workers), t.observeLeaders(cluster.Shards), t.observeShards(cluster.Shards))
 }
 
 func (t *changeTracker) observeCoordinators(coordinators []*pb.CoordinatorStatus) (events []*pb.Event) {
@@ -59,6 +61,8 @@ func (t *changeTracker) observeCoordinators(coordinators []*pb.CoordinatorStatus
 		state := coordinator.State
 		if coordinator.StallCause != "" {
 			state = "stalled"
+		} else if coordinator.DiskWarning != "" {
+			state = "disk_full"
 		} else if state == "leader" || state == "follower" {
 			state = stateLive
 		}
@@ -82,11 +86,33 @@ func (t *changeTracker) observeStores(stores []*pb.StoreStatus) (events []*pb.Ev
 		case state != stateLive:
 		case level != pb.DiskStatus_OK:
 			state = "disk_" + strings.ToLower(level.String())
+		case store.StallCause != "":
+			state, cause = "stalled", store.StallCause
 		case store.SlowCause != "":
 			state, cause = "slow", store.SlowCause
 		}
 		events = append(events, t.observeNode(nodeKey{storeName: name}, state, cause, store.Usage)...)
 	}
+	return events
+}
+
+// observeWorkers returns an event for each worker whose lease has ended, and for each of those that has returned.
+func (t *changeTracker) observeWorkers(workers []*pb.WorkerStatus) (events []*pb.Event) {
+	isListed := map[string]bool{}
+	for _, worker := range workers {
+		isListed[worker.Name] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(t.isWorkerRunning)) {
+		if isListed[name] == t.isWorkerRunning[name] {
+			continue
+		}
+		state := "down"
+		if t.isWorkerRunning[name] = isListed[name]; isListed[name] {
+			state = stateLive
+		}
+		events = append(events, &pb.Event{Kind: pb.EventKindNodeState, State: state, Message: fmt.Sprintf("worker %.200s is %s", name, state)})
+	}
+	maps.Copy(t.isWorkerRunning, isListed)
 	return events
 }
 

@@ -27,6 +27,9 @@ type shardLag struct {
 	storeName  string
 	lag        time.Duration
 	reportTime time.Time
+	// watermark is that of the report. isStopped is set if the reports have ceased since.
+	watermark uint64
+	isStopped bool
 }
 
 // lagTracker turns the watermarks of shards into spans of lag and into samples. Its zero value is ready.
@@ -38,6 +41,8 @@ type lagTracker struct {
 
 	// observeCluster owns the remaining fields. Their messages are replaced, not modified.
 	span *pb.Event
+	// lacksWorkers is set if no worker ran at some time of span.
+	lacksWorkers bool
 	// sample covers the current interval.
 	sample *pb.LagSample
 }
@@ -50,7 +55,12 @@ func (t *lagTracker) recordWatermarks(request *pb.HeartbeatRequest, now time.Tim
 	}
 	sampleTime := now.Add(-time.Duration(request.WatermarkAgeMs) * time.Millisecond)
 	for shardID, watermark := range request.ShardWatermarks {
-		t.byShardID[shardID] = shardLag{shardID, request.Store.GetName(), sampleTime.Sub(pb.GetTimestampTime(watermark)), now}
+		storeName := request.Store.GetName()
+		if previous := t.byShardID[shardID]; watermark < previous.watermark && storeName != previous.storeName {
+			// A store that resumes from a pause samples the shards that it has lost meanwhile.
+			continue
+		}
+		t.byShardID[shardID] = shardLag{shardID: shardID, storeName: storeName, lag: sampleTime.Sub(pb.GetTimestampTime(watermark)), reportTime: now, watermark: watermark}
 		t.raisePeak(t.byShardID[shardID])
 	}
 }
@@ -71,7 +81,7 @@ func (t *lagTracker) takeSlowestShard(cluster *pb.ClusterStatus, now time.Time) 
 		shard := cmp.Or(t.byShardID[descriptor.Id], shardLag{shardID: descriptor.Id, reportTime: now})
 		current[descriptor.Id] = shard
 		if age := now.Sub(shard.reportTime); age >= reportTimeout {
-			t.raisePeak(shardLag{shardID: descriptor.Id, storeName: findStoppedStore(cluster, descriptor, shard.storeName), lag: shard.lag + age})
+			t.raisePeak(shardLag{shardID: descriptor.Id, storeName: findStoppedStore(cluster, descriptor, shard.storeName), lag: shard.lag + age, isStopped: true})
 		}
 	}
 	slowest := t.peak
@@ -100,7 +110,8 @@ func (t *lagTracker) observeCluster(cluster *pb.ClusterStatus, now time.Time) *p
 		addition.LagSamples = append(addition.LagSamples, cmp.Or(previous, t.sample))
 	}
 	if slowest.lag > lagThreshold {
-		t.span = extendSpan(t.span, slowest, now)
+		t.lacksWorkers = len(cluster.Workers) == 0 || (t.lacksWorkers && t.span != nil)
+		t.span = extendSpan(t.span, slowest, t.lacksWorkers, now)
 		addition.Events, addition.LagSamples = []*pb.Event{t.span}, append(addition.LagSamples, t.sample)
 	} else if t.span != nil && now.Sub(time.UnixMilli(t.span.GetEndMs())).Abs() >= spanGap {
 		addition.Events, t.span = finishLagEvents([]*pb.Event{t.span}), nil
@@ -109,14 +120,18 @@ func (t *lagTracker) observeCluster(cluster *pb.ClusterStatus, now time.Time) *p
 }
 
 // extendSpan returns a copy of span that lasts until now, or a new span if that is nil.
-func extendSpan(span *pb.Event, slowest shardLag, now time.Time) *pb.Event {
+func extendSpan(span *pb.Event, slowest shardLag, lacksWorkers bool, now time.Time) *pb.Event {
 	if span = span.CloneVT(); span == nil {
 		span = &pb.Event{Id: nonce.New(), Kind: pb.EventKindLag, TimeMs: now.Add(lagThreshold - slowest.lag).UnixMilli(), IsUnfinished: true}
 	}
 	span.DurationMs = max(span.DurationMs, now.UnixMilli()-span.TimeMs)
 	if slowest.lag.Milliseconds() > span.MaxLagMs {
 		span.MaxLagMs, span.ShardId, span.StoreName = slowest.lag.Milliseconds(), slowest.shardID, slowest.storeName
-		span.Message = fmt.Sprintf("lag of up to %s in shard %d on %s", slowest.lag.Round(100*time.Millisecond), slowest.shardID, cmp.Or(slowest.storeName, "no known leader"))
+		suffix := " on " + cmp.Or(slowest.storeName, "no known leader")
+		if lacksWorkers && !slowest.isStopped {
+			suffix = ", while no worker ran"
+		}
+		span.Message = fmt.Sprintf("lag of up to %s in shard %d%s", slowest.lag.Round(100*time.Millisecond), slowest.shardID, suffix)
 	}
 	return span
 }

@@ -33,6 +33,7 @@ type leader struct {
 	hasCommittedInTerm bool
 	gate               registryGate
 	deferral           deferral
+	commitHistory      commitHistory
 
 	// queued proposals wait to be appended. Every later entry of the term is one of appended, in order.
 	queued, appended []*Proposal
@@ -183,6 +184,7 @@ func (l *leader) getFollowerProgress(followerID uint64) (result tracker.Progress
 func (l *leader) stepDown() {
 	l.hasEnded = true
 	l.status.endedTerm.Store(l.term)
+	l.status.laggingVoters.Store(nil)
 	l.probe.StepDown()
 	for _, proposal := range append(l.appended, l.queued...) {
 		proposal.Done(ErrNotLeader)

@@ -142,6 +142,9 @@ func (r *Replica) Stop() { r.endLeadership() }
 func (r *Replica) Tick(syncDuration time.Duration) {
 	r.election.syncDuration = syncDuration
 	r.updateCatchUp()
+	if r.leader != nil {
+		r.leader.updateLaggingVoters()
+	}
 	r.SendDeferredMessages()
 	if r.probe.SkipTick() {
 		return

@@ -40,6 +40,7 @@ type raftState struct {
 type Status struct {
 	leaderNodeID, endedTerm, lastLeaderTerm atomic.Uint64
 	isUpToDate                              atomic.Bool
+	laggingVoters                           atomic.Pointer[[]uint64]
 }
 
 // GetLeaderNodeID returns the leader, if this replica has a recent message from it, or zero.
