@@ -17,6 +17,9 @@ func NewPool(limitBytes int64) *Pool {
 	return &Pool{limitBytes: limitBytes, overLimitSlot: make(chan struct{}, 1)}
 }
 
+// IsOverLimit reports whether a charge beyond the limit would wait. It is false for a nil *Pool.
+func (p *Pool) IsOverLimit() bool { return p != nil && len(p.overLimitSlot) > 0 }
+
 // Account is the memory of one operation, which must not wait for another account of its pool. It is
 // not safe for concurrent use. A nil *Account counts nothing.
 type Account struct {

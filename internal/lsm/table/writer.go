@@ -117,7 +117,8 @@ func (w *Writer) endBlock() {
 	w.task.Yield()
 	w.data = w.block.appendBlock(w.data)
 	w.ends = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(w.ends, uint32(len(w.data))), uint32(len(w.separators)))
-	if len(w.data) >= w.directory.Options.SectionBytes {
+	// Keys with a long common prefix have small blocks and long separators. A cursor holds a whole index.
+	if max(len(w.data), len(w.separators)) >= w.directory.Options.SectionBytes {
 		w.endSection()
 	}
 }

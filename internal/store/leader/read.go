@@ -102,7 +102,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		l.set.Admission.LargeGetSlots.Acquire()
 		defer l.set.Admission.LargeGetSlots.Release()
 	}
-	read.reservedSlotCount = cap(read.slots) / reservedSlotDivisor
+	read.reservedSlotCount, read.readMemory = cap(read.slots)/reservedSlotDivisor, l.set.Admission.ReadMemory
 	read.slots.Acquire()
 	defer read.slots.Release()
 	gapGeneration := l.Replica.Gaps.GetGeneration()

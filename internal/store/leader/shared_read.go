@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/timeslice"
@@ -33,6 +34,8 @@ type sharedRead struct {
 	// slots bounds the added readers, which leave reservedSlotCount of them for other requests.
 	slots             admission.ReadSlots
 	reservedSlotCount int
+	// No reader is added while readMemory is over its limit: each would load the same large buffers.
+	readMemory *memory.Pool
 	// task is copied by each reader.
 	task timeslice.Task
 	// readItems is called once by each reader.
@@ -60,7 +63,7 @@ func (r *sharedRead) runReader() error {
 				excessTime = max(excessTime+time.Since(lastClaimTime)-maxCachedReadTime, 0)
 			}
 			if excessTime >= minDiskReadTime-maxCachedReadTime {
-				if excessTime = 0; !task.Scheduler.IsSaturated() {
+				if excessTime = 0; !task.Scheduler.IsSaturated() && !r.readMemory.IsOverLimit() {
 					r.addReaders(min(addedReaderCount, remainingCount))
 				}
 			}
@@ -83,7 +86,7 @@ func (r *sharedRead) addReaders(count int) {
 // readForStep executes the read of step, at timestamp as in ReadEngine. Each reader has a view
 // of its own. Those agree, since the operation has locked the items.
 func (l *Leader) readForStep(step concurrency.Step, timestamp uint64) error {
-	read := sharedRead{itemCount: step.ItemCount, slots: l.set.Admission.IndexingReadSlots, readItems: func(claim concurrency.ClaimItem) error {
+	read := sharedRead{itemCount: step.ItemCount, slots: l.set.Admission.IndexingReadSlots, readMemory: l.set.Admission.ReadMemory, readItems: func(claim concurrency.ClaimItem) error {
 		return l.ReadEngine(step.Start, step.End, timestamp, func(reader *mvcc.Reader) { step.Read(reader, claim) })
 	}}
 	read.task.Scheduler, read.reservedSlotCount = l.set.Admission.Scheduler, cap(read.slots)/reservedSlotDivisor

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/admission"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
 	"github.com/cutwater/cutwater/internal/timeslice"
 )
@@ -79,5 +80,23 @@ func TestSharedReadLeavesReservedSlotsFree(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		require.Len(t, read.slots, 6)
 		require.NoError(t, <-result)
+	})
+}
+
+func TestSharedReadAddsNoReaderWhileReadMemoryIsOverLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const itemCount = 10
+		account, startTime := &memory.Account{Pool: memory.NewPool(0)}, time.Now()
+		account.ChargeBytes(1)
+		read := sharedRead{itemCount: itemCount, slots: make(admission.ReadSlots, itemCount), readMemory: account.Pool, readItems: func(claim concurrency.ClaimItem) error {
+			for index := range itemCount {
+				if claim(index) {
+					time.Sleep(time.Millisecond)
+				}
+			}
+			return nil
+		}}
+		require.NoError(t, read.run())
+		require.Equal(t, itemCount*time.Millisecond, time.Since(startTime))
 	})
 }
