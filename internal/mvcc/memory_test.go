@@ -130,18 +130,23 @@ func TestReadOfLargeValuesChargesForOneOfThem(t *testing.T) {
 	require.Zero(t, view.Memory.GetBytes())
 }
 
-// A cursor that retained its value would need no second read.
+// Each run has one block, so a cursor that retained its value would read nothing after the seek.
 func TestLargeValueIsReadWhenItsKeyIsNextAndFailureEndsScan(t *testing.T) {
 	t.Parallel()
-	m := newEngineWithLargeValues(t, 3)
+	m := newModelledEngine(t)
+	for index := range 4 {
+		key := appendVersion(appendColumnPrefix(nil, []byte("row"), rowcodec.FamilyCell, []byte("c")), uint64(index+1), kindValue)
+		m.tree.Add(key, bytes.Repeat([]byte{byte(index)}, largeValueBytes))
+		m.tree.Publish()
+		m.flush()
+	}
 	view := m.tree.OpenView()
 	defer view.Close()
-	lower, upper := KeyspaceData.GetSpan([]byte("shared"), rowcodec.GetSuccessor([]byte("shared")))
-	iterator := view.NewIterator(lsm.IteratorOptions{Lower: lower, Upper: upper})
-	require.True(t, iterator.Seek(lower))
-	require.Equal(t, largeValueBytes, bytes.Count(iterator.GetValue(), []byte{2}))
+	iterator := view.NewIterator(lsm.IteratorOptions{})
+	require.True(t, iterator.Seek(nil))
+	require.Equal(t, largeValueBytes, bytes.Count(iterator.GetValue(), []byte{3}))
 	require.True(t, iterator.Next())
-	require.Equal(t, largeValueBytes, bytes.Count(iterator.GetValue(), []byte{1}))
+	require.Equal(t, largeValueBytes, bytes.Count(iterator.GetValue(), []byte{2}))
 	m.remainingReadCount = 1
 	require.False(t, iterator.Next())
 	require.Error(t, iterator.Close())

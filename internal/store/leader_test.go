@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/invariants"
+	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
@@ -60,4 +61,19 @@ func TestPanicOfEngineReadFailsOnlyThatRead(t *testing.T) {
 		cell = cells[0]
 	}))
 	require.Equal(t, "x", string(cell.Value))
+}
+
+func TestEngineReadChargesReadMemoryUntilItEnds(t *testing.T) {
+	f := startFixture(t)
+	f.setCells(newIncompressibleValue(1<<20), "a")
+	r := f.getReplica("a")
+	require.NoError(t, r.BecomeLeader(1))
+	f.admission.ReadMemory = memory.NewPool(1 << 20)
+	isOverLimit := false
+	require.NoError(t, leader.FindByReplica(r).ReadEngine(nil, rowcodec.MaxRow, 0, func(reader *mvcc.Reader) {
+		reader.Get(rowcodec.FamilyCell, []byte("a"), []byte(testColumn), f.lastTimestamp)
+		isOverLimit = f.admission.ReadMemory.IsOverLimit()
+	}))
+	require.True(t, isOverLimit)
+	require.False(t, f.admission.ReadMemory.IsOverLimit())
 }

@@ -6,7 +6,7 @@
 
 **Cause:** nothing recovered it.
 
-**Fix:** a panic in a reducer's own code fails its request, and the stack is logged. A reducer only reads. A panic in the store's code, also in the part that supplies a reducer's pages or in any RPC handler, still ends the process on purpose: it may have left a mutex held or a lock table half-changed, and a restart rebuilds both from the log.
+**Fix:** a panic in a reducer's own code fails its request, and the stack is logged. A reducer only reads. A panic in the store's code, [outside its reads of the engine](bug-handler-panic-ends-store.md), still ends the process on purpose: it may have left a mutex held or a lock table half-changed, and a restart rebuilds both from the log.
 
 **Test:** `TestPanicOfReducerFailsOnlyItsRequest`, `TestPanicOfStoreDuringReductionIsNotRecovered`.
 

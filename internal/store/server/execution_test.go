@@ -1,6 +1,7 @@
 package server
 
 import (
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/memory"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // errorRecorder is a leader.Stream that records the result of each call.
@@ -41,5 +44,17 @@ func TestLargeReadRequestsAreAdmittedByTheirBytes(t *testing.T) {
 		release()
 		_, isAdmitted = s.Admission.AdmitRead(request.GetRead())
 		require.True(t, isAdmitted)
+	})
+}
+
+func TestPanicOfHandlerFailsOnlyItsRequest(t *testing.T) {
+	requestType := reflect.TypeFor[*pb.Request_Describe]()
+	original := handlers[requestType]
+	defer func() { handlers[requestType] = original }()
+	handlers[requestType] = handler{scopeStore, func(call, *pb.Response) error { panic("invalid state") }}
+	stream := &clientStream{server: New(Config{}), responses: queue.New[*pb.Response]()}
+	knownbug.ExpectFailure(t, "handler-panic-ends-store", func(t require.TestingT) {
+		require.NotPanics(t, func() { stream.executeCall(leader.Call{Request: &pb.Request{Body: &pb.Request_Describe{}}}, nil) })
+		require.NotNil(t, stream.responses.Take()[0].Failure)
 	})
 }
