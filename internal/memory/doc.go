@@ -7,6 +7,8 @@
 // prefetched cells (a 64th). A shard's leader enforces the notifications' share for its followers
 // too, so all stores need equal budgets.
 //
+// A store's reads learn their size only while they run, and charge a Pool as they allocate.
+//
 // Some memory has no share: a store's file indexes, small locks, state for each shard and caches of
 // recent commits, and a coordinator's shard map and connections.
 package memory
