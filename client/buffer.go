@@ -22,6 +22,8 @@ type writeBuffer struct {
 	writes []write
 	// writtenBytes counts the whole keys and the values of all writes.
 	writtenBytes int
+	// isImport lifts MaxTransactionBytes, since an import sends its rows in parts and locks none.
+	isImport bool
 	// The first sortedCount writes are sorted, with at most one for each target.
 	sortedCount int
 	scratchSpace
@@ -182,7 +184,7 @@ func (b *writeBuffer) appendWrite(operation rowcodec.Operation, key Key, value [
 		b.err = err
 		return
 	}
-	if b.writtenBytes += length; b.writtenBytes > MaxTransactionBytes {
+	if b.writtenBytes += length; b.writtenBytes > MaxTransactionBytes && !b.isImport {
 		b.err = fmt.Errorf("%w: its keys and values exceed the limit of %d bytes", ErrTooLarge, MaxTransactionBytes)
 		return
 	}

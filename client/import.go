@@ -23,6 +23,7 @@ func (w importWriter) Copy(source Cell, column string) {
 // encodeWrites passes the sorted result of write to use, which must not retain it.
 func (i internals) encodeWrites(startTimestamp uint64, write func(ReadWriter) error, use func(*encodedRows) error) error {
 	transaction := i.client.newTransaction(startTimestamp)
+	transaction.writes.isImport = true
 	defer transaction.writes.release()
 	if err := write(importWriter{transaction}); err != nil {
 		return err

@@ -92,6 +92,15 @@ func listCellVersions(versions []Version) []Version {
 	return cellVersions
 }
 
+// getReadableTimestamp returns the first snapshot that has a stored cell with timestamp, which may be
+// zero. A cell of an initial load has a hash as its timestamp, which precedes the history.
+func (x *Index) getReadableTimestamp(timestamp client.Timestamp) client.Timestamp {
+	if timestamp == 0 {
+		return 0
+	}
+	return max(timestamp, x.cluster.GetHistoryStart())
+}
+
 // writeVersions writes one cell for each version.
 func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, versions []Version) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
@@ -113,7 +122,7 @@ func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, 
 				if order > 0 && schema.OmitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
 					order = 0
 				}
-				result.Timestamp = max(result.Timestamp, cell.Timestamp)
+				result.Timestamp = max(result.Timestamp, x.getReadableTimestamp(cell.Timestamp))
 			}
 			result.IsWritten[winners[keyIndex]] = order > 0
 			if order > 0 {

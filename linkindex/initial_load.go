@@ -26,6 +26,20 @@ func (x *Index) NewInitialLoad(partition client.Partition) InitialLoad {
 	return InitialLoad{initialload.New(x.cluster, x.metadata, x.ranking, partition)}
 }
 
+// NewRestoreOptions describes the restore of backupID into an index that has no page and no block.
+func NewRestoreOptions(backupID string) admin.RestoreOptions {
+	return initialload.NewRestoreOptions(backupID)
+}
+
+// RunStep calls step with a load whose calls belong to attempt, which is that of the last LoadStatus.
+// It fails with admin.ErrRestoreRefused if the cluster has been replaced or rolled back since.
+func (l InitialLoad) RunStep(ctx context.Context, attempt admin.ImportAttempt, step func(InitialLoad) error) error {
+	return l.load.RunStep(ctx, attempt, func(load *initialload.Load) error { return step(InitialLoad{load}) })
+}
+
+// GetTargetID is equal in all loads whose calls of ImportPages may be merged.
+func (l InitialLoad) GetTargetID() string { return l.load.GetTargetID() }
+
 // Advance begins or continues the load. inputID is empty until all ImportPages calls of the partition
 // have succeeded. It fails with admin.ErrRestoreRefused if the cluster has data or another import.
 func (l InitialLoad) Advance(ctx context.Context, inputID string) (LoadStatus, error) {

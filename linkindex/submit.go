@@ -125,7 +125,7 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 		if result.Outcome == client.SetUnordered || isRefusedDeletion || errors.Is(result.Err, client.ErrSnapshotTooOld) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
 		} else {
-			results = page.appendResults(results, PageResult{Timestamp: result.Timestamp, IsWritten: result.Outcome == client.SetWritten, Err: result.Err})
+			results = page.appendResults(results, PageResult{Timestamp: s.index.getReadableTimestamp(result.Timestamp), IsWritten: result.Outcome == client.SetWritten, Err: result.Err})
 		}
 	}
 	s.report(results)

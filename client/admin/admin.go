@@ -18,6 +18,8 @@ type Client struct {
 	cluster   transactionClient
 	internals clientInternals
 	router    *routing.Router
+	// fence is set during RunImportStep.
+	fence *importFence
 }
 
 // transactionClient is the part of client.Client that operator calls use.
@@ -26,6 +28,8 @@ type transactionClient interface {
 	AllocateTimestamp(context.Context) (client.Timestamp, error)
 	GetStableTimestamp(context.Context) (client.Timestamp, error)
 	GetHistoryStart() client.Timestamp
+	GetTimeline() client.Timeline
+	CheckpointCommits(context.Context, client.Timeline) (client.Token, error)
 	CountStores() int
 	NewSnapshot(context.Context) (*client.Snapshot, error)
 	NewSnapshotAt(context.Context, client.Timestamp) (*client.Snapshot, error)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/nonce"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
@@ -34,6 +35,8 @@ type RestoreOptions struct {
 	// MetadataTable may have cells already, which the backup's replace. Gets from it
 	// succeed during the restore, so that nodes can start.
 	MetadataTable string
+	// IgnoredRows may have cells too, which remain unless the backup's replace them.
+	IgnoredRows []client.Range
 }
 
 // BeginRestore prepares an empty cluster for ImportBackupChunk, and raises the oracle
@@ -45,11 +48,11 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 	if err != nil {
 		return err
 	}
-	timestamp, err := c.inspectShards(ctx, step)
+	timestamp, err := c.inspectShards(ctx, step, options.IgnoredRows)
 	if err == nil && timestamp == 0 {
 		// The second inspection finds what was committed since the first.
 		if err = c.sendRestoreStep(ctx, step); err == nil {
-			timestamp, err = c.inspectShards(ctx, step)
+			timestamp, err = c.inspectShards(ctx, step, options.IgnoredRows)
 		}
 	}
 	if errors.Is(err, ErrRestoreRefused) {
@@ -67,7 +70,11 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 	if err != nil {
 		return err
 	}
-	return c.sendRestoreStep(ctx, &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp})
+	step = &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp}
+	if options.Snapshot == 0 {
+		step.CandidateKey = nonce.New()
+	}
+	return c.sendRestoreStep(ctx, step)
 }
 
 // allocateImportTimestamp must follow the last commit of the closed shards.
@@ -91,7 +98,7 @@ func (c *Client) CheckRestore(ctx context.Context, options RestoreOptions) error
 	if err != nil {
 		return err
 	}
-	timestamp, err := c.inspectShards(ctx, step)
+	timestamp, err := c.inspectShards(ctx, step, options.IgnoredRows)
 	if err != nil || timestamp == 0 {
 		return err
 	}
@@ -128,10 +135,18 @@ func (c *Client) checkImportHistory(ctx context.Context, importTimestamp uint64)
 
 // inspectShards returns the timestamp at which the backup of step is being imported.
 // If there is none, it returns zero for an empty cluster and otherwise ErrRestoreRefused.
-func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (importTimestamp uint64, err error) {
+func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState, ignoredRows []client.Range) (importTimestamp uint64, err error) {
 	var refusal error
 	var finishedTimestamp uint64
-	request := &pb.Request{Body: &pb.Request_Occupancy{Occupancy: &pb.OccupancyRequest{MetadataPrefix: step.MetadataPrefix}}}
+	occupancy := &pb.OccupancyRequest{MetadataPrefix: step.MetadataPrefix}
+	for _, rows := range ignoredRows {
+		start, end, err := c.internals.GetSpan(rows)
+		if err != nil {
+			return 0, err
+		}
+		occupancy.IgnoredRows = append(occupancy.IgnoredRows, &pb.BackupCursor{Start: start, End: end})
+	}
+	request := &pb.Request{Body: &pb.Request_Occupancy{Occupancy: occupancy}}
 	err = c.router.CallSpan(ctx, nil, rowcodec.MaxRow, request, func(response *pb.Response) {
 		switch restore, row := response.Occupancy.Restore, response.Occupancy.OccupiedRow; {
 		case restore != nil && restore.Phase != pb.RestoreState_FINISHED && restore.BackupId != step.BackupId:
@@ -157,14 +172,19 @@ func (c *Client) inspectShards(ctx context.Context, step *pb.RestoreState) (impo
 }
 
 func (c *Client) sendRestoreStep(ctx context.Context, step *pb.RestoreState) error {
+	step.TimelineId = c.GetImportTimelineID()
 	return c.convertRestoreError(c.router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Restore{Restore: step}}, nil))
 }
 
 func (c *Client) convertRestoreError(err error) error {
-	if code, _ := routing.GetFailureCode(err); code == pb.Failure_INVALID {
+	switch code, _ := routing.GetFailureCode(err); code {
+	case pb.Failure_INVALID:
 		return fmt.Errorf("%w: %s", ErrRestoreRefused, err.Error())
+	case pb.Failure_TOO_OLD:
+		return newTimelineChangeError()
+	default:
+		return c.internals.ConvertError(err)
 	}
-	return c.internals.ConvertError(err)
 }
 
 // ImportBackupChunk writes a result of ReadBackupChunk. Chunks may be imported in any
@@ -179,7 +199,7 @@ func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded
 	for start := first; bytes.Compare(start, end) < 0; {
 		var next []byte
 		_, err := c.router.Call(ctx, start, func(shardEnd []byte) *pb.Request {
-			command := &pb.ImportCommand{BackupId: backupID, Chunk: chunk}
+			command := &pb.ImportCommand{BackupId: backupID, Chunk: chunk, TimelineId: c.GetImportTimelineID()}
 			if next = rowcodec.GetLesserRow(shardEnd, end); !bytes.Equal(start, first) || !bytes.Equal(next, end) {
 				command.Chunk = rowcodec.SelectChunkRows(chunk, start, next)
 			}
@@ -200,17 +220,22 @@ func (c *Client) ImportBackupChunk(ctx context.Context, backupID string, encoded
 // startRestoredHistory has no effect unless a shard is importing the backup.
 func (c *Client) startRestoredHistory(ctx context.Context, backupID string) error {
 	// No row has this prefix, so a shard that has finished answers after its first row.
-	timestamp, err := c.inspectShards(ctx, &pb.RestoreState{BackupId: backupID, MetadataPrefix: rowcodec.MaxRow})
+	timestamp, err := c.inspectShards(ctx, &pb.RestoreState{BackupId: backupID, MetadataPrefix: rowcodec.MaxRow}, nil)
 	if errors.Is(err, ErrRestoreRefused) {
 		return nil
 	}
 	if err != nil || timestamp == 0 {
 		return err
 	}
-	if err = c.checkImportHistory(ctx, timestamp); err == nil {
-		_, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.StartHistory, &pb.StartHistoryRequest{Timestamp: timestamp})
+	if err := c.checkImportHistory(ctx, timestamp); err != nil {
+		return err
 	}
-	return err
+	request := &pb.StartHistoryRequest{Timestamp: timestamp, TimelineId: c.GetImportTimelineID()}
+	// If the coordinators have ignored the request because of its timeline, the history shows that.
+	if _, err = routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.StartHistory, request); err != nil {
+		return err
+	}
+	return c.followImportHistory(ctx, timestamp)
 }
 
 // FinishRestore registers the backup's observers and makes the cluster serve again. Every

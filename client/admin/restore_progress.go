@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -47,6 +48,18 @@ func (c *Client) HasFinishedRestore(ctx context.Context, options RestoreOptions)
 	return state.GetPhase() == pb.RestoreState_FINISHED && state.BackupId == options.BackupID, err
 }
 
+// HasOpenedAllShards reports whether FinishRestore has reached every shard.
+func (c *Client) HasOpenedAllShards(ctx context.Context, options RestoreOptions) (bool, error) {
+	if hasFinished, err := c.HasFinishedRestore(ctx, options); err != nil || !hasFinished {
+		return false, err
+	}
+	_, err := c.inspectShards(ctx, &pb.RestoreState{BackupId: options.BackupID, MetadataPrefix: rowcodec.MaxRow}, nil)
+	if errors.Is(err, ErrRestoreRefused) {
+		return true, nil
+	}
+	return false, err
+}
+
 // FindRestoreRecords is ListRestoreRecords for the names with namePrefix, which it removes.
 func (c *Client) FindRestoreRecords(ctx context.Context, options RestoreOptions, namePrefix string) (map[string]string, error) {
 	rows, valueByName := options.getProgressRows(namePrefix), map[string]string{}
@@ -87,12 +100,19 @@ func (c *Client) GetChosenRestoreRecord(ctx context.Context, options RestoreOpti
 
 // DeleteRestoreRecords deletes all in one transaction. It must follow FinishRestore.
 func (c *Client) DeleteRestoreRecords(ctx context.Context, options RestoreOptions) error {
+	return c.DeleteOtherRestoreRecords(ctx, options, "")
+}
+
+// DeleteOtherRestoreRecords is DeleteRestoreRecords, but keeps the names with keptPrefix unless that is empty.
+func (c *Client) DeleteOtherRestoreRecords(ctx context.Context, options RestoreOptions, keptPrefix string) error {
 	_, err := c.cluster.Update(ctx, func(transaction client.ReadWriter) error {
 		for cell, err := range transaction.Scan(ctx, options.getProgressRows("")) {
 			if err != nil {
 				return err
 			}
-			transaction.Delete(cell.Key)
+			if keptPrefix == "" || !strings.HasPrefix(cell.Row, options.getProgressRows(keptPrefix).Start) {
+				transaction.Delete(cell.Key)
+			}
 		}
 		return nil
 	})

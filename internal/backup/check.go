@@ -41,7 +41,7 @@ func (r *Reader) CheckContent(ctx context.Context, parallelism int, checkedBytes
 		return group.Wait()
 	}
 	err := checkFiles(r.Files)
-	summary := Summary{checker.GetTotals(), r.Observers, checker.GetPendingRows()}
+	summary := Summary{checker.GetTotals(), r.Observers, r.Range, checker.GetPendingRows()}
 	if err != nil || !hasAllFiles {
 		return summary, err
 	}

@@ -26,6 +26,7 @@ type Reader struct {
 	chain []member
 	// isSelection is set if SelectPartition has selected a part of a whole backup.
 	isSelection bool
+	divisionID  string
 	// otherFiles is the rest of that backup, in partition 1 only.
 	otherFiles []File
 }

@@ -7,22 +7,25 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cutwater/cutwater/crawl/warc"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/loader"
 )
 
-// inputIDFormat has loader.Loader.HashFiles and the number of rejected records.
-const inputIDFormat = "%016x-%d"
+// inputIDFormat has loader.Loader.HashFiles, and the numbers of rejected records, of responses without
+// a request and of unresolved revisits.
+const inputIDFormat = "%016x-%d-%d-%d"
 
 // runInitialLoad is loader.Loader.Run for ingest --initial-load. The summary is nil if nothing was read.
 func runInitialLoad(ctx context.Context, connection *connection, files *loader.Loader, options ingestOptions) (summary *loader.Summary, _ error) {
-	load := &loader.InitialLoad{Gateway: connection.newLoaderGateway(), Partition: options.partition, Concurrency: options.concurrency}
+	load := &loader.InitialLoad{Gateway: connection.newLoaderGateway(), Partition: options.partition, Concurrency: options.concurrency, GetInputCheckpoint: files.GetClusterCheckpoint}
 	load.SendInput = func(ctx context.Context) (_ string, err error) {
 		if summary, err = files.Run(ctx); err == nil && summary.UnreadableFiles > 0 {
 			err = fmt.Errorf("%s unreadable; repair or omit that input", formatCount(summary.UnreadableFiles, "file"))
 		}
 		summary.Complete = false
-		return fmt.Sprintf(inputIDFormat, files.HashFiles(), summary.Rejected+summary.RejectedEarlier), err
+		return fmt.Sprintf(inputIDFormat, files.HashFiles(), summary.Rejected+summary.RejectedEarlier,
+			summary.SkippedByReason[warc.SkipMissingRequest], summary.SkippedByReason[warc.SkipUnresolvedRevisit]), err
 	}
 	defer connection.stderr.showProgress(func() string { return cmp.Or(load.DescribeProgress(), describeIngestProgress(files)) })()
 	status, err := load.Run(ctx)
@@ -45,9 +48,15 @@ func runInitialLoad(ctx context.Context, connection *connection, files *loader.L
 func summarizeEarlierInput(inputID string, fileHash uint64) (*loader.Summary, error) {
 	summary := &loader.Summary{SkippedByReason: map[string]int64{}, RejectedByReason: map[string]int64{}}
 	var earlierHash uint64
-	if _, err := fmt.Sscanf(inputID, inputIDFormat, &earlierHash, &summary.RejectedEarlier); err != nil || earlierHash != fileHash || fileHash == 0 {
-		return summary, errors.New("the initial load is complete with the input of an earlier run, which was a stream or other files; " +
+	var missingRequestCount, unresolvedRevisitCount int64
+	if _, err := fmt.Sscanf(inputID, inputIDFormat, &earlierHash, &summary.RejectedEarlier, &missingRequestCount, &unresolvedRevisitCount); err != nil || earlierHash != fileHash || fileHash == 0 {
+		return summary, errors.New("the initial load is complete with the input of an earlier run, which was a stream or had other files, file versions or flags; " +
 			"this input was not read, so ingest it without --initial-load unless it is the same")
+	}
+	for reason, count := range map[string]int64{warc.SkipMissingRequest: missingRequestCount, warc.SkipUnresolvedRevisit: unresolvedRevisitCount} {
+		if count > 0 {
+			summary.SkippedByReason[reason], summary.Skipped = count, summary.Skipped+count
+		}
 	}
 	return summary, nil
 }

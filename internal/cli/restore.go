@@ -16,6 +16,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 // defaultRestoreParallelism lets a shard build each file from several chunks.
@@ -79,19 +80,37 @@ func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partit
 	if err != nil {
 		return nil, err
 	}
+	for {
+		attemptContext := api.WithImportAttempt(ctx, progress.Attempt)
+		if pending, err = r.restorePartition(attemptContext, progress, summary); !hasErrorCode(err, api.CodeSnapshotTooOld) {
+			break
+		}
+		r.connection.stderr.printLine("the cluster has restarted, and may have been rolled back; continuing from its receipts")
+		if progress, err = r.getProgress(attemptContext); err != nil {
+			break
+		}
+	}
+	if err != nil {
+		r.connection.stderr.printLine("the restore is incomplete, and the cluster will not serve until it is run again")
+	}
+	return pending, err
+}
+
+// restorePartition fails with api.CodeSnapshotTooOld if a timeline has begun since progress was read.
+func (r *restoreRun) restorePartition(ctx context.Context, progress *api.RestoreProgress, summary backup.Summary) (pending []client.Partition, err error) {
+	if len(progress.Receipts) == 0 {
+		return nil, checkRestoreEnded(progress)
+	}
 	if err = r.splitShards(ctx, progress.StoreCount); err == nil {
 		err = r.importFiles(ctx, progress.Receipts)
 	}
 	if err == nil {
 		err = r.notifyPendingPages(ctx, summary.PendingPageRows)
 	}
-	if err == nil {
-		pending, err = r.finishRestore(ctx, summary)
-	}
 	if err != nil {
-		r.connection.stderr.printLine("the restore is incomplete, and the cluster will not serve until it is run again")
+		return nil, err
 	}
-	return pending, err
+	return r.finishRestore(ctx, summary)
 }
 
 func (r *restoreRun) checkBackup(ctx context.Context) (backup.Summary, error) {

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -24,8 +25,12 @@ func (s server) RaiseCheckpoints(_ context.Context, request *pb.Timeline) (*pb.E
 }
 
 // StartHistory implements pb.CoordinatorServer. A restore calls it once it has imported every chunk.
+// A request of another timeline has no effect.
 func (s server) StartHistory(_ context.Context, request *pb.StartHistoryRequest) (*pb.Empty, error) {
 	return s.callLeader(func(l *leader) error {
+		if len(request.TimelineId) > 0 && !metadata.IsCurrentTimeline(l.term.State.GetTimelines(), request.TimelineId) {
+			return nil
+		}
 		return l.term.Propose(&pb.CoordinatorCommand{HistoryStartTimestamp: request.Timestamp, ImportedRestoreTimestamp: request.Timestamp})
 	})
 }

@@ -24,12 +24,14 @@ const (
 	eventRecordTimeout = 5 * time.Minute
 	// maxPendingEventCount bounds those attempts.
 	maxPendingEventCount = 1024
+
+	initialLoadEventKind = "initial-load"
 )
 
 // eventKindsByPath has the exceptions to getEventKind. An empty kind is not recorded.
 var eventKindsByPath = map[string]string{
 	"/v1/repair": "verify", "/v1/feeds/create": "feed", "/v1/feeds/delete": "feed", "/v1/restore/finish": "restore",
-	"/v1/backup/plan": "", "/v1/initial-load/advance": "", "/v1/initial-load/derive": "",
+	"/v1/backup/plan": "", "/v1/initial-load/derive": "",
 }
 
 // getEventKind returns the command of an admin request, or "" if it only reads. A request with a
@@ -39,6 +41,10 @@ func (r *route) getEventKind(incoming *request) string {
 		return kind
 	}
 	if r.scope != security.ScopeAdmin || r.method == http.MethodGet || (r.takesBody() && incoming.ContentLength != 0) || incoming.parameters.Get("after")+incoming.parameters.Get("cursor") != "" {
+		return ""
+	}
+	// The partitions of a load poll. handleAdvanceLoad records the request that completes it.
+	if r.getCommandName() == initialLoadEventKind && (!isFirstLoadPartition(incoming) || incoming.parameters.Has("input_id")) {
 		return ""
 	}
 	isLaterRevertStep := r.path == "/v1/revert" && incoming.parameters.Has("snapshot")

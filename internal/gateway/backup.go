@@ -124,7 +124,9 @@ func (s *service) handleBeginRestore(ctx context.Context, incoming *request) (an
 	if !linkindex.IsSupportedSchema(schemaVersion) {
 		return nil, newError(api.CodeRestoreRefused, "the backup has link index schema version %.20q; this release reads versions up to %q", schemaVersion, linkindex.SchemaVersion)
 	}
-	return struct{}{}, admin.New(s.cluster).BeginRestore(ctx, admin.RestoreOptions{BackupID: backupID, Snapshot: snapshot, MetadataTable: linkindex.MetadataTable})
+	options := linkindex.NewRestoreOptions(backupID)
+	options.Snapshot = snapshot
+	return struct{}{}, s.runRestoreStep(ctx, incoming, backupID, func(operator *admin.Client) error { return operator.BeginRestore(ctx, options) })
 }
 
 func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (any, error) {
@@ -137,7 +139,9 @@ func (s *service) handleRestoreChunk(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, newInvalidRequestError("request body is not a Zstandard frame of at most %d bytes: %v", api.MaxChunkBytes, err)
 	}
-	return struct{}{}, admin.New(s.cluster).ImportBackupChunk(ctx, backupID, chunk, startsShard)
+	return struct{}{}, s.runRestoreWrite(ctx, incoming, backupID, func(operator *admin.Client) error {
+		return operator.ImportBackupChunk(ctx, backupID, chunk, startsShard)
+	})
 }
 
 // readBackupBody cuts the body at api.MaxChunkBytes, which makes a longer one malformed.
@@ -168,8 +172,9 @@ func (s *service) handleFinishRestore(ctx context.Context, incoming *request) (a
 		}
 		subscriptions = append(subscriptions, subscription)
 	}
-	if err := admin.New(s.cluster).FinishRestore(ctx, backupID, subscriptions); err != nil {
+	err = s.runRestoreWrite(ctx, incoming, backupID, func(operator *admin.Client) error { return operator.FinishRestore(ctx, backupID, subscriptions) })
+	if err != nil {
 		return nil, err
 	}
-	return struct{}{}, cmp.Or(s.index.Reload(ctx), admin.New(s.cluster).DeleteRestoreRecords(ctx, newRestoreOptions(backupID)))
+	return struct{}{}, cmp.Or(s.index.Reload(ctx), admin.New(s.cluster).DeleteRestoreRecords(ctx, linkindex.NewRestoreOptions(backupID)))
 }

@@ -111,10 +111,6 @@ func (s *service) cutBackupShare(ctx context.Context, shared sharedBackupPlan, p
 	return response, err
 }
 
-func newRestoreOptions(backupID string) admin.RestoreOptions {
-	return admin.RestoreOptions{BackupID: backupID, MetadataTable: linkindex.MetadataTable}
-}
-
 func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any, error) {
 	const maxNameBytes, maxValueBytes = 1 << 10, 1 << 20
 	backupID, backupErr := incoming.getBackupID()
@@ -126,7 +122,9 @@ func (s *service) handleAddReceipt(ctx context.Context, incoming *request) (any,
 	if len(name) > maxNameBytes || len(value) > maxValueBytes {
 		return nil, newInvalidRequestError("parameter name has %d bytes and the body %d; the limits are %d and %d", len(name), len(value), maxNameBytes, maxValueBytes)
 	}
-	return struct{}{}, admin.New(s.cluster).AddRestoreRecord(ctx, newRestoreOptions(backupID), name, string(value))
+	return struct{}{}, s.runRestoreWrite(ctx, incoming, backupID, func(operator *admin.Client) error {
+		return operator.AddRestoreRecord(ctx, linkindex.NewRestoreOptions(backupID), name, string(value))
+	})
 }
 
 func (s *service) handleListReceipts(ctx context.Context, incoming *request) (any, error) {
@@ -134,17 +132,24 @@ func (s *service) handleListReceipts(ctx context.Context, incoming *request) (an
 	if err != nil {
 		return nil, err
 	}
-	receipts, err := admin.New(s.cluster).ListRestoreRecords(ctx, newRestoreOptions(backupID))
+	var progress api.RestoreProgress
+	err = s.runRestoreStep(ctx, incoming, backupID, func(operator *admin.Client) (err error) {
+		options := linkindex.NewRestoreOptions(backupID)
+		if progress.Receipts, err = operator.ListRestoreRecords(ctx, options); err != nil {
+			return err
+		}
+		if len(progress.Receipts) > 0 {
+			attempt, err := operator.NewImportAttempt(ctx, options)
+			progress.Attempt = api.ImportAttempt(attempt)
+			return err
+		}
+		if err = operator.CheckRestore(ctx, options); errors.Is(err, admin.ErrRestoreRefused) {
+			progress.Refusal, err = err.Error(), nil
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
-	}
-	progress := api.RestoreProgress{Receipts: receipts}
-	if len(receipts) == 0 {
-		if err := admin.New(s.cluster).CheckRestore(ctx, newRestoreOptions(backupID)); errors.Is(err, admin.ErrRestoreRefused) {
-			progress.Refusal = err.Error()
-		} else if err != nil {
-			return nil, err
-		}
 	}
 	stores, err := workerclient.New(s.cluster).ListStores(ctx)
 	progress.StoreCount = len(stores)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,9 +19,14 @@ const (
 	derivationMemoryBytes = 24 << 20
 )
 
-func (s *service) openInitialLoad(incoming *request) (linkindex.InitialLoad, error) {
-	partition, err := incoming.getPartition()
-	return s.index.NewInitialLoad(partition), err
+// runLoadStep is linkindex.InitialLoad.RunStep for the partition and the attempt of incoming.
+func (s *service) runLoadStep(ctx context.Context, incoming *request, step func(linkindex.InitialLoad) error) error {
+	partition, partitionErr := incoming.getPartition()
+	attempt, attemptErr := incoming.getImportAttempt()
+	if err := cmp.Or(partitionErr, attemptErr); err != nil {
+		return err
+	}
+	return convertLoadError(s.index.NewInitialLoad(partition).RunStep(ctx, attempt, step))
 }
 
 // convertLoadError names the operation that was refused.
@@ -43,19 +49,22 @@ func (s *service) waitForMemory(ctx context.Context, byteCount int64) (release f
 }
 
 func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any, error) {
-	load, err := s.openInitialLoad(incoming)
-	if err != nil {
-		return nil, err
-	}
 	inputID := incoming.parameters.Get("input_id")
 	if len(inputID) > maxInputIDBytes {
 		return nil, newInvalidRequestError("parameter input_id has %d bytes; the limit is %d", len(inputID), maxInputIDBytes)
 	}
-	status, err := load.Advance(ctx, inputID)
+	var status linkindex.LoadStatus
+	err := s.runLoadStep(ctx, incoming, func(load linkindex.InitialLoad) (err error) {
+		status, err = load.Advance(ctx, inputID)
+		return err
+	})
 	if err != nil {
-		return nil, convertLoadError(err)
+		return nil, err
 	}
-	response := api.LoadStatus{Stage: string(status.Stage), InputID: status.InputID, AwaitedPartitions: status.AwaitedPartitions, RangeCount: status.RangeCount}
+	if status.Stage == api.LoadStageComplete && isFirstLoadPartition(incoming) && inputID != "" {
+		s.beginRequestEvent(initialLoadEventKind, incoming)(nil)
+	}
+	response := api.LoadStatus{Stage: string(status.Stage), InputID: status.InputID, AwaitedPartitions: status.AwaitedPartitions, RangeCount: status.RangeCount, Attempt: api.ImportAttempt(status.Attempt)}
 	for _, cursor := range status.Cursors {
 		response.Cursors = append(response.Cursors, api.LoadCursor(cursor))
 	}
@@ -68,11 +77,6 @@ func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any
 }
 
 func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, error) {
-	partition, err := incoming.getPartition()
-	if err != nil {
-		return nil, err
-	}
-	load := s.index.NewInitialLoad(partition)
 	// The versions, their write buffer and its encoding each take about half of the lines.
 	memoryBytes := int64(3 * maxPageBatchBytes)
 	if incoming.ContentLength >= 0 {
@@ -83,19 +87,18 @@ func (s *service) handleLoadPages(ctx context.Context, incoming *request) (any, 
 		return nil, err
 	}
 	defer release()
-	return s.ingestWithCheckpoint(ctx, incoming, func(ctx context.Context, incoming *request) (*api.IngestResponse, error) {
-		response, err := s.readPageBatches(ctx, incoming, func(ctx context.Context, versions []linkindex.Version) error {
-			return s.loadBatcher.importVersions(ctx, partition.GetCount(), versions, load.ImportPages)
+	return s.ingestWithCheckpoint(ctx, incoming, func(ctx context.Context, incoming *request) (response *api.IngestResponse, _ error) {
+		err := s.runLoadStep(ctx, incoming, func(load linkindex.InitialLoad) (err error) {
+			response, err = s.readPageBatches(ctx, incoming, func(ctx context.Context, versions []linkindex.Version) error {
+				return s.loadBatcher.importVersions(ctx, load.GetTargetID(), versions, load.ImportPages)
+			})
+			return err
 		})
-		return response, convertLoadError(err)
+		return response, err
 	})
 }
 
 func (s *service) handleDeriveViews(ctx context.Context, incoming *request) (any, error) {
-	load, err := s.openInitialLoad(incoming)
-	if err != nil {
-		return nil, err
-	}
 	body, err := readBackupBody(incoming)
 	if err != nil {
 		return nil, err
@@ -109,10 +112,17 @@ func (s *service) handleDeriveViews(ctx context.Context, incoming *request) (any
 		return nil, err
 	}
 	defer release()
-	timeline := s.cluster.GetTimeline()
-	next, pageCount, err := load.DeriveViews(ctx, linkindex.LoadCursor(cursor))
-	if err != nil && s.cluster.GetTimeline() != timeline {
-		return nil, newTimelineChangeError()
-	}
-	return api.DerivationResponse{PageCount: pageCount, NextCursor: (*api.LoadCursor)(next)}, convertLoadError(err)
+	var response api.DerivationResponse
+	err = s.runLoadStep(ctx, incoming, func(load linkindex.InitialLoad) error {
+		next, pageCount, err := load.DeriveViews(ctx, linkindex.LoadCursor(cursor))
+		response = api.DerivationResponse{PageCount: pageCount, NextCursor: (*api.LoadCursor)(next)}
+		return err
+	})
+	return response, err
+}
+
+// isFirstLoadPartition reports whether incoming is of the partition that begins and completes a load.
+func isFirstLoadPartition(incoming *request) bool {
+	partition, err := incoming.getPartition()
+	return err == nil && partition.Index == 0
 }

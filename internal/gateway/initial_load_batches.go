@@ -18,8 +18,8 @@ const (
 // loadBatcher merges calls of linkindex.InitialLoad.ImportPages. Its zero value is ready for use.
 type loadBatcher struct {
 	mutex sync.Mutex
-	// openBatches is keyed by the partition count, which identifies a load.
-	openBatches map[int]*loadBatch
+	// openBatches is keyed by linkindex.InitialLoad.GetTargetID.
+	openBatches map[string]*loadBatch
 }
 
 type loadBatch struct {
@@ -33,18 +33,18 @@ type loadBatch struct {
 
 // importVersions returns the result of a call of importPages that has versions. That call is canceled
 // once the contexts of all its callers have ended.
-func (l *loadBatcher) importVersions(ctx context.Context, partitionCount int, versions []linkindex.Version, importPages func(context.Context, []linkindex.Version) error) error {
+func (l *loadBatcher) importVersions(ctx context.Context, targetID string, versions []linkindex.Version, importPages func(context.Context, []linkindex.Version) error) error {
 	l.mutex.Lock()
-	batch := l.openBatches[partitionCount]
+	batch := l.openBatches[targetID]
 	if batch == nil {
-		batch = l.startBatch(ctx, partitionCount, importPages)
+		batch = l.startBatch(ctx, targetID, importPages)
 	}
 	batch.versions, batch.callerCount = append(batch.versions, versions...), batch.callerCount+1
 	for _, version := range versions {
 		batch.byteCount += version.CountBytes()
 	}
 	if batch.byteCount >= maxLoadBatchBytes {
-		l.closeBatch(partitionCount, batch)
+		l.closeBatch(targetID, batch)
 	}
 	l.mutex.Unlock()
 	select {
@@ -54,7 +54,7 @@ func (l *loadBatcher) importVersions(ctx context.Context, partitionCount int, ve
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		if batch.callerCount--; batch.callerCount == 0 {
-			l.closeBatch(partitionCount, batch)
+			l.closeBatch(targetID, batch)
 			batch.cancel()
 		}
 		return context.Cause(ctx)
@@ -62,13 +62,13 @@ func (l *loadBatcher) importVersions(ctx context.Context, partitionCount int, ve
 }
 
 // startBatch and closeBatch require l.mutex.
-func (l *loadBatcher) startBatch(ctx context.Context, partitionCount int, importPages func(context.Context, []linkindex.Version) error) *loadBatch {
+func (l *loadBatcher) startBatch(ctx context.Context, targetID string, importPages func(context.Context, []linkindex.Version) error) *loadBatch {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	batch := &loadBatch{cancel: cancel, full: make(chan struct{}), done: make(chan struct{})}
 	if l.openBatches == nil {
-		l.openBatches = map[int]*loadBatch{}
+		l.openBatches = map[string]*loadBatch{}
 	}
-	l.openBatches[partitionCount] = batch
+	l.openBatches[targetID] = batch
 	go func() {
 		defer cancel()
 		select {
@@ -76,7 +76,7 @@ func (l *loadBatcher) startBatch(ctx context.Context, partitionCount int, import
 		case <-time.After(loadBatchDelay):
 		}
 		l.mutex.Lock()
-		l.closeBatch(partitionCount, batch)
+		l.closeBatch(targetID, batch)
 		l.mutex.Unlock()
 		batch.err = importPages(ctx, batch.versions)
 		close(batch.done)
@@ -84,9 +84,9 @@ func (l *loadBatcher) startBatch(ctx context.Context, partitionCount int, import
 	return batch
 }
 
-func (l *loadBatcher) closeBatch(partitionCount int, batch *loadBatch) {
-	if l.openBatches[partitionCount] == batch {
-		delete(l.openBatches, partitionCount)
+func (l *loadBatcher) closeBatch(targetID string, batch *loadBatch) {
+	if l.openBatches[targetID] == batch {
+		delete(l.openBatches, targetID)
 		close(batch.full)
 	}
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +30,7 @@ func TestLoadBatchLastsUntilItsLastCallerLeaves(t *testing.T) {
 		startCall := func(partitionCount, versionCount int) context.CancelFunc {
 			ctx, cancel := context.WithCancel(t.Context())
 			go func() {
-				results <- batcher.importVersions(ctx, partitionCount, make([]linkindex.Version, versionCount), importPages)
+				results <- batcher.importVersions(ctx, strconv.Itoa(partitionCount), make([]linkindex.Version, versionCount), importPages)
 			}()
 			time.Sleep(time.Millisecond)
 			return cancel

@@ -911,6 +911,7 @@ paths:
       security: [{token: [admin]}]
       summary: Write one chunk, in any order and any number of times
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - $ref: "#/components/parameters/backup"
         - name: split
           in: query
@@ -936,6 +937,7 @@ paths:
       summary: Record a completed step of a restore
       description: A name must always have the same body.
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - {name: backup, in: query, required: true, description: The ID of the backup., schema: {type: string}}
         - {name: name, in: query, required: true, description: The name of the step., schema: {type: string}}
         - $ref: "#/components/parameters/timeout"
@@ -957,6 +959,7 @@ paths:
       summary: List the receipts of a restore
       description: There are none once it has finished.
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - {name: backup, in: query, required: true, description: The ID of the backup., schema: {type: string}}
         - $ref: "#/components/parameters/timeout"
       responses:
@@ -974,6 +977,7 @@ paths:
       security: [{token: [admin]}]
       summary: Serve the imported chunks, which must be all of the backup
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - $ref: "#/components/parameters/backup"
         - $ref: "#/components/parameters/timeout"
       requestBody:
@@ -995,6 +999,7 @@ paths:
       summary: Begin or continue one partition of an initial load
       description: Partition 1 closes the cluster, which serves again once all partitions have passed every stage. A cluster with data gets 409.
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - $ref: "#/components/parameters/partition"
         - {name: input_id, in: query, description: Ends the input of the partition. Send it from then on., schema: {type: string, minLength: 1, maxLength: 128}}
         - $ref: "#/components/parameters/timeout"
@@ -1014,6 +1019,7 @@ paths:
       summary: Import page changes in the stage `input`
       description: The body is that of `/v1/ingest`.
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - $ref: "#/components/parameters/partition"
         - {name: create_checkpoint, in: query, description: As in `/v1/ingest`., schema: {type: boolean}}
         - $ref: "#/components/parameters/timeout"
@@ -1036,6 +1042,7 @@ paths:
       summary: Derive one batch of the views in the stage `views`
       description: Repeat it with each `next_cursor`. Different ranges may run concurrently.
       parameters:
+        - $ref: "#/components/parameters/import_attempt"
         - $ref: "#/components/parameters/partition"
         - $ref: "#/components/parameters/timeout"
       requestBody:
@@ -1490,6 +1497,14 @@ components:
       scheme: bearer
       description: Required by a gateway that serves HTTPS. Scope `admin` includes `write`, which includes `read`.
   parameters:
+    import_attempt:
+      name: Cutwater-Import-Attempt
+      in: header
+      description: >-
+        The `timestamp` and the `checkpoint` of the last `attempt`, with a space between them. After the input of an initial load,
+        the checkpoint is the latest of its pages. The request gets 409 if the cluster has been replaced or rolled back since.
+        A chunk, receipt or end of a restore gets 410 after a reboot of all coordinators: list the receipts again, and continue from those.
+      schema: {type: string}
     domain:
       name: domain
       in: query
@@ -2331,7 +2346,16 @@ components:
         awaited_partitions: {type: array, items: {type: string}}
         cursors: {type: array, items: {$ref: "#/components/schemas/LoadCursor"}}
         range_count: {$ref: "#/components/schemas/Count"}
+        attempt: {$ref: "#/components/schemas/ImportAttempt"}
         commit_timestamp: {type: string, description: A token that covers all pages of a complete load.}
+
+    ImportAttempt:
+      type: object
+      description: Identifies a restore or an initial load that has begun, and covers what the response shows of it.
+      required: [timestamp, checkpoint]
+      properties:
+        timestamp: {$ref: "#/components/schemas/Timestamp"}
+        checkpoint: {$ref: "#/components/schemas/Token"}
 
     DerivationResponse:
       type: object
@@ -2352,6 +2376,7 @@ components:
       required: [receipts, store_count]
       properties:
         receipts: {type: object, additionalProperties: {type: string}}
+        attempt: {$ref: "#/components/schemas/ImportAttempt"}
         refusal: {type: string, description: "Present if there are no receipts, and `/v1/restore/begin` would refuse this cluster."}
         store_count: {$ref: "#/components/schemas/Count"}
 

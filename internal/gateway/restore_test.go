@@ -8,12 +8,13 @@ import (
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func TestExportsAndFeedsGetStatus503DuringRestore(t *testing.T) {
 	t.Parallel()
 	gateway, cluster := startSystem(t)
-	options := newRestoreOptions("backup")
+	options := linkindex.NewRestoreOptions("backup")
 	options.Snapshot = gateway.indexLines().Token.Timestamp()
 	require.NoError(t, admin.New(cluster.NewClient()).BeginRestore(t.Context(), options))
 	targets := []string{"/v1/export", "/v1/export/pages.parquet", "/v1/export/inlinks.jsonl?domain=a.com", "/v1/changes", "/v1/changes?until=now&url_prefix=http://a.com/"}

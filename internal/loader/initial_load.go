@@ -32,6 +32,8 @@ type InitialLoad struct {
 	// SendInput imports all pages of the partition, and returns a non-empty ID of that input. It is
 	// not called if an earlier run has done so.
 	SendInput func(context.Context) (inputID string, err error)
+	// GetInputCheckpoint, unless nil, returns a token that covers the pages of SendInput, or zero.
+	GetInputCheckpoint func() client.Token
 
 	// status is the last one, and the counts are those since.
 	status                atomic.Pointer[api.LoadStatus]
@@ -41,8 +43,9 @@ type InitialLoad struct {
 // Run returns once the index serves. The InputID of the result is from SendInput, in this run or an earlier one.
 func (l *InitialLoad) Run(ctx context.Context) (*api.LoadStatus, error) {
 	backoff := rpc.Backoff{Initial: 50 * time.Millisecond, Max: time.Second}
+	var attempt api.ImportAttempt
 	for inputID := ""; ; {
-		status, err := callGateway(ctx, l.Gateway, func(ctx context.Context) (*api.LoadStatus, error) {
+		status, err := callGateway(api.WithImportAttempt(ctx, attempt), l.Gateway, func(ctx context.Context) (*api.LoadStatus, error) {
 			return l.Gateway.AdvanceInitialLoad(ctx, l.Partition, inputID)
 		})
 		if err != nil {
@@ -50,12 +53,16 @@ func (l *InitialLoad) Run(ctx context.Context) (*api.LoadStatus, error) {
 		}
 		inputID = cmp.Or(inputID, status.InputID)
 		status.InputID = inputID
+		attempt = cmp.Or(status.Attempt, attempt)
+		ctx := api.WithImportAttempt(ctx, attempt)
 		l.status.Store(status)
 		switch status.Stage {
 		case api.LoadStageComplete:
 			return status, nil
 		case api.LoadStageInput:
-			inputID, err = l.SendInput(ctx)
+			if inputID, err = l.SendInput(ctx); l.GetInputCheckpoint != nil && attempt.Timestamp != 0 {
+				attempt.Checkpoint = cmp.Or(l.GetInputCheckpoint(), attempt.Checkpoint)
+			}
 			backoff.ResetDelay()
 		case api.LoadStageViews:
 			err = l.deriveRanges(ctx, status.Cursors)

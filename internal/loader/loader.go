@@ -185,6 +185,9 @@ func (l *Loader) Run(ctx context.Context) (*Summary, error) {
 	return summary, err
 }
 
+// GetClusterCheckpoint must follow Run. It returns a token that covers all records that were sent, or zero.
+func (l *Loader) GetClusterCheckpoint() client.Token { return l.pipeline.clusterCheckpoint }
+
 // GetProgress returns how far Run is.
 func (l *Loader) GetProgress() Progress {
 	return Progress{l.pipeline.committedCount.Load(), l.pipeline.settledBytes.Load(), l.totalBytes, time.Since(l.startTime)}

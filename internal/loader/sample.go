@@ -14,6 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/crawl/jsonl"
+	"github.com/cutwater/cutwater/internal/location"
 )
 
 // minFileSampleBytes is the least part of a sample that one file provides: about ten pages.
@@ -108,7 +109,8 @@ func (l *Loader) CheckPaths() error {
 	return errors.Join(errs...)
 }
 
-// HashFiles identifies the partition's files by their base names and sizes. It returns zero if one is a stream.
+// HashFiles identifies the partition's files by their base names, sizes, modification times and entity
+// tags, and the overrides with which they are read. It returns zero if one is a stream.
 func (l *Loader) HashFiles() (sum uint64) {
 	for _, file := range l.allFiles {
 		if !isInPartition(file.path, l.config.Partition) {
@@ -116,7 +118,7 @@ func (l *Loader) HashFiles() (sum uint64) {
 		} else if file.info == nil {
 			return 0
 		}
-		sum += xxh3.HashStringSeed(filepath.Base(file.path), uint64(file.info.Size()))
+		sum += xxh3.HashString(fmt.Sprintf("%q %d %d %q %v", filepath.Base(file.path), file.info.Size(), file.info.ModTime().UnixNano(), location.GetEntityTag(file.info), l.config.Overrides))
 	}
 	return sum | 1
 }

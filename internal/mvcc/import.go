@@ -12,9 +12,10 @@ import (
 )
 
 // ImportVersions adds the cells and counters of command to tree. rows is the command's decoded
-// batch, and timestamp is that of the import. A repeated call adds the same keys and values.
-func ImportVersions(tree *lsm.Tree, command *pb.ImportCommand, rows rowcodec.Batch, timestamp uint64) {
-	w := importWriter{Writer: Writer{Tree: tree}, timestamp: timestamp}
+// batch, and restore is the shard's state. A repeated call adds the same keys and values.
+func ImportVersions(tree *lsm.Tree, command *pb.ImportCommand, rows rowcodec.Batch, restore *pb.RestoreState) {
+	timestamp := restore.GetTimestamp()
+	w := importWriter{Writer: Writer{Tree: tree}, timestamp: timestamp, candidateKey: restore.GetCandidateKey()}
 	// The counter of a backup becomes a rollup, so that no earlier delta adds to it.
 	w.addRows(command.Chunk.GetCells(), timestamp, kindRollup)
 	w.addRows(command.Chunk.GetCounters(), timestamp, kindRollup)
@@ -25,6 +26,7 @@ func ImportVersions(tree *lsm.Tree, command *pb.ImportCommand, rows rowcodec.Bat
 type importWriter struct {
 	Writer
 	timestamp     uint64
+	candidateKey  uint64
 	hasCandidates bool
 }
 
@@ -39,7 +41,7 @@ func (w *importWriter) addRows(rows rowcodec.Batch, counterTimestamp uint64, cou
 			switch w.key = w.key[:rowPrefixLength]; mutation.Operation {
 			case rowcodec.OperationSet:
 				if w.hasCandidates {
-					timestamp = rowcodec.GetCandidateTimestamp(mutation.Value)
+					timestamp = rowcodec.GetCandidateTimestamp(w.candidateKey, mutation.Value)
 				}
 				w.setVersion(rowcodec.FamilyCell, mutation, timestamp, kindValue)
 			case rowcodec.OperationCopy:
@@ -69,7 +71,7 @@ func (w *Writer) ImportNotifications(chunk *pb.BackupChunk) (added []Notificatio
 
 // AppendCandidates appends about maxBytes of the rows of a pb.CandidatesResponse to an empty batch.
 // columnKey is that of the request.
-func (r *Reader) AppendCandidates(batch rowcodec.Batch, columnKey []byte, maxBytes int) (_ rowcodec.Batch, resume *pb.BackupCursor) {
+func (r *Reader) AppendCandidates(batch rowcodec.Batch, columnKey []byte, candidateKey uint64, maxBytes int) (_ rowcodec.Batch, resume *pb.BackupCursor) {
 	builder := batchBuilder{batch: batch}
 	var rowPrefix, row, column []byte
 	r.isScanning = true
@@ -85,7 +87,7 @@ func (r *Reader) AppendCandidates(batch rowcodec.Batch, columnKey []byte, maxByt
 			rowPrefix = append(rowPrefix[:0], key[:rowPrefixLength]...)
 			row = appendUnescaped(row[:0], rowPrefix[1:rowPrefixLength-1])
 		}
-		if key.getKind() == kindValue && key.getTimestamp() == rowcodec.GetCandidateTimestamp(r.getValue()) {
+		if key.getKind() == kindValue && key.getTimestamp() == rowcodec.GetCandidateTimestamp(candidateKey, r.getValue()) {
 			column = appendUnescaped(column[:0], key[len(rowPrefix)+1:len(key)-versionLength-1])
 			builder.mutations = builder.mutations.Append(rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: column, Value: r.getValue()})
 		}

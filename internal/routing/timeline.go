@@ -61,6 +61,9 @@ func (t *Timeline) FindAncestor(id TimelineID) *pb.Timeline {
 	return nil
 }
 
+// GetHistoryStart returns the start of the history that t belongs to.
+func (t *Timeline) GetHistoryStart() uint64 { return t.historyStart.Load() }
+
 // InheritTimestamp lowers a timestamp of the router's previous timeline to one that precedes those of t.
 func (t *Timeline) InheritTimestamp(previous *Timeline, timestamp uint64) uint64 {
 	if previous.lineage == nil {

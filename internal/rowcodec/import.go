@@ -1,6 +1,8 @@
 package rowcodec
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 
 	"github.com/zeebo/xxh3"
@@ -16,10 +18,18 @@ const MaxImportBatchCount = 1 << 28
 const candidateTimestampBits = 57
 
 // GetCandidateTimestamp returns the timestamp of a candidate: one of several values that an import
-// has for a cell. It depends only on value, so a repeated candidate has the same engine key. Two
-// different candidates of one cell collide with a probability of 2^-57.
-func GetCandidateTimestamp(value []byte) uint64 {
-	return xxh3.Hash(value)>>(64-candidateTimestampBits) + 1
+// has for a cell. It depends only on the shard's random key and on value, so a repeated candidate has
+// the same engine key. Two different candidates of one cell collide with a probability of 2^-57,
+// whoever has chosen them. The key is zero in a load that began before cluster version 8.
+func GetCandidateTimestamp(key uint64, value []byte) uint64 {
+	if key == 0 {
+		return xxh3.Hash(value)>>(64-candidateTimestampBits) + 1
+	}
+	var buffer [sha256.Size]byte
+	hash := sha256.New()
+	hash.Write(binary.BigEndian.AppendUint64(buffer[:0], key))
+	hash.Write(value)
+	return binary.BigEndian.Uint64(hash.Sum(buffer[:0]))>>(64-candidateTimestampBits) + 1
 }
 
 // DecodeImport validates a command that came from a client, and returns its rows apart from the

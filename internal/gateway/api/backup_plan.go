@@ -59,6 +59,8 @@ type RestoreProgress struct {
 	// Receipts is empty before and after the restore.
 	Receipts   map[string]string `json:"receipts"`
 	StoreCount int               `json:"store_count"`
+	// Attempt covers Receipts, and is zero without any.
+	Attempt ImportAttempt `json:"attempt,omitzero"`
 	// Refusal says why the restore cannot begin, if it has no receipts and cannot.
 	Refusal string `json:"refusal,omitempty"`
 }

@@ -281,6 +281,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, query url
 	if err != nil {
 		return nil, fmt.Errorf("build request for %s: %w", path, err)
 	}
+	setImportAttempt(request)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -37,6 +37,8 @@ type LoadStatus struct {
 	// Cursors has the starts of the ranges that remain of the partition's RangeCount.
 	Cursors    []LoadCursor `json:"cursors,omitempty"`
 	RangeCount int          `json:"range_count,omitempty"`
+	// Attempt is for the later requests of the partition. It is zero before the load begins, and after it.
+	Attempt ImportAttempt `json:"attempt,omitzero"`
 	// CommitTimestamp covers all pages of a complete load.
 	CommitTimestamp client.Token `json:"commit_timestamp,omitzero"`
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -18,6 +19,15 @@ const finishTimeout = 2 * time.Second
 // ProposeRestoreStep commits step in the shard of l. A step that finishes an import fails with
 // pb.ErrPending unless a quorum of the members respond, and have installed all its files.
 func (i *Importer) ProposeRestoreStep(l *leader.Leader, step *pb.RestoreState) error {
+	if err := i.checkTimeline(l.Context, step.GetTimelineId()); err != nil {
+		return err
+	}
+	// The step may become the shard's state.
+	if step = step.CloneVT(); step != nil {
+		if step.TimelineId = nil; l.Replica.GetState().ClusterVersion < migration.ClusterVersion8 {
+			step.CandidateKey = 0
+		}
+	}
 	if step.GetPhase() == pb.RestoreState_FINISHED && l.Replica.GetState().Restore.GetPhase() == pb.RestoreState_IMPORTING {
 		// No further files are proposed meanwhile.
 		l.Replica.MoveMutex.Lock()

@@ -173,10 +173,10 @@ func (s *shardImporter) buildFiles(g *group) (table.Runs, error) {
 	}
 	defer func() { <-s.buildSlots }()
 	lower, upper := storage.GetDataSpan(l.Shard)
-	timestamp := l.Replica.GetState().Restore.GetTimestamp()
+	restore := l.Replica.GetState().Restore
 	runs, err := l.Replica.Storage.Tree.BuildRuns(l.Context, kv.Span{Lower: lower, Upper: upper}, func(tree *lsm.Tree) {
 		for _, r := range g.requests {
-			mvcc.ImportVersions(tree, r.command, r.rows, timestamp)
+			mvcc.ImportVersions(tree, r.command, r.rows, restore)
 		}
 	})
 	return runs, s.engine.CheckError(err)

@@ -52,6 +52,9 @@ func (i *Importer) ImportRows(l *leader.Leader, c leader.Call, command *pb.Impor
 	if err != nil {
 		return pb.NewFailure(pb.Failure_INVALID, "import: %v", err)
 	}
+	if err := i.checkTimeline(c.Context, command.GetTimelineId()); err != nil {
+		return err
+	}
 	if hasEffect, _ := replica.CheckImport(l.Replica.GetState(), command); !hasEffect {
 		// A deposed leader may not know that the import has begun.
 		if err := l.ConfirmLeadership(); err != nil {

@@ -3,6 +3,7 @@ package leader
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
@@ -67,12 +68,18 @@ func (l *Leader) CheckOccupancy(c Call, request *pb.OccupancyRequest) (*pb.Occup
 		if err != nil {
 			return nil, err
 		}
-		if row, _ := rowcodec.GetChunkSpan(chunk); row != nil && !bytes.HasPrefix(row, request.MetadataPrefix) {
+		if row, _ := rowcodec.GetChunkSpan(chunk); row != nil && !isIgnoredRow(request, row) {
 			response.OccupiedRow = row
 			break
 		}
 	}
 	return response, nil
+}
+
+func isIgnoredRow(request *pb.OccupancyRequest, row []byte) bool {
+	return bytes.HasPrefix(row, request.GetMetadataPrefix()) || slices.ContainsFunc(request.GetIgnoredRows(), func(rows *pb.BackupCursor) bool {
+		return bytes.Compare(rows.GetStart(), row) <= 0 && bytes.Compare(row, rows.GetEnd()) < 0
+	})
 }
 
 // CheckRestoreUnchanged fails if a restore has advanced since l admitted the call, and so may have

@@ -51,14 +51,13 @@ func (a *applier) applyImports(group *pb.ImportGroupCommand, entry *multiraft.En
 }
 
 func (a *applier) addImports(commands []*pb.ImportCommand) error {
-	timestamp := a.state.Restore.Timestamp
-	a.state.MaxTimestamp = max(a.state.MaxTimestamp, timestamp)
+	a.state.MaxTimestamp = max(a.state.MaxTimestamp, a.state.Restore.Timestamp)
 	for _, command := range commands {
 		rows, err := rowcodec.DecodeRows(command)
 		if err != nil {
 			return fmt.Errorf("decode the import of entry %d: %w", a.state.AppliedIndex, err)
 		}
-		mvcc.ImportVersions(a.Storage.Tree, command, rows, timestamp)
+		mvcc.ImportVersions(a.Storage.Tree, command, rows, a.state.Restore)
 		if notifications := a.writer.ImportNotifications(command.Chunk); len(notifications) > 0 {
 			a.addEffect(func(leader *Indexes) { leader.addNotifications(notifications) })
 		}

@@ -17,6 +17,10 @@ func (s *Scanner) ReadCandidates(l *leader.Leader, c leader.Call, request *pb.Ca
 	if !c.AdmittedRestore.GetIsSealed() || c.AdmittedRestore.BackupId != request.BackupId {
 		return nil, replica.NewRestoreFailure(l.Replica.GetState(), request.BackupId)
 	}
+	candidateKey := c.AdmittedRestore.CandidateKey
+	if candidateKey != 0 && !request.AcceptsCandidateKey {
+		return nil, pb.NewFailure(pb.Failure_INVALID, "a later release has begun the %s; continue it with that release", pb.DescribeImport(request.BackupId))
+	}
 	ctx, cancel := context.WithDeadline(c.Context, c.Deadline)
 	defer cancel()
 	release, err := s.acquirePermits(ctx, false)
@@ -26,9 +30,9 @@ func (s *Scanner) ReadCandidates(l *leader.Leader, c leader.Call, request *pb.Ca
 	defer release()
 	buffer := scanBufferPool.Get().(*rowcodec.Batch)
 	defer scanBufferPool.Put(buffer)
-	response := &pb.CandidatesResponse{}
+	response := &pb.CandidatesResponse{CandidateKey: candidateKey}
 	err = l.ReadEngine(c.Start, c.End, 0, func(reader *mvcc.Reader) {
-		*buffer, response.Resume = reader.AppendCandidates((*buffer)[:0], request.ColumnKey, scanPageBytes)
+		*buffer, response.Resume = reader.AppendCandidates((*buffer)[:0], request.ColumnKey, candidateKey, scanPageBytes)
 	})
 	if err != nil {
 		return nil, err

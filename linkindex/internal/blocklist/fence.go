@@ -29,6 +29,16 @@ func BuildListVersionKey(version client.Timestamp, column string) client.Key {
 	return client.Key{Table: schema.BlockTable, Row: listVersionRowPrefix + version.String(), Column: column}
 }
 
+// ListFenceRows returns the rows that keep cells after the last block has been removed. They have no
+// block and no page.
+func ListFenceRows() []client.Range {
+	ranges := []client.Range{client.NewPrefixRange(schema.BlockTable, BlockListVersionKey.Row)}
+	for _, row := range schema.URLKeyBoundaries {
+		ranges = append(ranges, client.Range{Table: schema.PageTable, Start: row, End: row + "\x00"})
+	}
+	return ranges
+}
+
 // lockBlockList returns a list with which transaction cannot commit after FenceSupersededLists
 // has run for a later version. pageRow is one of the rows that transaction indexes.
 func (c *Cache) lockBlockList(ctx context.Context, transaction client.ReadWriter, pageRow string) (*blockList, error) {

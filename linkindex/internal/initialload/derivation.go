@@ -11,11 +11,13 @@ import (
 )
 
 // A batch ends with the page at which its writes reach maxBatchBytes, if each page counts as
-// pageOverheadBytes beside its versions and links. A repeated batch must end at the same page, so a
-// release that changes either constant cannot continue the load of another.
+// pageOverheadBytes and urlCopyCount times its URL, beside its versions and links. A repeated batch
+// must end at the same page, so a release that changes a constant cannot continue the load of another.
+// For that reason URLs do not count in a load that began before cluster version 8.
 const (
 	maxBatchBytes     = 24 << 20
 	pageOverheadBytes = 1 << 10
+	urlCopyCount      = 3
 )
 
 // DeriveViews imports the views of the next batch of pages at cursor. next is nil at the end of the range.
@@ -28,10 +30,14 @@ func (l *Load) DeriveViews(ctx context.Context, cursor Cursor) (next *Cursor, pa
 	if err != nil {
 		return nil, 0, err
 	}
+	countsURLs, err := l.admin.HasKeyedCandidates(ctx, l.options)
+	if err != nil {
+		return nil, 0, err
+	}
 	var b batch
 	var resumeRow string
 	err = l.admin.ImportBatch(ctx, l.options.BackupID, cursor.getBatchNumber(), func(writer client.ReadWriter) (err error) {
-		b = batch{writer: writer, deriver: indexer.NewDeriver(writer, l.metadata.GetDomains(), state.Phase.IsEnabled())}
+		b = batch{writer: writer, countsURLs: countsURLs, deriver: indexer.NewDeriver(writer, l.metadata.GetDomains(), state.Phase.IsEnabled())}
 		defer b.deriver.Flush()
 		resumeRow, err = l.fillBatch(ctx, &b, client.Range{Table: schema.PageTable, Start: string(cursor.Start), End: string(cursor.End)})
 		return err
@@ -77,6 +83,7 @@ type batch struct {
 	// store keeps, it has admin.ImportTimestamp.
 	winner               client.Cell
 	pageCount, byteCount int
+	countsURLs           bool
 }
 
 func (b *batch) isFull() bool { return b.byteCount+b.deriver.CountBytes() >= maxBatchBytes }
@@ -94,6 +101,9 @@ func (b *batch) compareCandidate(candidate client.Cell) error {
 }
 
 func (b *batch) writeWinner() error {
+	if b.countsURLs {
+		b.byteCount += urlCopyCount * len(b.winner.Row)
+	}
 	if b.byteCount += len(b.winner.Value) + pageOverheadBytes; b.winner.Timestamp == admin.ImportTimestamp {
 		b.writer.Set(b.winner.Key, b.winner.Value)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 	"github.com/cutwater/cutwater/linkindex/internal/metadata"
 	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
@@ -17,7 +18,8 @@ import (
 
 // The partitions coordinate through restore records. Those of the steps start with stepPrefix, and
 // continue with the step and the partition. That of inputStep ends with an input ID. Only the first
-// partition takes beginStep and sealStep, and finishes the load.
+// partition takes beginStep and sealStep, and finishes the load. Those of inputStep remain
+// afterwards, so that a partition that was paused can tell whether the load has its input.
 const (
 	stepPrefix = "step/"
 	beginStep  = "begin"
@@ -50,6 +52,8 @@ type Status struct {
 	// Cursors has the starts of the ranges that remain of the partition's RangeCount.
 	Cursors    []Cursor
 	RangeCount int
+	// Attempt is for the later calls of the partition. It is zero before the load begins, and after it.
+	Attempt admin.ImportAttempt
 }
 
 // Load is one partition of an initial load. All its state is in the cluster.
@@ -62,13 +66,32 @@ type Load struct {
 	options   admin.RestoreOptions
 }
 
+// NewRestoreOptions describes an import into an index that has no page and no block.
+func NewRestoreOptions(backupID string) admin.RestoreOptions {
+	return admin.RestoreOptions{BackupID: backupID, MetadataTable: schema.MetadataTable, IgnoredRows: blocklist.ListFenceRows()}
+}
+
 // New sends no request.
 func New(cluster *client.Client, cache *metadata.Cache, rankingViews *ranking.Views, partition client.Partition) *Load {
-	options := admin.RestoreOptions{BackupID: admin.InitialLoadPrefix, MetadataTable: schema.MetadataTable}
+	options := NewRestoreOptions(admin.InitialLoadPrefix)
 	if !partition.IsWhole() {
 		options.BackupID += fmt.Sprintf(" in %d partitions", partition.Count)
 	}
 	return &Load{cluster, admin.New(cluster), cache, rankingViews, partition, options}
+}
+
+// RunStep is admin.Client.RunImportStep. Only the calls of step's argument belong to attempt.
+func (l *Load) RunStep(ctx context.Context, attempt admin.ImportAttempt, step func(*Load) error) error {
+	return l.admin.RunImportStep(ctx, l.options, attempt, func(operator *admin.Client) error {
+		fenced := *l
+		fenced.admin = operator
+		return step(&fenced)
+	})
+}
+
+// GetTargetID is equal in all partitions whose ImportCandidates have the same effect.
+func (l *Load) GetTargetID() string {
+	return l.options.BackupID + string(l.admin.GetImportTimelineID())
 }
 
 // ImportCandidates stores the versions that write sets in schema.PageTable, one for each cell.
@@ -90,10 +113,20 @@ func (l *Load) Advance(ctx context.Context, inputID string) (Status, error) {
 			return Status{}, err
 		}
 		steps := stepSet(slices.Sorted(maps.Keys(records)))
-		if status, err := l.takeStep(ctx, steps, inputID); err != nil || status.Stage != "" {
-			status.InputID, _ = steps.findStep(inputStep, l.partition.Index)
-			return status, err
+		status, err := l.takeStep(ctx, steps, inputID)
+		if err != nil {
+			return Status{}, err
+		} else if status.Stage == "" {
+			continue
 		}
+		status.InputID, _ = steps.findStep(inputStep, l.partition.Index)
+		if status.Stage != StageComplete && steps.hasStep(beginStep, 0) {
+			status.Attempt, err = l.admin.NewImportAttempt(ctx, l.options)
+		}
+		for index := range status.Cursors {
+			status.Cursors[index].Checkpoint = status.Attempt.Checkpoint
+		}
+		return status, err
 	}
 }
 
@@ -105,6 +138,10 @@ func (l *Load) beginImport(ctx context.Context) (err error) {
 	}
 	if errors.Is(err, admin.ErrRestoreRefused) {
 		if hasFinished, _ := l.admin.HasFinishedRestore(ctx, l.options); hasFinished {
+			// The run that finished the load may have been interrupted before this step.
+			if err := l.deleteRecords(ctx); err != nil {
+				return err
+			}
 			return fmt.Errorf("%w: the cluster has already completed an %s", admin.ErrRestoreRefused, l.options.BackupID)
 		}
 	}
@@ -113,14 +150,17 @@ func (l *Load) beginImport(ctx context.Context) (err error) {
 
 // takeStep returns a status without a stage if it has recorded a step.
 func (l *Load) takeStep(ctx context.Context, steps stepSet, inputID string) (Status, error) {
+	isInputUnrecorded := inputID != "" && !slices.Contains(steps, formatStep(inputStep, l.partition.Index)+inputID)
 	switch {
+	case isInputUnrecorded && steps.hasStep(inputStep, l.partition.Index) && (steps.hasStep(sealStep, 0) || !steps.hasStep(beginStep, 0)):
+		return Status{}, fmt.Errorf("%w: another run has ended partition %s with other input; ingest this input again after the load", admin.ErrRestoreRefused, l.partition)
 	case !steps.hasStep(beginStep, 0) && inputID != "":
 		return Status{Stage: StageComplete}, l.requireFinished(ctx)
 	case !steps.hasStep(beginStep, 0):
 		return l.newWaitingStatus(nil), nil
 	case !steps.hasStep(inputStep, l.partition.Index) && inputID == "":
 		return Status{Stage: StageInput}, nil
-	case !steps.hasStep(inputStep, l.partition.Index):
+	case isInputUnrecorded:
 		return Status{}, l.recordStep(ctx, inputStep, inputID)
 	case !steps.hasStep(sealStep, 0):
 		if pending := steps.listPending(inputStep, l.partition.GetCount()); len(pending) > 0 || l.partition.Index > 0 {
@@ -133,10 +173,16 @@ func (l *Load) takeStep(ctx context.Context, steps stepSet, inputID string) (Sta
 		}
 		return Status{}, l.recordStep(ctx, viewsStep, "")
 	}
-	if pending := steps.listPending(viewsStep, l.partition.GetCount()); len(pending) > 0 || l.partition.Index > 0 {
+	if pending := steps.listPending(viewsStep, l.partition.GetCount()); len(pending) > 0 {
 		return l.newWaitingStatus(pending), nil
 	}
-	return Status{Stage: StageComplete}, l.finishImport(ctx)
+	if l.partition.Index == 0 {
+		return Status{Stage: StageComplete}, l.finishImport(ctx)
+	}
+	if isOpen, err := l.admin.HasOpenedAllShards(ctx, l.options); err != nil || !isOpen {
+		return l.newWaitingStatus(nil), err
+	}
+	return Status{Stage: StageComplete}, l.deleteRecords(ctx)
 }
 
 // newWaitingStatus waits for the first partition if pending is empty.
@@ -182,7 +228,11 @@ func (l *Load) finishImport(ctx context.Context) error {
 	if err := l.admin.FinishRestore(ctx, l.options.BackupID, subscriptions); err != nil {
 		return err
 	}
-	return l.admin.DeleteRestoreRecords(ctx, l.options)
+	return l.deleteRecords(ctx)
+}
+
+func (l *Load) deleteRecords(ctx context.Context) error {
+	return l.admin.DeleteOtherRestoreRecords(ctx, l.options, stepPrefix+inputStep+"/")
 }
 
 // stepSet has the sorted names of the records with stepPrefix, without that.

@@ -33,7 +33,7 @@ type Cursor struct {
 	Start      []byte
 	// End is empty in the last range.
 	End []byte
-	// Checkpoint covers the earlier batches. It is zero if there are none.
+	// Checkpoint covers the plan and the earlier batches.
 	Checkpoint client.Token
 }
 

@@ -54,7 +54,7 @@ const (
 	totalHiddenLinkRows
 	// totalRedirectViews is 1 if the stored schema version has the redirect view.
 	totalRedirectViews
-	// totalCompleteRankingPhases is 1 if the ranking views are complete.
+	// totalCompleteRankingPhases is positive if the ranking views are complete.
 	totalCompleteRankingPhases
 	totalExternalLinks
 	// totalMissingRankingAmounts starts the expected minus the stored sum of each ranking.Kind.
@@ -142,6 +142,10 @@ func (r *RangeCounter) AddCell(table, row, column, value []byte, isCopy bool) {
 		r.totals[totalMetadataCells]++
 		if string(row) == schema.SchemaVersionKey.Row && schema.HasRedirectView(string(value)) {
 			r.totals[totalRedirectViews]++
+		}
+		// As in ranking.ReadState, the phase is that of a replaced index under an earlier schema.
+		if string(row) == schema.SchemaVersionKey.Row && string(value) != schema.SchemaVersion {
+			r.totals[totalCompleteRankingPhases]--
 		}
 		if string(row) == schema.RankingPhaseKey.Row && ranking.Phase(value) == ranking.PhaseComplete {
 			r.totals[totalCompleteRankingPhases]++
