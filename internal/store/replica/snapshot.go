@@ -33,6 +33,14 @@ func (s *Set) CheckSnapshot(id raftlog.ID, state *pb.ShardState) error {
 	return err
 }
 
+// FindLocalShard implements snapshot.Target.
+func (s *Set) FindLocalShard(row []byte) *pb.ShardDescriptor {
+	if r := s.FindReplica(row); r != nil {
+		return r.GetShard()
+	}
+	return nil
+}
+
 // InstallSnapshot implements snapshot.Target.
 func (s *Set) InstallSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, runs lsm.Partitions) error {
 	right, err := s.fetchSplitOffReplica(s.ctx, checkpoint.State)

@@ -26,6 +26,8 @@ const maxConcurrentSnapshots = 4
 type Target interface {
 	// CheckSnapshot fails if a snapshot with state cannot become the replica id now.
 	CheckSnapshot(id raftlog.ID, state *pb.ShardState) error
+	// FindLocalShard returns the descriptor of the replica that has row, or nil.
+	FindLocalShard(row []byte) *pb.ShardDescriptor
 	// FreeSpaceForSnapshot is called when the disk lacks lackingBytes for a snapshot.
 	FreeSpaceForSnapshot(state *pb.ShardState, lackingBytes int64)
 	// InstallSnapshot makes a received snapshot durable, and starts its replica.
@@ -42,9 +44,10 @@ type Config struct {
 // Receiver receives the snapshots of one store.
 type Receiver struct {
 	Config
-	ctx    context.Context
-	slots  chan struct{}
-	staged stagingTable
+	ctx     context.Context
+	slots   chan struct{}
+	staged  stagingTable
+	dropped droppedRunList
 }
 
 // NewReceiver returns a receiver whose transfers end with ctx.
@@ -55,8 +58,12 @@ func NewReceiver(ctx context.Context, config Config) *Receiver {
 // LoadTransfers takes the result of storage.Engine.Open. It must precede ReceiveSnapshot.
 func (r *Receiver) LoadTransfers(transfers []*transfer.Receiver) { r.staged.addSuspended(transfers) }
 
-// DiscardIdleTransfers deletes the files of the transfers that have received nothing for lifetime.
-func (r *Receiver) DiscardIdleTransfers(lifetime time.Duration) { r.staged.discardIdle(lifetime) }
+// DiscardIdleTransfers deletes the files of the transfers that have received nothing for lifetime, and
+// those that have waited that long for a transfer.
+func (r *Receiver) DiscardIdleTransfers(lifetime time.Duration) {
+	r.staged.discardIdle(lifetime)
+	r.releaseDroppedRuns(lifetime)
+}
 
 // transferSink stores the chunks of a sender. One edit of the catalog then puts
 // them in place of whatever the store held for those rows.
@@ -192,6 +199,7 @@ func (sink *transferSink) Install() error {
 	err := sink.useReceiver(sink.installPartitions)
 	if err == nil {
 		sink.staging.discardFiles()
+		sink.releaseDroppedRuns(stagingLifetime)
 	}
 	return err
 }
@@ -208,7 +216,7 @@ func (sink *transferSink) installPartitions(*transfer.Receiver) error {
 	runs := sink.entries.Partitions.AddRuns(flushed)
 	sink.entries = nil
 	defer runs.Release()
-	return sink.Target.InstallSnapshot(sink.id, sink.checkpoint, runs)
+	return sink.installSnapshot(sink.id, sink.checkpoint, runs)
 }
 
 // Close implements multiraft.SnapshotSink.

@@ -183,6 +183,14 @@ func (c *Catalog) GetRuns(shardID uint64) lsm.Partitions {
 	return c.runs[shardID]
 }
 
+// RetainRuns returns the stored runs of a replica, which may be running. The caller must release them.
+func (c *Catalog) RetainRuns(shardID uint64) lsm.Partitions {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.runs[shardID].Retain()
+	return c.runs[shardID]
+}
+
 // mayUseSections returns false if f has stored runs, and none of them reaches a section whose index is in indexes.
 func (c *Catalog) mayUseSections(f *table.File, indexes []int) bool {
 	c.mutex.Lock()

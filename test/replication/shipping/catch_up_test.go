@@ -73,3 +73,25 @@ func TestSnapshotSurvivesLossOfProgressReceipts(t *testing.T) {
 		f.requireRowsOn(target)
 	})
 }
+
+// Failure: the snapshot of the left shard deletes the files that the snapshot of the right one needs.
+func TestStoreThatMissedSplitKeepsFilesOfRightShard(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		const storedCount, missedCount = 80, 8
+		node := f.followers[0]
+		f.overwriteRows(fixture.RightRow, storedCount)
+		node.Stop()
+		f.SplitShard(fixture.BoundaryRow)
+		f.writeRows(fixture.LeftRow, missedCount)
+		f.writeRows(fixture.RightRow+"new", missedCount)
+		time.Sleep(5 * time.Second)
+		node.Start()
+		f.WaitUntil("both snapshots are reported", func() bool { return f.countStoreEvents(node, "snapshots_installed") >= 2 })
+		time.Sleep(settleDuration)
+		require.Less(t, f.countStoreEvents(node, "catch_up_bytes")+f.countStoreEvents(node, "shipped_bytes"), 2*missedCount*valueBytes*3/2)
+		f.requireRowsOn(node)
+		// The retained files are deleted once a collection has replaced them.
+		f.overwriteRows(fixture.RightRow, storedCount)
+		require.LessOrEqual(t, f.countStoredValues(node), f.countStoredValues(f.followers[1])+missedCount)
+	})
+}
