@@ -21,6 +21,8 @@ type DiskStatus struct {
 	GarbageBytes int64 `json:"garbage_bytes"`
 	// MaxRunCount is the most sorted runs that a read may have to search.
 	MaxRunCount int64 `json:"max_runs"`
+	// Shortage is why the disk is full whatever AvailableBytes is, such as a lack of inodes. It is otherwise empty.
+	Shortage string `json:"shortage,omitempty"`
 }
 
 // PinStatus describes a pinned snapshot that is past the retention period.
@@ -34,7 +36,7 @@ func convertDisk(disk *pb.DiskStatus) *DiskStatus {
 	if disk == nil {
 		return nil
 	}
-	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes, disk.DataBytes, disk.LogBytes, disk.RunFileCount, disk.GarbageBytes, disk.MaxRunCount}
+	return &DiskStatus{strings.ToLower(disk.Level.String()), disk.AvailableBytes, disk.ReserveBytes, disk.DataBytes, disk.LogBytes, disk.RunFileCount, disk.GarbageBytes, disk.MaxRunCount, disk.Shortage}
 }
 
 func convertPins(pins []*pb.PinRequest) (converted []PinStatus) {

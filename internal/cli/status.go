@@ -110,8 +110,11 @@ func addDiskRows(rows table, cluster *admin.Status) {
 	}
 	for _, store := range cluster.Stores {
 		if disk := store.Disk; disk != nil && disk.Level != "ok" {
-			rows.addRow("disk "+disk.Level, fmt.Sprintf("%s has %s available, and a reserve of %s",
-				store.Name, humanize.IBytes(uint64(disk.AvailableBytes)), humanize.IBytes(uint64(disk.ReserveBytes))))
+			description := fmt.Sprintf("%s has %s available, and a reserve of %s", store.Name, humanize.IBytes(uint64(disk.AvailableBytes)), humanize.IBytes(uint64(disk.ReserveBytes)))
+			if disk.Shortage != "" {
+				description += ", but " + disk.Shortage
+			}
+			rows.addRow("disk "+disk.Level, description)
 		}
 	}
 }

@@ -40,9 +40,9 @@ func (b *ballast) editFile(edit func(vfs.File) error) error {
 }
 
 // growTo allocates the first byteCount bytes.
-func (b *ballast) growTo(byteCount int64) {
+func (b *ballast) growTo(byteCount int64) error {
 	if b.isUnsupported {
-		return
+		return nil
 	}
 	err := b.editFile(func(file vfs.File) error { return file.Preallocate(0, byteCount) })
 	isKnown := b.measureAllocation()
@@ -50,6 +50,7 @@ func (b *ballast) growTo(byteCount int64) {
 		b.logger.Warn("the ballast is not allocated; on a full disk, the node waits for space instead of starting or voting",
 			"path", b.path, "allocated_bytes", b.allocatedBytes, "expected_bytes", byteCount, "error", err)
 	}
+	return err
 }
 
 // shrinkTo frees the blocks after the first byteCount bytes, or all blocks if that fails.

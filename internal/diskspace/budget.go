@@ -8,6 +8,7 @@ import (
 	"math"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -78,6 +79,7 @@ type Budget struct {
 	directory         string
 	baseHeadroomBytes int64
 	logger            *slog.Logger
+	countFreeInodes   inodeCounter
 	// closed ends every wait.
 	closed chan struct{}
 
@@ -88,15 +90,23 @@ type Budget struct {
 	unmeasuredBytes atomic.Int64
 	// totalsByPath is replaced by each walk of the directory.
 	totalsByPath atomic.Pointer[map[string]FileTotals]
+	// shortages has the bit of each present shortage.
+	shortages atomic.Uint32
 
 	mutex   sync.Mutex
 	ballast ballast
+	inodes  spareInodes
 }
 
 // NewBudget measures directory, which the caller must have locked, and preallocates as much of the
 // headroom as fits. baseHeadroomBytes is that of an empty directory.
 func NewBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slog.Logger) *Budget {
-	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, closed: make(chan struct{})}
+	return newBudget(fs, directory, baseHeadroomBytes, logger, countFreeInodes)
+}
+
+func newBudget(fs vfs.FS, directory string, baseHeadroomBytes int64, logger *slog.Logger, countFreeInodes inodeCounter) *Budget {
+	b := &Budget{fs: fs, directory: directory, baseHeadroomBytes: baseHeadroomBytes, logger: logger, countFreeInodes: countFreeInodes, closed: make(chan struct{})}
+	b.inodes = spareInodes{fs: fs, directory: fs.PathJoin(directory, spareInodeDirectoryName)}
 	b.ballast = ballast{fs: fs, path: fs.PathJoin(directory, ballastFileName), logger: logger}
 	b.measureCapacity()
 	return b
@@ -156,7 +166,11 @@ func (b *Budget) GetSpareBytes(priority Priority) int64 {
 		Rebalance: reserveBytes * 3 / 2, ClientWrite: reserveBytes, Background: reserveBytes / 2,
 		Deletion: deletionFloorBytes + b.largestFileBytes.Load(), Reclamation: reclamationFloorBytes, Replication: replicationFloorBytes,
 	}
-	return b.GetAvailableBytes() - floorBytes[priority]
+	spareBytes := b.GetAvailableBytes() - floorBytes[priority]
+	if priority <= ClientWrite && b.shortages.Load() != 0 {
+		return min(spareBytes, -1)
+	}
+	return spareBytes
 }
 
 // CheckSpace returns an error that wraps ErrNoSpace unless byteCount may be written with
@@ -191,21 +205,29 @@ func (b *Budget) refreshAvailable() { b.adjustBallast(unallocatedBytes) }
 func (b *Budget) adjustBallast(minFreeBytes int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.unmeasuredBytes.Store(0)
+	writtenBytes := b.unmeasuredBytes.Swap(0)
 	usage, err := b.fs.GetDiskUsage(b.directory)
-	if err != nil || usage.TotalBytes == 0 {
+	isUnsupported := errors.Is(err, vfs.ErrUnsupported) || errors.Is(err, errors.ErrUnsupported) || (err == nil && usage.TotalBytes == 0)
+	b.setShortage(unknownFreeSpace, err != nil && !isUnsupported, "error", err)
+	if isUnsupported {
 		b.availableBytes.Store(unknownBytes)
 		return
 	}
 	// An operator may have deleted the file.
 	b.ballast.measureAllocation()
+	if err != nil {
+		b.availableBytes.Store(max(b.GetAvailableBytes()-writtenBytes, b.ballast.allocatedBytes))
+		return
+	}
 	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()
 	b.availableBytes.Store(availableBytes)
 	if targetBytes := min(headroomBytes, availableBytes-minFreeBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
-		b.ballast.growTo(targetBytes)
+		err = b.ballast.growTo(targetBytes)
 	} else if b.ballast.allocatedBytes > headroomBytes*5/4 {
 		b.ballast.shrinkTo(headroomBytes)
 	}
+	// The free space omits a user's quota. A write that exceeds it shrinks the ballast, which then cannot grow.
+	b.setShortage(exceededQuota, errors.Is(err, syscall.EDQUOT), "error", err)
 }
 
 // releaseHeadroom returns byteCount of the ballast to the file system. It returns false if none was left.
@@ -221,10 +243,14 @@ func (b *Budget) releaseHeadroom(byteCount int64) bool {
 
 func (b *Budget) measureCapacity() {
 	totalsByPath := map[string]FileTotals{}
-	totals := measureDirectory(b.fs, b.directory, totalsByPath)
+	totals := measureEntries(b.fs, b.directory, []string{LogDirectoryName, EngineDirectoryName}, totalsByPath)
 	b.totalsByPath.Store(&totalsByPath)
 	b.largestFileBytes.Store(totals.largestFileBytes / stepBytes * stepBytes)
 	b.headroomBytes.Store(b.baseHeadroomBytes + b.largestFileBytes.Load() + min(totals.ByteCount/fileHeadroomDivisor/stepBytes*stepBytes, maxFileHeadroomBytes))
 	b.refreshAvailable()
-	b.capacityBytes.Store(b.GetAvailableBytes() + totals.ByteCount)
+	// Rounding up restores the blocks of the directories and the small files.
+	b.capacityBytes.Store((b.GetAvailableBytes() + totals.ByteCount + stepBytes - 1) / stepBytes * stepBytes)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.refreshInodes(totals.FileCount)
 }

@@ -55,10 +55,28 @@ func TestUnknownFreeSpaceRejectsNothing(t *testing.T) {
 	require.NoError(t, (*Budget)(nil).CheckSpace(Rebalance, 1<<40))
 }
 
+func TestStrayFileDoesNotEnlargeTheHeadroom(t *testing.T) {
+	runWithBudget(t, 1<<30, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
+		require.NoError(t, budget.GetFS().MkdirAll("/copy", 0o700))
+		writeFile(t, budget, "/core", 20<<20)
+		writeFile(t, budget, "/copy/large", 20<<20)
+		waitForMeasurement()
+		require.InDelta(t, StoreHeadroomBytes, disk.GetBallastBytes(), stepBytes)
+	})
+}
+
+// The identity file takes a block before the capacity is measured.
+func TestDiskOfMinimumSizeHasMinimumCapacity(t *testing.T) {
+	runWithBudget(t, MinStoreCapacityBytes-4096, func(t *testing.T, budget *Budget, _ *limiteddisk.Disk) {
+		require.EqualValues(t, MinStoreCapacityBytes, budget.GetCapacityBytes())
+	})
+}
+
 func TestHeadroomFollowsTheLargestFile(t *testing.T) {
 	runWithBudget(t, MinStoreCapacityBytes, func(t *testing.T, budget *Budget, disk *limiteddisk.Disk) {
 		const fileBytes = 40 << 20
-		writeFile(t, budget, "/large", fileBytes)
+		require.NoError(t, budget.GetFS().MkdirAll("/data", 0o700))
+		writeFile(t, budget, "/data/large", fileBytes)
 		waitForMeasurement()
 		disk.SetFreeBytes(0)
 		waitForMeasurement()
@@ -69,7 +87,7 @@ func TestHeadroomFollowsTheLargestFile(t *testing.T) {
 		require.Positive(t, budget.GetSpareBytes(Deletion))
 		require.Greater(t, budget.GetSpareBytes(Reclamation)-budget.GetSpareBytes(Deletion), int64(fileBytes))
 
-		require.NoError(t, budget.GetFS().Remove("/large"))
+		require.NoError(t, budget.GetFS().Remove("/data/large"))
 		waitForMeasurement()
 		require.InDelta(t, StoreHeadroomBytes, disk.GetBallastBytes(), stepBytes)
 	})

@@ -9,4 +9,7 @@
 // headroom until only reads remain. A file system that cannot preallocate, or a copy of the
 // directory, has a headroom only while that much is free. A follower that has used up its headroom
 // drops appends, and counts as unavailable.
+//
+// The empty files in SPARE_INODES are the same for inodes. A disk with few free inodes, an exceeded
+// quota or an unreadable free space rejects clients' writes as a full one does.
 package diskspace

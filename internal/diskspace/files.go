@@ -2,6 +2,13 @@ package diskspace
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
+// These subdirectories of a data directory have all large files of a node. Any other file counts
+// as that of another program.
+const (
+	LogDirectoryName    = "log"
+	EngineDirectoryName = "data"
+)
+
 // FileTotals sums the files under a directory, at any depth.
 type FileTotals struct{ FileCount, ByteCount, largestFileBytes int64 }
 
@@ -11,19 +18,19 @@ func (b *Budget) GetFileTotals(pathElements ...string) FileTotals {
 	return (*b.totalsByPath.Load())[b.fs.PathJoin(append([]string{b.directory}, pathElements...)...)]
 }
 
-// measureDirectory returns the totals of directory, and adds those of its subdirectories to
-// totalsByPath. It skips the ballast, and unreadable files, which may have been deleted concurrently.
-func measureDirectory(fs vfs.FS, directory string, totalsByPath map[string]FileTotals) (totals FileTotals) {
-	names, _ := fs.List(directory)
+// measureEntries returns the totals of names in directory, and adds those of all subdirectories to
+// totalsByPath. It skips unreadable files, which may have been deleted concurrently.
+func measureEntries(fs vfs.FS, directory string, names []string, totalsByPath map[string]FileTotals) (totals FileTotals) {
 	for _, name := range names {
 		path := fs.PathJoin(directory, name)
 		info, err := fs.Stat(path)
-		if err != nil || name == ballastFileName {
+		if err != nil {
 			continue
 		}
 		entry := FileTotals{FileCount: 1, ByteCount: info.Size(), largestFileBytes: info.Size()}
 		if info.IsDir() {
-			entry = measureDirectory(fs, path, totalsByPath)
+			childNames, _ := fs.List(path)
+			entry = measureEntries(fs, path, childNames, totalsByPath)
 			totalsByPath[path] = entry
 		}
 		totals.FileCount += entry.FileCount

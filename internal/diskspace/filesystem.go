@@ -23,7 +23,8 @@ func isOutOfSpace(err error) bool {
 }
 
 // retryWhileFull releases little more than the byteCount that operation writes, since a program
-// that continues to fill the disk takes the rest.
+// that continues to fill the disk takes the rest. An operation without bytes changes a directory,
+// and may need an inode.
 func (b *Budget) retryWhileFull(byteCount int, operation func() error) error {
 	releaseBytes, hasWaited := int64(byteCount+minReleaseBytes), false
 	for {
@@ -31,7 +32,14 @@ func (b *Budget) retryWhileFull(byteCount int, operation func() error) error {
 		if !isOutOfSpace(err) {
 			return err
 		}
-		if b.releaseHeadroom(releaseBytes) {
+		var isInodeReleased, needsInode bool
+		if byteCount == 0 {
+			isInodeReleased, needsInode = b.releaseInode()
+		}
+		if isInodeReleased {
+			continue
+		}
+		if !needsInode && b.releaseHeadroom(releaseBytes) {
 			releaseBytes = min(2*releaseBytes, unknownBytes)
 			continue
 		}
@@ -69,7 +77,9 @@ func (f waitingFS) openFile(open func() (vfs.File, error)) (vfs.File, error) {
 	return file, nil
 }
 
+// Rename refills the spare inodes from a file that it replaces.
 func (f waitingFS) Rename(oldName, newName string) error {
+	defer f.budget.refillInode()
 	return f.budget.retryWhileFull(0, func() error { return f.FS.Rename(oldName, newName) })
 }
 
@@ -81,6 +91,7 @@ func (f waitingFS) MkdirAll(directory string, permissions os.FileMode) error {
 func (f waitingFS) Remove(name string) error {
 	usage, _ := f.GetDiskUsage(f.budget.directory)
 	defer f.budget.adjustBallast(int64(min(usage.AvailBytes, unallocatedBytes)))
+	defer f.budget.refillInode()
 	return f.FS.Remove(name)
 }
 

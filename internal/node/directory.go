@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/nonce"
@@ -22,7 +23,7 @@ import (
 const (
 	identityFileName = "IDENTITY"
 	lockFileName     = "LOCK"
-	logDirectoryName = "log"
+	logDirectoryName = diskspace.LogDirectoryName
 	temporarySuffix  = ".tmp"
 )
 

@@ -1057,8 +1057,10 @@ type DiskStatus struct {
 	// The space for the runs of observers, and for deletions. Those are rejected while it is negative.
 	IndexingSpareBytes int64 `protobuf:"varint,9,opt,name=indexing_spare_bytes,json=indexingSpareBytes,proto3" json:"indexing_spare_bytes,omitempty"`
 	DeletionSpareBytes int64 `protobuf:"varint,10,opt,name=deletion_spare_bytes,json=deletionSpareBytes,proto3" json:"deletion_spare_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Why the disk is FULL whatever its available bytes, such as a lack of inodes. Otherwise empty.
+	Shortage      string `protobuf:"bytes,11,opt,name=shortage,proto3" json:"shortage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskStatus) Reset() {
@@ -1187,6 +1189,13 @@ func (x *DiskStatus) GetDeletionSpareBytes() int64 {
 		return x.DeletionSpareBytes
 	}
 	return 0
+}
+
+func (x *DiskStatus) GetShortage() string {
+	if x != nil {
+		return x.Shortage
+	}
+	return ""
 }
 
 // DiskQuota is the space of the disks that the shards need for their quorums.
@@ -4353,7 +4362,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0fis_load_unknown\x18\x06 \x01(\bR\risLoadUnknown\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x1e \x01(\x03R\tdiskBytes\x12(\n" +
-	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\"\xe8\x04\n" +
+	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\"\x84\x05\n" +
 	"\n" +
 	"DiskStatus\x120\n" +
 	"\x05level\x18\x01 \x01(\x0e2\x1a.cutwater.DiskStatus.LevelR\x05level\x12\x1d\n" +
@@ -4373,7 +4382,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x13is_overhead_unknown\x18\xa1\x01 \x01(\bR\x11isOverheadUnknown\x120\n" +
 	"\x14indexing_spare_bytes\x18\t \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\n" +
-	" \x01(\x03R\x12deletionSpareBytes\"(\n" +
+	" \x01(\x03R\x12deletionSpareBytes\x12\x1a\n" +
+	"\bshortage\x18\v \x01(\tR\bshortage\"(\n" +
 	"\x05Level\x12\x06\n" +
 	"\x02OK\x10\x00\x12\a\n" +
 	"\x03LOW\x10\x01\x12\b\n" +

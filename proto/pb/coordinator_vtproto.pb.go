@@ -338,6 +338,7 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.IsOverheadUnknown = m.IsOverheadUnknown
 	r.IndexingSpareBytes = m.IndexingSpareBytes
 	r.DeletionSpareBytes = m.DeletionSpareBytes
+	r.Shortage = m.Shortage
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1876,6 +1877,9 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 		return false
 	}
 	if this.DeletionSpareBytes != that.DeletionSpareBytes {
+		return false
+	}
+	if this.Shortage != that.Shortage {
 		return false
 	}
 	if this.OverheadBytes != that.OverheadBytes {
@@ -4571,6 +4575,13 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if len(m.Shortage) > 0 {
+		i -= len(m.Shortage)
+		copy(dAtA[i:], m.Shortage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Shortage)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.DeletionSpareBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletionSpareBytes))
@@ -8092,6 +8103,10 @@ func (m *DiskStatus) SizeVT() (n int) {
 	}
 	if m.DeletionSpareBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletionSpareBytes))
+	}
+	l = len(m.Shortage)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.OverheadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadBytes))
@@ -11781,6 +11796,38 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Shortage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverheadBytes", wireType)
@@ -22517,6 +22564,42 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shortage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Shortage = stringValue
+			iNdEx = postIndex
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverheadBytes", wireType)

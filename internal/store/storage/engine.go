@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	engineDirectoryName  = "data"
+	engineDirectoryName  = diskspace.EngineDirectoryName
 	catalogDirectoryName = "catalog"
 	runDirectoryName     = "runs"
 )
