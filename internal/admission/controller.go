@@ -40,7 +40,9 @@ const (
 type Request struct {
 	Class Class
 	// ByteCount is the size of the encoded rows.
-	ByteCount     int64
+	ByteCount int64
+	// KeyBytes is the size of the whole row key of each mutation. The encoded rows omit shared prefixes.
+	KeyBytes      int64
 	Notifications Notifications
 	// Transaction is zero unless the request is a prewrite.
 	Transaction Transaction
@@ -57,9 +59,9 @@ type Notifications struct {
 
 // Engine is what a Controller measures of the storage engine.
 type Engine interface {
-	// IsOpen must hold for calls of GetMemtableBytes and GetOverheadBytes.
+	// IsOpen must hold for calls of GetFlushBytes and GetOverheadBytes.
 	IsOpen() bool
-	GetMemtableBytes() int64
+	GetFlushBytes() int64
 	GetOverheadBytes() int64
 	GetFileUsage() (dataBytes, runFileCount int64)
 	IsCompactionLagging() bool
@@ -126,7 +128,7 @@ func (c *Controller) Admit(request Request) (Reservation, error) {
 		reservation.Release()
 		return Reservation{}, err
 	}
-	reservation.diskBytes = countDiskBytes(request.ByteCount, request.Notifications)
+	reservation.diskBytes = request.countRowDiskBytes() + countDiskBytes(0, request.Notifications)
 	c.diskReservations.admittedBytes.Add(reservation.diskBytes)
 	return reservation, nil
 }

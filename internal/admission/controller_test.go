@@ -20,7 +20,7 @@ import (
 type emptyEngine struct{ isLagging bool }
 
 func (emptyEngine) IsOpen() bool                 { return true }
-func (emptyEngine) GetMemtableBytes() int64      { return 0 }
+func (emptyEngine) GetFlushBytes() int64         { return 0 }
 func (emptyEngine) GetOverheadBytes() int64      { return 0 }
 func (emptyEngine) GetFileUsage() (int64, int64) { return 0, 0 }
 func (e emptyEngine) IsCompactionLagging() bool  { return e.isLagging }
@@ -64,6 +64,13 @@ func (c *Controller) describeAdmission(request Request) string {
 	default:
 		return failure.Code.String()
 	}
+}
+
+func TestSharedKeyPrefixesAreReserved(t *testing.T) {
+	t.Parallel()
+	c := newTestController(ampleMebibyteCount)
+	require.Equal(t, "admitted", c.describeAdmission(Request{Class: Normal, ByteCount: 40 << 10, KeyBytes: 24 << 20}))
+	require.EqualValues(t, 2<<20, c.diskReservations.getReservedBytes())
 }
 
 func TestClassesAreRejectedInOrderAsDisksFill(t *testing.T) {

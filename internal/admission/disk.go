@@ -6,6 +6,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -28,29 +29,35 @@ func countDiskBytes(rowBytes int64, notifications Notifications) int64 {
 	return rowCopyCount*rowBytes + notificationCopyCount*notifications.DiskBytes
 }
 
+// countRowDiskBytes returns the disk space of the rows of r, without their notifications.
+func (r *Request) countRowDiskBytes() int64 {
+	return max(countDiskBytes(r.ByteCount, Notifications{}), table.EstimateRepeatedKeyBytes(r.KeyBytes))
+}
+
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(byteCount)) }
 
-func (c *Controller) getMemtableBytes() int64 {
+func (c *Controller) getFlushBytes() int64 {
 	// The first heartbeat precedes the opening of the engine.
 	if !c.Engine.IsOpen() {
 		return 0
 	}
-	return c.Engine.GetMemtableBytes()
+	return c.Engine.GetFlushBytes()
 }
 
 // getLocalSpareBytes returns the space of the store's own disk for class. Memtables count as written.
 func (c *Controller) getLocalSpareBytes(class Class) int64 {
 	if class == Reclaim {
-		return c.Disk.GetSpareBytes(diskspace.Deletion) - observerDeletionBytes - c.getMemtableBytes()
+		return c.Disk.GetSpareBytes(diskspace.Deletion) - observerDeletionBytes - c.getFlushBytes()
 	}
-	return c.Disk.GetSpareBytes(diskspace.Background) - c.getMemtableBytes()
+	return c.Disk.GetSpareBytes(diskspace.Background) - c.getFlushBytes()
 }
 
 // GetDiskStatus returns the status of the store's disk, without LogBytes.
 func (c *Controller) GetDiskStatus() *pb.DiskStatus {
 	status := &pb.DiskStatus{
 		StoreName: c.StoreName, AvailableBytes: c.Disk.GetAvailableBytes(), ReserveBytes: c.Disk.GetReserveBytes(), IsOverheadUnknown: !c.Engine.IsOpen(),
-		SpareBytes:         c.Disk.GetSpareBytes(diskspace.Rebalance) - c.getMemtableBytes(),
+		Shortage:           c.Disk.GetShortage(),
+		SpareBytes:         c.Disk.GetSpareBytes(diskspace.Rebalance) - c.getFlushBytes(),
 		IndexingSpareBytes: c.getLocalSpareBytes(Indexing), DeletionSpareBytes: c.getLocalSpareBytes(Reclaim),
 	}
 	status.DataBytes, status.RunFileCount = c.Engine.GetFileUsage()
@@ -59,7 +66,7 @@ func (c *Controller) GetDiskStatus() *pb.DiskStatus {
 		status.OverheadBytes, status.AvailableBytes = c.Engine.GetOverheadBytes(), c.Disk.GetAvailableBytes()
 		status.OverheadBytes = max(status.OverheadBytes, c.Engine.GetOverheadBytes())
 	}
-	if c.Disk.GetSpareBytes(diskspace.ClientWrite) < c.getMemtableBytes() {
+	if c.Disk.GetSpareBytes(diskspace.ClientWrite) < c.getFlushBytes() {
 		status.Level = pb.DiskStatus_FULL
 	} else if status.SpareBytes < 0 {
 		status.Level = pb.DiskStatus_LOW
@@ -106,7 +113,7 @@ func (c *Controller) checkDiskSpace(request *Request) (quotaBytes int64, err err
 		return 0, newDiskSizeFailure(diskBytes, quotaBytes)
 	}
 	shareBytes := max(quotaBytes/max(quota.GetLeaderCount(), 1), minShareBytes)
-	if diskBytes := countDiskBytes(request.ByteCount, Notifications{}); diskBytes > shareBytes {
+	if diskBytes := request.countRowDiskBytes(); diskBytes > shareBytes {
 		return 0, newDiskSizeFailure(diskBytes, shareBytes)
 	}
 	for observer := range request.Notifications.ThrottledCounts {
@@ -145,6 +152,9 @@ func (c *Controller) getQuotaBytes(request *Request, quota *pb.DiskQuota) (int64
 func newDiskFullFailure(disk *pb.DiskStatus) error {
 	failure := pb.NewFailure(pb.Failure_OVERLOADED, "store %q has %s of disk space available and keeps %s in reserve; add space or stores, or delete data",
 		disk.GetStoreName(), formatBytes(disk.GetAvailableBytes()), formatBytes(disk.GetReserveBytes()))
+	if shortage := disk.GetShortage(); shortage != "" {
+		failure = pb.NewFailure(pb.Failure_OVERLOADED, "on store %q, %s", disk.GetStoreName(), shortage)
+	}
 	failure.IsDiskFull = true
 	return failure
 }

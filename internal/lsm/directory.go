@@ -11,7 +11,9 @@ type Directory struct {
 	*table.Directory
 	// heapBytes is the memory of all memtables, and treeBytes the part of the files that trees use.
 	heapBytes, treeBytes atomic.Int64
-	changeCount          atomic.Uint64
+	// flushBytes is the sum of estimateFlushBytes over all memtables.
+	flushBytes  atomic.Int64
+	changeCount atomic.Uint64
 }
 
 // OpenDirectory is table.OpenDirectory for trees.
@@ -25,6 +27,9 @@ func OpenDirectory(options table.Options) (*Directory, error) {
 
 // GetMemtableBytes returns the memory that all trees hold for unflushed entries.
 func (d *Directory) GetMemtableBytes() int64 { return d.heapBytes.Load() }
+
+// GetFlushBytes estimates the disk space that the unflushed entries of all trees will take.
+func (d *Directory) GetFlushBytes() int64 { return d.flushBytes.Load() }
 
 // GetOverheadBytes returns the disk space that no tree uses: the output of running writers,
 // the dead ranges of files, and the files that await deletion.

@@ -72,7 +72,16 @@ func (t *Tree) setVersion(next *version) {
 // setMemtables must be called with the mutex held.
 func (t *Tree) setMemtables(memtables []*memtable.Table) {
 	t.Directory.heapBytes.Add(sumHeapBytes(memtables) - sumHeapBytes(t.memtables))
+	t.Directory.flushBytes.Add(estimateFlushBytes(memtables...) - estimateFlushBytes(t.memtables...))
 	t.memtables = memtables
+}
+
+// estimateFlushBytes exceeds the memory of memtables if their keys share long prefixes.
+func estimateFlushBytes(memtables ...*memtable.Table) (byteCount int64) {
+	for _, unflushed := range memtables {
+		byteCount += max(unflushed.HeapBytes, table.EstimateRepeatedKeyBytes(unflushed.Summary.Total.ByteCount))
+	}
+	return byteCount
 }
 
 func sumHeapBytes(memtables []*memtable.Table) (byteCount int64) {
@@ -172,6 +181,8 @@ type Status struct {
 	Unflushed kv.Usage
 	// ActiveBytes is the memory of the entries since the last Freeze.
 	ActiveBytes int64
+	// ActiveFlushBytes estimates the disk space that those entries will take.
+	ActiveFlushBytes int64
 	// DiskBytes is the runs' share of their files.
 	DiskBytes int64
 	// RunCount is that of the partition that has the most.
@@ -183,7 +194,8 @@ func (t *Tree) GetStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	status := t.version.status
-	status.ActiveBytes = t.memtables[len(t.memtables)-1].HeapBytes
+	active := t.memtables[len(t.memtables)-1]
+	status.ActiveBytes, status.ActiveFlushBytes = active.HeapBytes, estimateFlushBytes(active)
 	for _, unflushed := range t.memtables {
 		status.Summary, status.Unflushed = status.Add(unflushed.Summary), status.Unflushed.Add(unflushed.Summary.Uncollected)
 	}

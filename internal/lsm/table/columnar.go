@@ -44,6 +44,20 @@ const (
 	maxBlockEntryBytes = 384 << 10
 )
 
+// A block stores its first key twice, once as its separator. So a block with a long first key has
+// columns of firstKeyFactor times that key, up to maxLongKeyBlockBytes.
+const (
+	firstKeyFactor       = 4
+	maxLongKeyBlockBytes = maxBlockEntryBytes / maxBlockExpansion
+)
+
+// EstimateRepeatedKeyBytes returns the space that blocks take to repeat the prefixes that keys share,
+// for entries that have entryBytes with whole keys. It is an upper bound for keys of up to 16 KiB,
+// except that blocks that end by the size of their values add up to that size.
+func EstimateRepeatedKeyBytes(entryBytes int64) int64 {
+	return 2 * entryBytes / (firstKeyFactor * maxBlockExpansion)
+}
+
 // extendBuffer lengthens *buffer, and returns the added bytes. Unlike an append of a slice, it stores
 // no pointer unless the buffer grows, and so needs no write barrier.
 func extendBuffer(buffer *[]byte, length int) []byte {

@@ -23,14 +23,15 @@ type blockEncoder struct {
 	tailIndex, versionIndex int
 	previousVersion         [maxVersionLength]byte
 
-	groupCount, entryBytes int
-	control, compressed    []byte
+	groupCount, entryBytes, firstKeyLength int
+	control, compressed                    []byte
 }
 
 func (e *blockEncoder) isEmpty() bool { return len(e.flags) == 0 }
 
 // isFull reports whether a block with about blockBytes in its columns ends before an entry.
 func (e *blockEncoder) isFull(blockBytes int, isNewGroup bool, value []byte) bool {
+	blockBytes = max(blockBytes, min(firstKeyFactor*e.firstKeyLength, maxLongKeyBlockBytes))
 	columnBytes := len(e.flags) + len(e.numbers) + len(e.versionText) + len(e.text)
 	return !e.isEmpty() && (columnBytes+len(value) > blockBytes || len(e.flags) == maxBlockEntryCount ||
 		e.entryBytes >= min(maxBlockExpansion*blockBytes, maxBlockEntryBytes) || (isNewGroup && e.groupCount == maxBlockGroupCount))
@@ -49,7 +50,7 @@ func (e *blockEncoder) startBlock() {
 func (e *blockEncoder) addEntry(key, value []byte, groupLength, versionLength int, isNewGroup bool) {
 	if e.isEmpty() {
 		e.startBlock()
-		isNewGroup = true
+		isNewGroup, e.firstKeyLength = true, len(key)
 	}
 	var flags byte
 	if isNewGroup {

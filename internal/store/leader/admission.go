@@ -16,7 +16,7 @@ import (
 // admitWrite sets the reservation of a prewrite or a conditional write, whose rows are valid.
 // The caller does not hold the mutex.
 func (l *Leader) admitWrite(c *Call, rows rowcodec.Batch, rowCount int) (err error) {
-	request := admission.Request{Class: getWriteClass(c.Request, rows), ByteCount: int64(len(rows)), Notifications: l.measureNotifications(rows)}
+	request := admission.Request{Class: getWriteClass(c.Request, rows), ByteCount: int64(len(rows)), KeyBytes: countKeyBytes(rows), Notifications: l.measureNotifications(rows)}
 	if prewrite := c.GetPrewrite(); prewrite != nil {
 		request.Transaction = admission.Transaction{
 			StartTimestamp: prewrite.StartTimestamp, PrimaryRow: prewrite.PrimaryRow, ByteCount: prewrite.TransactionBytes,
@@ -53,6 +53,15 @@ func getWriteClass(request *pb.Request, rows rowcodec.Batch) admission.Class {
 	default:
 		return admission.Indexing
 	}
+}
+
+func countKeyBytes(rows rowcodec.Batch) (byteCount int64) {
+	for row, mutations := range rows.All() {
+		for range mutations.All() {
+			byteCount += int64(len(row))
+		}
+	}
+	return byteCount
 }
 
 func (l *Leader) measureNotifications(rows rowcodec.Batch) (total admission.Notifications) {

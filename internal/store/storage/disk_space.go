@@ -18,14 +18,23 @@ func GetDefaultSizes(disk *diskspace.Budget, memoryBytes int64) (splitBytes, log
 	return min(defaultSplitBytes, shareBytes), min(memoryBytes/2, shareBytes)
 }
 
-// getDiskFlushBytes returns the memory of all memtables above which the disk requires a flush.
+// GetFlushBytes returns the result of lsm.Directory.GetFlushBytes.
+func (e *Engine) GetFlushBytes() int64 { return e.Directory.GetFlushBytes() }
+
+// getDiskFlushBytes returns the estimated output of all memtables above which the disk requires a flush.
 func (e *Engine) getDiskFlushBytes() int64 {
-	return max(e.Disk.GetSpareBytes(diskspace.Deletion)/memtableSpaceDivisor, SmallMemtableBytes)
+	limitBytes := e.Disk.GetSpareBytes(diskspace.Deletion) / memtableSpaceDivisor
+	// Admission counts the estimate as written. If only that makes the disk full, no further write
+	// arrives to cause the flush, whose output is usually much smaller.
+	if spareBytes := e.Disk.GetSpareBytes(diskspace.ClientWrite); spareBytes >= 0 {
+		limitBytes = min(limitBytes, spareBytes)
+	}
+	return max(limitBytes, SmallMemtableBytes)
 }
 
 // reserveFlushSpace has the space for half of the memtables preallocated. After their flushes most
 // of the log is garbage, and its truncation frees the space for the others.
-func (e *Engine) reserveFlushSpace() { e.Disk.ReserveForFlushes(e.GetMemtableBytes() / 2) }
+func (e *Engine) reserveFlushSpace() { e.Disk.ReserveForFlushes(e.GetFlushBytes() / 2) }
 
 // getGarbageShare returns the share of the run files that may be garbage.
 func (e *Engine) getGarbageShare() float64 {

@@ -28,6 +28,8 @@ const (
 	passIntervalPerShard = 50 * time.Microsecond
 	// minBudgetDelay bounds the rate of passes while estimates wait for a slot or for the seekBudget.
 	minBudgetDelay = time.Second
+	// diskCheckInterval is how soon a store without writes flushes its memtables if the free space falls.
+	diskCheckInterval = 2 * time.Second
 )
 
 // Scheduler starts the flushes, compactions and estimations of an engine, one of each at a time in
@@ -62,7 +64,7 @@ func NewScheduler(engine *Engine, listShards func() []*Shard) *Scheduler {
 }
 
 // Run schedules jobs until the store stops. It sleeps until Engine.WakeScheduler reports a
-// change or a stale estimate may be renewed, so an idle store does nothing.
+// change or a stale estimate may be renewed, so an idle store with small memtables does nothing.
 func (s *Scheduler) Run() {
 	for {
 		shardCount := s.StartDueJobs()
@@ -73,9 +75,14 @@ func (s *Scheduler) Run() {
 		if len(s.dueEstimates) > 0 {
 			budgetTimer = time.After(max(s.seekBudget.getDelay(), minBudgetDelay))
 		}
+		var diskTimer <-chan time.Time
+		if s.engine.GetFlushBytes() > SmallMemtableBytes {
+			diskTimer = time.After(diskCheckInterval)
+		}
 		select {
 		case <-s.engine.signal:
 		case <-budgetTimer:
+		case <-diskTimer:
 		case <-s.engine.ctx.Done():
 			return
 		}
@@ -122,20 +129,22 @@ func (s *Scheduler) startJob(slots chan struct{}, isRunning *atomic.Bool, job fu
 }
 
 func (s *Scheduler) startFlushes(shards []shardStatus) {
-	slices.SortFunc(shards, func(first, second shardStatus) int { return cmp.Compare(second.ActiveBytes, first.ActiveBytes) })
+	slices.SortFunc(shards, func(first, second shardStatus) int {
+		return cmp.Compare(second.ActiveFlushBytes, first.ActiveFlushBytes)
+	})
 	maxMemtableBytes := getMaxMemtableBytes(s.engine.MemoryBytes)
 	flushBytes, _ := s.engine.getMemtableLimits()
-	excessBytes := -min(flushBytes, s.engine.getDiskFlushBytes())
+	excessBytes, excessDiskBytes := -flushBytes, -s.engine.getDiskFlushBytes()
 	for _, shard := range shards {
-		excessBytes += shard.ActiveBytes
+		excessBytes, excessDiskBytes = excessBytes+shard.ActiveBytes, excessDiskBytes+shard.ActiveFlushBytes
 	}
 	for _, shard := range shards {
-		isDue := excessBytes >= 0 || shard.ActiveBytes >= maxMemtableBytes || shard.needsCheckpoint.Load()
+		isDue := excessBytes >= 0 || excessDiskBytes >= 0 || shard.ActiveBytes >= maxMemtableBytes || shard.needsCheckpoint.Load()
 		if shard.isFlushing.Load() || len(s.flushSlots) == cap(s.flushSlots) {
 			continue
 		}
 		if isDue {
-			excessBytes -= shard.ActiveBytes
+			excessBytes, excessDiskBytes = excessBytes-shard.ActiveBytes, excessDiskBytes-shard.ActiveFlushBytes
 		}
 		if flush := shard.selectFlush(isDue); flush != nil {
 			s.startJob(s.flushSlots, &shard.isFlushing, flush)

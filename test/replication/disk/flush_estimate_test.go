@@ -1,0 +1,52 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+// Failure: the rows are admitted by their small size in memory, and their flush takes the reserve.
+func TestRowsWithLongSharedPrefixAreRejectedBeforeTheirFlushTakesTheReserve(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const batchRowCount, spareBytes = 250, 4 << 20
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		disks, prefix := attachMinimumDisks(f), fixture.NewIncompressibleValue(16000)
+		// The reserve is twice the headroom, which is preallocated.
+		setFreeBytes(disks, 64<<20+spareBytes)
+		time.Sleep(5 * time.Second)
+		var err error
+		for start := 0; start < 15_000 && !errors.Is(err, client.ErrDiskFull); start += batchRowCount {
+			require.NoError(t, err)
+			// The quota follows the heartbeats.
+			time.Sleep(time.Second)
+			err = commitMutations(f, f.Ctx, func(transaction client.ReadWriter) {
+				for index := range batchRowCount {
+					transaction.Set(newPlainKey(fmt.Sprintf("%s/%07d", prefix, start+index)), []byte("1"))
+				}
+			})
+		}
+		require.ErrorIs(t, err, client.ErrDiskFull)
+	})
+}
+
+// Failure: the memtable counts as written, and nothing flushes it while all writes are rejected.
+func TestIdleStoreAdmitsWritesIfOnlyItsMemtableMadeItFull(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
+		disks := attachMinimumDisks(f)
+		for index := range 8 {
+			f.SetCell(newNumberedKey(index).Row, string(make([]byte, 1<<20)))
+		}
+		require.NoError(t, disks[0].SetAvailableBytes(138<<20))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, commitMutations(f, f.Ctx, func(transaction client.ReadWriter) { transaction.Set(newNumberedKey(0), nil) }))
+	})
+}
