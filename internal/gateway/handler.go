@@ -30,8 +30,8 @@ type request struct {
 }
 
 // newHandler returns the handler of the whole API. It answers 503 until the index
-// is open, except to declare-lost, which the index may be waiting for. It refuses
-// the requests that a page of another origin makes a browser send.
+// is open, except as canServePath says. It refuses the
+// requests that a page of another origin makes a browser send.
 func newHandler(current *currentService, policy accessPolicy, metrics requestMetrics, logger *slog.Logger) http.Handler {
 	mux := http.NewServeMux()
 	// A read token must not reserve the capacity that ingests and restores need.
@@ -110,7 +110,7 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 	if err != nil {
 		return nil, classifyError(incoming.Context(), err)
 	}
-	if !s.isOpen() && r.path != declareLostPath {
+	if !s.canServePath(r.path) {
 		return nil, newError(api.CodeUnavailable, "%v", errIndexNotOpen)
 	}
 	if !r.takesBody() {

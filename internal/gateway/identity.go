@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/monitor"
+	"github.com/cutwater/cutwater/internal/sealed"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -30,6 +31,12 @@ var errIndexNotOpen = errors.New("gateway is starting: the index is not open yet
 type currentService struct{ atomic.Pointer[service] }
 
 func (s *service) isOpen() bool { return s != nil && s.index != nil }
+
+// canServePath reports whether the route with path can run. Before the index is open, status shows what
+// it waits for, once a coordinator has answered, and declare-lost may end that wait.
+func (s *service) canServePath(path string) bool {
+	return s.isOpen() || path == declareLostPath || (path == statusPath && s != nil && sealed.GetContent(s.cluster).GetRouter().GetClusterID() != 0)
+}
 
 // serveCluster opens the index of cluster, and serves it until ctx ends.
 func (c *currentService) serveCluster(ctx, running context.Context, cluster *client.Client, limits ingestLimits, enablesRankingViews bool, logger *slog.Logger) error {

@@ -63,6 +63,9 @@ type ingestCounters struct {
 
 func (s *service) getIngestStatus() api.IngestStatus {
 	var status api.IngestStatus
+	if !s.isOpen() {
+		return status
+	}
 	s.liveBatcher.AddToStatus(&status)
 	s.bulkBatcher.AddToStatus(&status)
 	status.Skipped = s.counters.skipped.Load()

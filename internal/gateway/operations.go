@@ -68,6 +68,9 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 }
 
 func (s *service) getIndexStatus(ctx context.Context) (*api.IndexStatus, error) {
+	if !s.isOpen() {
+		return nil, errIndexNotOpen
+	}
 	ctx, cancel := context.WithTimeout(ctx, statusWatermarkTimeout)
 	defer cancel()
 	watermark, err := observer.GetWatermark(ctx, s.cluster, s.index.Observer())

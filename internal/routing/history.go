@@ -51,6 +51,9 @@ func (r *Router) learnHistory(history *pb.History) error {
 // BindCluster makes a new router belong to clusterID, unless that is zero.
 func (r *Router) BindCluster(clusterID uint64) { r.history.clusterID.CompareAndSwap(0, clusterID) }
 
+// GetClusterID returns zero until a coordinator has answered, or BindCluster has set it.
+func (r *Router) GetClusterID() uint64 { return r.history.clusterID.Load() }
+
 // GetHistoryStart returns the greatest pb.History.StartTimestamp in any response so far.
 func (r *Router) GetHistoryStart() uint64 { return r.history.startTimestamp.Load() }
 

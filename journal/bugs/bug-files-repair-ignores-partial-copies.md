@@ -12,4 +12,4 @@
 
 **Cost:** assembling an index takes one request for each section.
 
-**Limit:** a store still stops if a file's index is lost at its start, and no peer has one of the file's unused sections. The offsets of the other sections are then unknown.
+**Still open:** a store stops if a file's index is lost at its start, and no peer has one of the file's unused sections. The offsets of the other sections are then unknown. A fix must build a smaller file under a new number, and prove that it covers every run. `TestStoreStartsWithDamagedIndexOfFileWithUnusedSections` is marked as expected to fail.
