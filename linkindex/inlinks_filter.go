@@ -13,6 +13,9 @@ import (
 // since the next domain may have many links too.
 const minFilteredPageLinks, maxFilteredPageLinks = 32, 4096
 
+// maxCountedListLinks is the length up to which reading a list whole is cheaper than a seek for each domain.
+const maxCountedListLinks = 512
+
 // InlinkFilter selects some of the links to a target. The zero value selects all.
 type InlinkFilter struct {
 	// IsExternal selects the links from other domains than the target's.
@@ -31,23 +34,82 @@ func (x *Index) ListFilteredInlinks(ctx context.Context, reader client.Reader, t
 		return nil, err
 	}
 	scan := filteredScan{InlinkFilter: filter, reader: reader, domains: x.metadata.GetDomains(), target: target, targetDomain: x.GetURLDomain(target), rows: rows}
+	scan.counter = newLinkCounter(target, rows)
 	return scan.listLinks(ctx, limit)
 }
 
-// ListFilteredRedirectedInlinks is tree.ListInlinks with filter, which applies to the list of each URL of tree on its own.
+// ListFilteredRedirectedInlinks is tree.ListInlinks with filter, which treats all links as links to tree.Target.
 func (x *Index) ListFilteredRedirectedInlinks(ctx context.Context, reader client.Reader, tree *RedirectTree, filter InlinkFilter, after Inlink, limit int) (links []Inlink, _ error) {
 	if filter == (InlinkFilter{}) {
 		return tree.ListInlinks(ctx, reader, after, limit)
 	}
 	nodes, err := tree.listNodesFrom(after.Target)
+	if err != nil {
+		return nil, err
+	}
+	scan := filteredScan{InlinkFilter: filter, reader: reader, domains: x.metadata.GetDomains(), targetDomain: x.GetURLDomain(tree.Target)}
 	for index := 0; err == nil && index < len(nodes) && (limit == 0 || len(links) < limit); index++ {
-		if index == 0 || nodes[index].InlinkCount > 0 {
+		if index > 0 && nodes[index].InlinkCount == 0 {
+			continue
+		}
+		scan.target = nodes[index].URL
+		if scan.rows, err = getInlinkRange(scan.target, after.Source); err == nil && index == 0 {
+			scan.counter = newLinkCounter(scan.target, scan.rows)
+			err = scan.addEarlierTargets(ctx, tree, len(tree.Sources)+1-len(nodes))
+		}
+		if err == nil {
 			var part []Inlink
-			part, err = x.ListFilteredInlinks(ctx, reader, nodes[index].URL, filter, after.Source, max(limit-len(links), 0))
+			part, err = scan.listLinks(ctx, max(limit-len(links), 0))
 			links, after = append(links, part...), Inlink{}
 		}
 	}
 	return links, err
+}
+
+// linkCounter counts the links from each domain in all lists of one result, those of earlier pages too.
+type linkCounter struct {
+	linkCounts map[string]int
+	// earlierLists has the links of earlier pages, which linkCounts includes for the keys of isSearched.
+	earlierLists []linkList
+	isSearched   map[string]bool
+}
+
+// linkList is a part of the links to target.
+type linkList struct {
+	target string
+	rows   client.Range
+}
+
+// newLinkCounter returns the counter of a page that begins with rows of the links to target.
+func newLinkCounter(target string, rows client.Range) *linkCounter {
+	rows.Start, rows.End = "", rows.Start
+	return &linkCounter{linkCounts: map[string]int{}, earlierLists: []linkList{{target, rows}}, isSearched: map[string]bool{}}
+}
+
+// addEarlierTargets adds the links to the first targetCount URLs of tree to s.counter.
+func (s filteredScan) addEarlierTargets(ctx context.Context, tree *RedirectTree, targetCount int) error {
+	nodes, err := tree.listNodesFrom("")
+	if err != nil || s.MaxPerDomain == 0 {
+		return err
+	}
+	for index, node := range nodes[:targetCount] {
+		if index == 0 || node.InlinkCount > maxCountedListLinks {
+			rows, err := getInlinkRange(node.URL, "")
+			if err != nil {
+				return err
+			}
+			s.counter.earlierLists = append(s.counter.earlierLists, linkList{node.URL, rows})
+		} else if node.InlinkCount > 0 {
+			links, err := ListInlinks(ctx, s.reader, node.URL, "", 0)
+			if err != nil {
+				return err
+			}
+			for _, link := range links {
+				s.counter.linkCounts[s.domains.GetDomain(urlnorm.GetHost(link.Source))]++
+			}
+		}
+	}
+	return nil
 }
 
 // filteredScan reads the links that its filter selects in rows, a part of the links to target.
@@ -57,14 +119,13 @@ type filteredScan struct {
 	domains              *domain.Resolver
 	target, targetDomain string
 	rows                 client.Range
-	// linkCounts has the selected links of each domain, those before rows too.
-	linkCounts map[string]int
+	counter              *linkCounter
 }
 
 func (s filteredScan) listLinks(ctx context.Context, limit int) (links []Inlink, _ error) {
 	var decoder schema.InlinkDecoder
 	remaining := s.rows
-	if s.linkCounts = map[string]int{}; s.SourceDomain != "" {
+	if s.SourceDomain != "" {
 		remaining.Start = max(remaining.Start, schema.GetSourceRange(s.target, s.SourceDomain).Start)
 	}
 	for remaining.Limit = min(max(limit, minFilteredPageLinks), maxFilteredPageLinks); remaining.Start < remaining.End; {
@@ -118,15 +179,22 @@ func (s filteredScan) selectLink(ctx context.Context, row, sourceHost string) (i
 
 // countLink reports whether another link from sourceDomain is within MaxPerDomain.
 func (s filteredScan) countLink(ctx context.Context, sourceDomain string) (bool, error) {
-	earlier := s
-	earlier.InlinkFilter = InlinkFilter{SourceDomain: sourceDomain}
-	if earlier.rows.Start, earlier.rows.End = "", s.rows.Start; s.linkCounts[sourceDomain] == 0 {
-		// That range is empty, and needs no request, unless an earlier page may have links from the domain.
-		earlierLinks, err := earlier.listLinks(ctx, s.MaxPerDomain)
-		if s.linkCounts[sourceDomain] = len(earlierLinks); err != nil {
-			return false, err
+	linkCounts := s.counter.linkCounts
+	if !s.counter.isSearched[sourceDomain] {
+		s.counter.isSearched[sourceDomain] = true
+		for _, list := range s.counter.earlierLists {
+			if linkCounts[sourceDomain] >= s.MaxPerDomain {
+				break
+			}
+			// The range is empty, and needs no request, unless an earlier page may have links from the domain.
+			earlier := filteredScan{InlinkFilter: InlinkFilter{SourceDomain: sourceDomain}, reader: s.reader, domains: s.domains, target: list.target, rows: list.rows}
+			earlierLinks, err := earlier.listLinks(ctx, s.MaxPerDomain)
+			if err != nil {
+				return false, err
+			}
+			linkCounts[sourceDomain] += len(earlierLinks)
 		}
 	}
-	s.linkCounts[sourceDomain]++
-	return s.linkCounts[sourceDomain] <= s.MaxPerDomain, nil
+	linkCounts[sourceDomain]++
+	return linkCounts[sourceDomain] <= s.MaxPerDomain, nil
 }

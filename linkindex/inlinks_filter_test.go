@@ -1,0 +1,52 @@
+package linkindex
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl"
+)
+
+func TestFiltersApplyToAllLinksThroughRedirects(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.startWorker()
+		targets := []string{"https://a.com/", "https://b.com/", "https://c.com/", "https://d.com/"}
+		var changes []*crawl.Change
+		for index, target := range targets {
+			if index > 0 {
+				changes = append(changes, parseChange(t, target, 1, `"redirect_to":"https://a.com/"`))
+			}
+			// The list of the second target is too long to be counted whole.
+			for host, pageCount := range map[string]int{"a.com": 1, "b.com": 1, "x.com": 1, "y.com": 1 + index%2*maxCountedListLinks} {
+				for page := range pageCount {
+					changes = append(changes, parseChange(t, fmt.Sprintf("https://%s/%d/%d", host, index, page), 1, `"links":["`+target+`"]`))
+				}
+			}
+		}
+		snapshot := f.indexChanges(changes...)
+		tree, err := GetRedirectTree(t.Context(), snapshot, targets[0])
+		require.NoError(t, err)
+		allLinks, err := tree.ListInlinks(t.Context(), snapshot, Inlink{}, 0)
+		require.NoError(t, err)
+		for _, filter := range []InlinkFilter{{IsExternal: true}, {MaxPerDomain: 1}, {MaxPerDomain: 3}, {IsExternal: true, MaxPerDomain: 4}} {
+			var expected, actual []Inlink
+			linkCounts := map[string]int{}
+			for _, link := range allLinks {
+				sourceDomain := f.index.GetURLDomain(link.Source)
+				if linkCounts[sourceDomain]++; (!filter.IsExternal || sourceDomain != "a.com") && (filter.MaxPerDomain == 0 || linkCounts[sourceDomain] <= filter.MaxPerDomain) {
+					expected = append(expected, link)
+				}
+			}
+			for after, limit := (Inlink{}), 1+len(expected)/20; ; after = actual[len(actual)-1] {
+				links, err := f.index.ListFilteredRedirectedInlinks(t.Context(), snapshot, tree, filter, after, limit)
+				require.NoError(t, err)
+				if actual = append(actual, links...); len(links) < limit {
+					break
+				}
+			}
+			require.Equal(t, expected, actual, "filter %+v", filter)
+		}
+	})
+}
