@@ -13,8 +13,9 @@ const (
 	MaxColumnLength = 255
 	// MaxRowWriteBytes limits what one transaction writes to one row.
 	MaxRowWriteBytes = 32 << 20
-	// MaxTransactionBytes limits the keys and values that one transaction writes.
-	MaxTransactionBytes = 128 << 20
+	// MaxTransactionBytes limits the keys and values that one transaction writes. The link index needs
+	// about 150 MiB to replace all links of a page of the greatest size, of which a block hides some.
+	MaxTransactionBytes = 160 << 20
 	// MaxBatchReadBytes limits the values that one BatchGet returns.
 	MaxBatchReadBytes = 128 << 20
 )

@@ -177,7 +177,7 @@ func TestOversizedTransactionIsRefused(t *testing.T) {
 		transaction.Set(newKey("a"), make([]byte, client.MaxTransactionBytes))
 	})
 	require.ErrorIs(t, err, client.ErrTooLarge)
-	require.ErrorContains(t, err, "exceed the limit of 134217728 bytes")
+	require.ErrorContains(t, err, "exceed the limit of 167772160 bytes")
 }
 
 func TestCopyKeepsTheValueThatWasRead(t *testing.T) {

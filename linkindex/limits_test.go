@@ -48,6 +48,28 @@ func TestWorstCaseDiffFitsOneTransaction(t *testing.T) {
 	}
 }
 
+func TestWorstCaseDiffWithBlockedLinkFitsOneTransaction(t *testing.T) {
+	f := newFixture(t)
+	require.NoError(t, f.index.ConfigureRankingViews(t.Context(), true))
+	stopWorker := f.startWorker()
+	require.NoError(t, f.index.AddBlock(t.Context(), Block{Kind: BlockDomain, Pattern: "b00000" + strings.Repeat("h", 57) + ".com"}))
+	stopWorker()
+	const url = "http://s.com/"
+	for versionIndex, letter := range []string{"a", "b"} {
+		links := make([]crawl.Link, crawl.MaxLinksPerPage)
+		for index := range links {
+			// Consecutive targets share only a short prefix, so the page is stored at nearly its full size.
+			origin := fmt.Sprintf("http://%s%05d%s.com/", letter, index, strings.Repeat("h", 57))
+			links[index].URL = origin + strings.Repeat("p", crawl.MaxLinkBytesPerPage/crawl.MaxLinksPerPage-len(url)-len(origin))
+		}
+		f.writeChanges(&crawl.Change{URL: url, FetchedAt: time.Unix(int64(versionIndex), 0), Kind: crawl.KindLive, Links: links})
+		_, err := f.cluster.Update(t.Context(), func(transaction client.ReadWriter) error {
+			return f.index.indexer.IndexPages(t.Context(), transaction, []string{schema.EncodeURLKey(url)})
+		})
+		require.NoError(t, err)
+	}
+}
+
 func TestBatchOfPagesThatExpandIsBisected(t *testing.T) {
 	f := newFixture(t)
 	const linkCount = 2000

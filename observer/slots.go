@@ -40,7 +40,8 @@ type slotPool struct {
 }
 
 func newSlotPool(options Options) *slotPool {
-	const bytesPerTransaction = client.MaxBatchReadBytes + client.MaxTransactionBytes
+	// A run seldom reaches the limits of both its reads and its writes. One slot is left for the excess.
+	const bytesPerTransaction = 2 * client.MaxBatchReadBytes
 	capacity := max(runtime.GOMAXPROCS(0), defaultSlotCount)
 	if options.Concurrency != 0 {
 		capacity = options.Concurrency

@@ -8,7 +8,7 @@ import (
 )
 
 // maxBatchBytes bounds each read of a batch, and its writes.
-const maxBatchBytes = client.MaxTransactionBytes / 2
+const maxBatchBytes = client.MaxTransactionBytes * 2 / 5
 
 // writeSet holds writes apart from their transaction, which cannot take any back.
 type writeSet struct {
