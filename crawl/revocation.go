@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxGeneration is the greatest Revocation.Generation.
+const maxGeneration = 1 << 32
+
 // Revocation is the greatest version of a page that a revert has revoked. The change that has it
 // wins over all versions up to that one. The zero value revokes nothing.
 type Revocation struct {
@@ -38,9 +41,13 @@ func CompareRanks(a, b *Change) int { return a.getRank().compare(b.getRank()) }
 
 // Revoke makes c win over revoked, and over all versions that revoked wins over or ties with.
 func (c *Change) Revoke(revoked *Change) {
-	if CompareRanks(c, revoked) <= 0 {
-		c.Revocation = revoked.getRank()
-		c.Revocation.Generation++
+	if CompareRanks(c, revoked) > 0 {
+		return
+	}
+	c.Revocation = revoked.getRank()
+	if c.Revocation.Generation++; c.Revocation.Generation > maxGeneration {
+		// Parquet keeps only microseconds.
+		c.Revocation = Revocation{FetchedAt: c.Revocation.FetchedAt.Truncate(time.Microsecond).Add(time.Microsecond)}
 	}
 }
 
@@ -53,7 +60,6 @@ func (c *Change) InheritRevocation(replaced *Change) {
 
 // ValidateRevocation checks that a revocation, if c has one, is not below c's own fetch.
 func (c *Change) ValidateRevocation() error {
-	const maxGeneration = 1 << 32
 	switch revocation := c.Revocation; {
 	case revocation.IsZero():
 		return nil

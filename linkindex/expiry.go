@@ -94,7 +94,9 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	}
 	expireRange := expiry.expireRange
 	if expiry.RunID != "" {
-		expireRange = expiry.expireRangeOnce
+		expireRange = func(ctx context.Context, transaction client.ReadWriter, rows client.Range) (ExpiryResult, error) {
+			return expiry.expireRangeOnce(ctx, transaction, rows, x.cluster.GetHistoryStart())
+		}
 	}
 	var commitTimestamp client.Timestamp
 	err = indexwait.RetryWhileTooOld(ctx, func() (err error) {

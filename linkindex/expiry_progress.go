@@ -57,7 +57,7 @@ func (e Expiry) getProgressKeys() (progressKey, urlsKey client.Key) {
 
 // expireRangeOnce is expireRange for a step of a run. If an earlier attempt has committed the
 // step, it writes nothing and returns that attempt's result.
-func (e Expiry) expireRangeOnce(ctx context.Context, transaction client.ReadWriter, rows client.Range) (ExpiryResult, error) {
+func (e Expiry) expireRangeOnce(ctx context.Context, transaction client.ReadWriter, rows client.Range, historyStart client.Timestamp) (ExpiryResult, error) {
 	progressKey, _ := e.getProgressKeys()
 	cell, err := transaction.Get(ctx, progressKey)
 	if err != nil {
@@ -66,6 +66,8 @@ func (e Expiry) expireRangeOnce(ctx context.Context, transaction client.ReadWrit
 	var progress expiryProgress
 	if !cell.Exists {
 		err = deleteOldExpiredURLs(ctx, transaction)
+	} else if cell.Timestamp <= historyStart {
+		err = fmt.Errorf("%w: run %s began before the cluster was restored or recovered, which may have lost its deletions; use a new run ID, and start at the first page", ErrExpiryStepUnavailable, e.RunID)
 	} else if err = json.Unmarshal(cell.Value, &progress); err != nil {
 		err = &MalformedRowError{Key: cell.Key, Cause: err}
 	} else if err = e.checkProgress(progress); err == nil && e.AfterURL == string(progress.AfterURL) {

@@ -122,6 +122,13 @@ func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, 
 				if order > 0 && schema.OmitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
 					order = 0
 				}
+				if order < 0 {
+					if inherited, err := schema.InheritBlockedRevocation(version.url, version.value, cell.Value); err != nil {
+						return fmt.Errorf("source version of page %s: %w", version.url, err)
+					} else if inherited != nil {
+						version.value, order = inherited, 1
+					}
+				}
 				result.Timestamp = max(result.Timestamp, x.getReadableTimestamp(cell.Timestamp))
 			}
 			result.IsWritten[winners[keyIndex]] = order > 0
@@ -149,14 +156,15 @@ func allowReserveForDeletions(options client.WriteOptions, versions []Version) c
 }
 
 // readComparableCells returns enough of each stored version to order it against the
-// encoded page that getCandidateVersion returns: the header, unless their fetch times are equal.
+// encoded page that getCandidateVersion returns: the header, unless their fetch times are equal
+// or the stored version may pass its revocation on.
 func readComparableCells(ctx context.Context, reader client.Reader, keys []client.Key, getCandidateVersion func(keyIndex int) []byte) ([]client.Cell, error) {
 	cells, err := reader.BatchGetPrefixes(ctx, keys, schema.FixedHeaderBytes)
 	if err != nil {
 		return nil, err
 	}
 	return cells, completeCells(ctx, reader, cells, func(index int) bool {
-		return schema.HasEqualFetchTime(cells[index].Value, getCandidateVersion(index))
+		return schema.HasEqualFetchTime(cells[index].Value, getCandidateVersion(index)) || schema.MayBeRevokingBlockTombstone(cells[index].Value)
 	})
 }
 

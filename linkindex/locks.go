@@ -8,6 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -15,13 +17,13 @@ import (
 const maxParallelLockWaits = 64
 
 // queriedTables has the tables that queries read.
-var queriedTables = []string{schema.ClusterMemberTable, schema.ClusterSizeTable, schema.DomainTable, schema.BlockTable, schema.InlinkTable, schema.PageTable, schema.RedirectTable}
+var queriedTables = append([]string{schema.ClusterMemberTable, schema.ClusterSizeTable, schema.DomainTable, schema.BlockTable, schema.InlinkTable, schema.PageTable, schema.RedirectTable}, ranking.Tables...)
 
-// WaitForLocks returns once no query of the index at timestamp waits for a transaction. It
-// passes over the shards that are unavailable, and ignores the locks of other tables.
+// WaitForLocks returns once no query of the index at timestamp waits for a transaction, and no
+// client's View of the index is below timestamp. It passes over the shards that are unavailable.
 func (x *Index) WaitForLocks(ctx context.Context, timestamp client.Timestamp) error {
-	snapshot, err := x.cluster.NewSnapshotAt(ctx, timestamp)
-	if err != nil {
+	// No shard would become stable at a timestamp that the oracle has not issued.
+	if _, err := x.cluster.NewSnapshotAt(ctx, timestamp); err != nil {
 		return err
 	}
 	var shardRanges []client.Range
@@ -36,11 +38,13 @@ func (x *Index) WaitForLocks(ctx context.Context, timestamp client.Timestamp) er
 	group.SetLimit(maxParallelLockWaits)
 	for _, rows := range shardRanges {
 		group.Go(func() error {
-			// The interval is empty, so the scan only waits. No lock outlasts a collection.
-			for _, err := range snapshot.ScanChangePages(ctx, rows, timestamp) {
-				if err != nil && !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrSnapshotTooOld) {
-					return fmt.Errorf("wait for the transactions that hold locks in table %s from before timestamp %s: %w", rows.Table, timestamp, err)
-				}
+			// A lock in any table of a shard holds its stable timestamp back, at which a View reads.
+			err := indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {
+				stable, err := x.cluster.GetStableTimestampOfRange(ctx, rows)
+				return stable >= timestamp, err
+			})
+			if err != nil && !errors.Is(err, client.ErrUnavailable) {
+				return fmt.Errorf("wait for the transactions that hold locks in a shard of table %s from before timestamp %s: %w", rows.Table, timestamp, err)
 			}
 			return nil
 		})

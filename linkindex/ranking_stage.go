@@ -3,6 +3,8 @@ package linkindex
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -94,6 +96,36 @@ func (x *Index) RunWorker(ctx context.Context, options observer.Options) error {
 // of FillRankingViews.
 func (x *Index) WaitForAllViews(ctx context.Context, through client.Timestamp) (observer.Watermark, error) {
 	return x.ranking.Wait(ctx, through)
+}
+
+// DrainRankingQueue returns a snapshot whose ranking views, if the index has them, reflect all that
+// the core views did before the call. Unlike WaitForAllViews it waits for no page. It fails if a
+// quarantined bucket or a full disk holds those updates back.
+func (x *Index) DrainRankingQueue(ctx context.Context) (client.Timestamp, error) {
+	through, err := x.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if state, err := x.ranking.GetState(ctx); err != nil || !state.Phase.IsEnabled() {
+		return through, err
+	}
+	err = indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {
+		progress, err := observer.GetProgress(ctx, x.cluster, x.RankingObserver())
+		if err != nil || progress.Processed >= through {
+			return true, err
+		}
+		stalledRows := slices.DeleteFunc(progress.BlockedRows, func(row client.BlockedRow) bool {
+			return row.Timestamp > through || (!row.Quarantined && !indexwait.IsBlockedByFullDisk(row))
+		})
+		if len(stalledRows) > 0 {
+			return true, &observer.BlockedError{Rows: stalledRows}
+		}
+		return false, nil
+	})
+	if err != nil {
+		return 0, fmt.Errorf("the core views reflect the change, but the ranking views do not yet: %w", err)
+	}
+	return x.cluster.AllocateTimestamp(ctx)
 }
 
 // FollowRankingWatermark keeps GetRankingWatermark current until ctx ends.

@@ -56,6 +56,8 @@ type Revert struct {
 	EndRow string
 	// IsDryRun writes nothing.
 	IsDryRun bool
+	// CheckAttempt, unless nil, runs in each transaction that writes pages, and aborts it by an error.
+	CheckAttempt func(transaction client.ReadWriter) error
 }
 
 // RevertAction says what a revert does to a page whose version at its start is not the earlier one.
@@ -66,7 +68,7 @@ const (
 	RevertRestored RevertAction = "restored"
 	// RevertRemoved means that the page had no earlier version.
 	RevertRemoved RevertAction = "removed"
-	// RevertKept means that the page got a newer version after the start.
+	// RevertKept means that the page got a newer version after the start, from a crawl or another revert.
 	RevertKept RevertAction = "kept"
 	// RevertBlocked means that a block keeps the earlier version out.
 	RevertBlocked RevertAction = "blocked"

@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -74,15 +75,33 @@ func newTombstone(page *crawl.Change, reason crawl.DeletionReason) *crawl.Change
 	return &crawl.Change{URL: page.URL, FetchedAt: page.FetchedAt, Revision: page.Revision, Revocation: page.Revocation, Kind: crawl.KindDeleted, DeletionReason: reason}
 }
 
-// isSameFetch reports whether current is earlier apart from a revocation, or is the version whose
-// content a block had erased in earlier.
+// isSameFetch reports whether current is earlier apart from a revocation that is no lower, or is the
+// version whose content a block had erased in earlier.
 func isSameFetch(earlier, current *crawl.Change) bool {
+	if earlier.DeletionReason == crawl.DeletionBlocked {
+		return earlier.FetchedAt.Equal(current.FetchedAt) && earlier.Revision == current.Revision
+	}
 	unrevoked := *current
 	unrevoked.Revocation = earlier.Revocation
-	if earlier.DeletionReason == crawl.DeletionBlocked {
-		return crawl.CompareRanks(earlier, &unrevoked) == 0
+	return crawl.CompareRanks(earlier, current) <= 0 && crawl.CompareVersions(earlier, &unrevoked) == 0
+}
+
+// isStored reports whether the stored version, which has the rank of r, is r or its form under
+// a block. Another revert of the same version writes the same rank.
+func (r *replacement) isStored(ctx context.Context, reader client.Reader, summary client.Cell) (bool, error) {
+	if bytes.Equal(summary.Value, r.value) {
+		return true, nil
 	}
-	return crawl.CompareVersions(earlier, &unrevoked) == 0
+	cell, err := reader.Get(ctx, summary.Key)
+	if err != nil {
+		return false, err
+	}
+	stored, err := schema.DecodeOriginalPage(r.header.URL, cell.Value)
+	if err != nil {
+		return false, &MalformedRowError{Key: cell.Key, Cause: err}
+	}
+	expected, err := schema.DecodeOriginalPage(r.header.URL, r.value)
+	return err == nil && isSameFetch(stored, expected), err
 }
 
 // revertBatch sets the actions of batch. It returns a timestamp at which their versions are
@@ -142,6 +161,11 @@ func (s *revertStep) writeReplacements(ctx context.Context, replacements []*repl
 		keys[index] = page.candidate.getKey()
 	}
 	commitTimestamp, err := s.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
+		if s.CheckAttempt != nil && !s.IsDryRun {
+			if err := s.CheckAttempt(transaction); err != nil {
+				return err
+			}
+		}
 		cells, err := schema.ReadSummaryCells(ctx, transaction, keys)
 		var decoder schema.PageDecoder
 		for index, cell := range cells {
@@ -156,11 +180,16 @@ func (s *revertStep) writeReplacements(ctx context.Context, replacements []*repl
 			switch order := crawl.CompareRanks(page.header, stored); {
 			case order < 0:
 				page.candidate.Action = RevertKept
-			case s.IsDryRun:
 			case order == 0:
-				// An earlier attempt of the step has written it.
-				timestamp = max(timestamp, cell.Timestamp)
-			default:
+				if isStored, err := page.isStored(ctx, transaction, cell); err != nil {
+					return err
+				} else if !isStored {
+					page.candidate.Action = RevertKept
+				} else if !s.IsDryRun {
+					// An earlier attempt of the step has written it.
+					timestamp = max(timestamp, cell.Timestamp)
+				}
+			case !s.IsDryRun:
 				transaction.Set(keys[index], page.value)
 			}
 		}

@@ -117,6 +117,7 @@ func (p *submittedPage) appendResults(results []PageResult, winner PageResult) [
 
 func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.SetResult) {
 	results := make([]PageResult, 0, len(setResults))
+	var superseded []client.SetResult
 	for _, result := range setResults {
 		page := &s.pages[result.Index]
 		// A deletion may use the disk reserve only apart from the other pages.
@@ -124,9 +125,14 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 		// A page is safe to write twice, since its tombstone keeps a fetch time.
 		if result.Outcome == client.SetUnordered || isRefusedDeletion || errors.Is(result.Err, client.ErrSnapshotTooOld) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
+		} else if page.mayReplaceBlockTombstone(result) {
+			superseded = append(superseded, result)
 		} else {
 			results = page.appendResults(results, PageResult{Timestamp: s.index.getReadableTimestamp(result.Timestamp), IsWritten: result.Outcome == client.SetWritten, Err: result.Err})
 		}
+	}
+	if len(superseded) > 0 {
+		s.transactions.Go(func() { s.checkSupersededPages(ctx, superseded) })
 	}
 	s.report(results)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"iter"
 	"strings"
 	"sync/atomic"
@@ -40,6 +41,16 @@ func (p PageReader) SelectPartition(partition client.Partition) PageReader {
 		return p.rows.start
 	}
 	return PageReader{p.reader, p.rows.intersect(span{getBoundary(partition.Index), getBoundary(partition.Index + 1)})}
+}
+
+// HashPageFileBoundaries returns a digest of all that PageReader.SelectPartition depends on. It may
+// differ between copies of one backup, such as chains with and without a merged base.
+func (r *Reader) HashPageFileBoundaries() string {
+	hash := sha256.New()
+	for _, file := range (member{Manifest: r.Manifest}).listRowFiles(r.SelectPages("", linkindex.PageRowsEnd).rows) {
+		_, _ = fmt.Fprintf(hash, "%q %q\n", file.rows.start, file.rows.end)
+	}
+	return fmt.Sprintf("%.16x", hash.Sum(nil))
 }
 
 // SkipTo returns a reader of the rows from startRow on.

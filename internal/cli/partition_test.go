@@ -237,5 +237,8 @@ func TestBackupAndRestoreResumeAfterTheirCompleteFiles(t *testing.T) {
 	result := decodeResult[backupResult](t, target.countRequests(t, "/v1/restore/chunk", &requestCount).requireSuccess(t, "restore", "--json", "--input-dir", directory))
 	require.EqualValues(t, result.FileCount-3, requestCount.Load())
 	require.Equal(t, expected, target.exportSortedLines(t))
-	require.Equal(t, readTable(t, source.takeSnapshot(t), "linkindex"), readTable(t, target.takeSnapshot(t), "linkindex"))
+	sourceCells, targetCells := readTable(t, source.takeSnapshot(t), "linkindex"), readTable(t, target.takeSnapshot(t), "linkindex")
+	// The target also records its own IDs.
+	maps.DeleteFunc(targetCells, func(key, _ string) bool { return strings.Contains(key, `"index_id/`) && sourceCells[key] == "" })
+	require.Equal(t, sourceCells, targetCells)
 }

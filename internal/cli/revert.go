@@ -51,9 +51,10 @@ func newRevertCommand() *cobra.Command {
 pages that did not exist then. The replaced versions are revoked: ingesting them again
 has no effect. A page that is crawled after the revert began keeps that version.
 
-The command works under load. Run again with the same flags, it continues where it
-stopped, and does nothing once it is complete. The named feed cutwater-revert.* retains
-the snapshots of an unfinished run for a day; delete that feed to abandon the run.
+The command works under load. Run again with the same flags, except --restart, it
+continues where it stopped, and does nothing once it is complete. The named feed
+cutwater-revert.* retains the snapshots of an unfinished run for a day; delete that feed
+to abandon the run.
 
 One command handles one shard at a time. On a large index, run up to 32 with
 --partition. With a partitioned backup, run one for each of its directories.`,
@@ -95,6 +96,10 @@ func (r *revertRun) revertPages(ctx context.Context) error {
 			return fmt.Errorf("--from-backup %s: %w", r.source.location, err)
 		}
 	}
+	continuation := "run the same command"
+	if r.options.RestartID != "" {
+		continuation += " without --restart"
+	}
 	r.state.Store(&api.RevertResponse{})
 	stopProgress := r.connection.stderr.showProgress(r.formatProgress)
 	err := convertInvalidRequest(r.runStep(ctx, nil))
@@ -108,7 +113,7 @@ func (r *revertRun) revertPages(ctx context.Context) error {
 	stopProgress()
 	if err != nil {
 		if !first.Snapshot.IsZero() && !r.options.IsDryRun {
-			r.connection.stderr.printLine("the revert is incomplete (%s); run the same command to continue it", r.formatProgress())
+			r.connection.stderr.printLine("the revert is incomplete (%s); %s to continue it", r.formatProgress(), continuation)
 		}
 		return err
 	}
@@ -124,6 +129,12 @@ func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 		return nil, fmt.Errorf("the backup has link index schema version %.20q; this release reads versions up to %q", reader.SchemaVersion, linkindex.SchemaVersion)
 	case !reader.Partition.IsWhole() && reader.Range == "":
 		return nil, errors.New("a partition from an earlier release does not say which pages it covers; restore the backup into a new cluster, and back that up")
+	case reader.IndexID == 0 && !r.acceptsOtherIndex:
+		return nil, errors.New("a backup from a release before v0.4.0 does not say which index it is of; " +
+			"if it is of this one, pass --accept-other-index, which removes all selected pages that the backup lacks")
+	}
+	if !r.partition.IsWhole() {
+		r.options.Division = fmt.Sprintf("%s %s %d:%s", reader.ID, reader.Partition, r.partition.Count, reader.HashPageFileBoundaries())
 	}
 	if r.options.BackupID = fmt.Sprintf("%s %s %s", reader.ID, reader.Partition, r.partition); !r.acceptsOtherIndex {
 		r.options.BackupIndexID = reader.IndexID
@@ -188,7 +199,7 @@ func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesReque
 		state := r.state.Load()
 		request.Pages = slices.DeleteFunc(request.Pages, func(page linkindex.StoredPage) bool { return string(page.Row) < string(state.NextRow) })
 		// Another run of the command may be ahead of this one.
-		request.StartRow = []byte(min(string(state.NextRow), string(request.EndRow)))
+		request.StartRow = []byte(max(string(request.StartRow), min(string(state.NextRow), string(request.EndRow))))
 		if state.IsComplete || (string(state.NextRow) >= string(request.EndRow) && !request.IsLast) {
 			return nil
 		}
@@ -218,8 +229,12 @@ func (r *revertRun) runStep(ctx context.Context, request *api.RevertPagesRequest
 	if err != nil {
 		return err
 	}
+	if !r.options.Start.IsZero() && state.Snapshot != r.options.Start {
+		// A gateway of an earlier release answers with the progress of the new attempt.
+		return errors.New("another command has restarted this revert")
+	}
 	// Only the first request may begin the revert.
-	r.options.RestartID, r.options.BackupIndexID, r.options.Start = "", 0, state.Snapshot
+	r.options.RestartID, r.options.BackupIndexID, r.options.Division, r.options.Start = "", 0, "", state.Snapshot
 	if r.state.Store(state); r.connection.isJSON {
 		return nil
 	}

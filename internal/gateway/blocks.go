@@ -49,6 +49,9 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	if err := applyChange(ctx, block); err != nil {
 		return nil, err
 	}
+	if _, err := s.index.DrainRankingQueue(ctx); err != nil {
+		return nil, err
+	}
 	// The response names this snapshot, so the change must still be in effect there.
 	snapshot, err := s.readViews(ctx, api.ReadOptions{Fresh: true}, func(reader client.Reader) error {
 		return linkindex.CheckBlockState(ctx, reader, block, finalState)

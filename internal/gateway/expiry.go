@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -32,6 +33,13 @@ func (s *service) handleExpire(ctx context.Context, incoming *request) (any, err
 		return nil, err
 	}
 	result, err := s.index.ExpirePages(ctx, expiry)
+	// Only the last step waits for the ranking views, so that all steps can free a full disk.
+	if err == nil && result.LastURL == "" && !expiry.IsDryRun {
+		var drained client.Timestamp
+		if drained, err = s.index.DrainRankingQueue(ctx); err == nil {
+			err = s.index.WaitForLocks(ctx, drained)
+		}
+	}
 	if err == nil {
 		// A higher floor could make this step wait for the lock of a dead writer.
 		err = s.raiseFloor(ctx, result.VisibleTimestamp)

@@ -1309,7 +1309,8 @@ paths:
       parameters:
         - {name: to, in: query, description: The snapshot to return to. Past the retention it gets 410., schema: {$ref: "#/components/schemas/Token"}}
         - $ref: "#/components/parameters/partition"
-        - {name: backup_index_id, in: query, description: The `index_id` of the backup. An index that cannot descend from it answers 400., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: backup_index_id, in: query, description: The `index_id` of the backup. An index that has no record of descending from it answers 400., schema: {$ref: "#/components/schemas/Timestamp"}}
+        - {name: division, in: query, description: "`GROUP:DIGEST`. The partitions of a revert to a backup share `GROUP`. One whose `DIGEST` of their boundaries differs from the first gets 400.", schema: {type: string}}
         - $ref: "#/components/parameters/revert_backup"
         - $ref: "#/components/parameters/domain"
         - $ref: "#/components/parameters/url_prefix"

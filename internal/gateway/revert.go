@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"regexp"
 	"slices"
 
 	"github.com/cutwater/cutwater/client"
@@ -19,6 +20,8 @@ const (
 	revertAdvice      = "revert to a backup instead, with 'cutwater revert --from-backup D'"
 	maxRestartIDBytes = 64
 )
+
+var divisionPattern = regexp.MustCompile(`^[^:]{1,128}:[^:]{1,64}$`)
 
 // revertStep runs the next step of a revert, and adds it to progress.
 type revertStep func(step linkindex.Revert, options api.RevertOptions, progress *revert.Progress) error
@@ -47,6 +50,9 @@ func (s *service) handleRevertPages(ctx context.Context, incoming *request) (any
 		return nil, newInvalidRequestError(`request body has no field "pages"`)
 	}
 	return s.continueRevert(ctx, incoming, func(step linkindex.Revert, _ api.RevertOptions, progress *revert.Progress) error {
+		if len(progress.NextRow) > 0 && string(body.StartRow) > string(progress.NextRow) {
+			return newInvalidRequestError("field start_row is %.120q, which skips the rows from %.120q", body.StartRow, progress.NextRow)
+		}
 		if step.StartRow = max(step.StartRow, string(body.StartRow)); step.StartRow < string(body.EndRow) {
 			pages := slices.DeleteFunc(body.Pages, func(page linkindex.StoredPage) bool { return string(page.Row) < string(progress.NextRow) })
 			result, err := s.index.RevertToPages(ctx, step, pages, string(body.EndRow))
@@ -70,6 +76,7 @@ func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.
 	options := api.RevertOptions{
 		To: to, BackupID: incoming.parameters.Get("backup"), Domain: filter.Domain, URLPrefix: filter.URLPrefix,
 		BackupIndexID: backupIndexID, Partition: partition, Start: start, RestartID: incoming.parameters.Get("restart"), IsDryRun: isDryRun,
+		Division: incoming.parameters.Get("division"),
 	}
 	err := cmp.Or(toErr, startErr, dryRunErr, partitionErr, indexErr, filterErr, filter.Validate())
 	switch {
@@ -80,6 +87,8 @@ func (s *service) getRevertOptions(ctx context.Context, incoming *request) (api.
 		err = newInvalidRequestError("parameter partition requires parameter to")
 	case len(options.RestartID) > maxRestartIDBytes:
 		err = newInvalidRequestError("parameter restart has %d bytes; the limit is %d", len(options.RestartID), maxRestartIDBytes)
+	case incoming.parameters.Has("division") && !divisionPattern.MatchString(options.Division):
+		err = newInvalidRequestError("parameter division is %.100q, which does not match %s", options.Division, divisionPattern)
 	case incoming.parameters.Has("cursor") && !isDryRun:
 		err = newInvalidRequestError("parameter cursor requires dry_run=true")
 	case incoming.parameters.Has("domain"):
@@ -103,15 +112,16 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 	if err := s.index.Refresh(ctx); err != nil {
 		return nil, err
 	}
-	// Only a restore or a recovery changes the ID of an index.
-	if indexID := s.index.GetCreationTimestamp(); options.BackupIndexID != 0 && options.BackupIndexID != indexID && options.BackupIndexID > s.cluster.GetHistoryStart() {
-		return nil, newInvalidRequestError("the backup is of index %s, from which this one, %s, does not descend; "+
-			"--accept-other-index removes all selected pages that the backup lacks", options.BackupIndexID, indexID)
+	if err := s.checkAncestor(ctx, options.BackupIndexID); err != nil {
+		return nil, err
 	}
 	job := revert.NewJob(s.cluster, s.index.GetCreationTimestamp(), options)
+	if err := job.CheckDivision(ctx); err != nil {
+		return nil, explainRevertError(err, options)
+	}
 	var progress revert.Progress
 	if !incoming.parameters.Has("cursor") {
-		progress, err = job.Begin(ctx)
+		progress, err = job.Begin(ctx, s.index)
 	} else if cursor, err := base64.RawURLEncoding.DecodeString(incoming.parameters.Get("cursor")); err != nil || json.Unmarshal(cursor, &progress) != nil || progress.Snapshot.IsZero() {
 		return nil, newInvalidRequestError("parameter cursor is not that of an earlier response")
 	}
@@ -138,6 +148,19 @@ func (s *service) continueRevert(ctx context.Context, incoming *request, runStep
 	return response, err
 }
 
+// checkAncestor accepts zero, the ID of this index, and those of its recorded ancestors.
+func (s *service) checkAncestor(ctx context.Context, backupIndexID client.Timestamp) error {
+	if backupIndexID == 0 {
+		return nil
+	}
+	indexIDs, err := s.index.ListIDs(ctx)
+	if err == nil && !slices.Contains(indexIDs, backupIndexID) {
+		return newInvalidRequestError("the backup is of index %s, from which this one, %s, does not descend according to its records; "+
+			"--accept-other-index removes all selected pages that the backup lacks", backupIndexID, s.index.GetCreationTimestamp())
+	}
+	return err
+}
+
 func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous revert.Progress, options api.RevertOptions, runStep revertStep) (revert.Progress, error) {
 	release, err := job.PinSnapshots(ctx, previous)
 	if err != nil {
@@ -147,6 +170,7 @@ func (s *service) runRevertStep(ctx context.Context, job *revert.Job, previous r
 	// The operator needs time to read a dry run, or to undo the revert.
 	defer s.cursorPins.extendJobPin(job.GetOldestToken(previous).Timestamp())
 	step := linkindex.Revert{Filter: linkindex.Filter{Domain: options.Domain, URLPrefix: options.URLPrefix}, IsDryRun: options.IsDryRun}
+	step.CheckAttempt = func(transaction client.ReadWriter) error { return job.CheckAttempt(ctx, transaction, previous) }
 	if step.Start, err = s.cluster.OpenSnapshot(ctx, previous.Snapshot); err != nil {
 		return previous, err
 	}
@@ -176,6 +200,10 @@ func (s *service) finishRevert(ctx context.Context, job *revert.Job) error {
 
 func explainRevertError(err error, options api.RevertOptions) error {
 	switch {
+	case errors.Is(err, revert.ErrOtherDivision):
+		return newInvalidRequestError("%v", err)
+	case errors.Is(err, revert.ErrEarlierHistory):
+		return newError(api.CodeSnapshotTooOld, "%v", err)
 	case errors.Is(err, revert.ErrSuperseded):
 		return newError(api.CodeSuperseded, "%v", err)
 	case !errors.Is(err, client.ErrSnapshotTooOld):

@@ -103,7 +103,7 @@ func listRoutes() []route {
 		{post, "/v1/unblock", admin, (*service).handleUnblock, blockParameters, 0, blockChanges},
 		{get, "/v1/blocks", admin, (*service).handleBlocks, nil, queryTimeout, newConcurrencyLimit("block lists", 16)},
 		{post, "/v1/expire", admin, (*service).handleExpire, []string{"not_seen_since", "after", "dry_run", "run_id"}, 0, newBufferingLimit("expiry steps", 2, expiryStepPages*listItemBytes)},
-		{post, "/v1/revert", admin, (*service).handleRevert, append(revertParameters, "to", "partition", "backup_index_id"), 0, reverts},
+		{post, "/v1/revert", admin, (*service).handleRevert, append(revertParameters, "to", "partition", "backup_index_id", "division"), 0, reverts},
 		{post, revertPagesPath, admin, (*service).handleRevertPages, revertParameters, 0, reverts},
 		{get, "/v1/observers", read, (*service).handleObservers, nil, queryTimeout, newConcurrencyLimit("observer lists", 16)},
 		{post, "/v1/remove-observer", admin, (*service).handleRemoveObserver, []string{"name"}, 0, operatorCommands},

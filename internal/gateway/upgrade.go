@@ -43,6 +43,9 @@ func (s *service) upgradeIndex(ctx context.Context, enablesRankingViews bool) er
 	if err := s.index.ConfigureRankingViews(ctx, enablesRankingViews); err != nil {
 		return err
 	}
+	if err := s.index.RecordID(ctx); err != nil {
+		return err
+	}
 	if err := s.index.FillRankingViews(ctx); err != nil {
 		return err
 	}

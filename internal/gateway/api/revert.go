@@ -17,11 +17,14 @@ type RevertOptions struct {
 	// Exactly one of To and BackupID is set.
 	To       client.Token
 	BackupID string
-	// BackupIndexID, unless zero, refuses a cluster that cannot descend from that index.
+	// BackupIndexID, unless zero, refuses a cluster that does not descend from that index.
 	BackupIndexID     client.Timestamp
 	Domain, URLPrefix string
 	// Partition selects a range of the pages. It requires To.
 	Partition client.Partition
+	// Division, unless empty, is GROUP:DIGEST. The partitions of a revert to a backup share GROUP, and
+	// are refused unless they also share DIGEST, which identifies their boundaries.
+	Division string
 	// RestartID, if it is new, begins the revert again at a new snapshot.
 	RestartID string
 	// Start, unless zero, is the RevertSummary.Snapshot of the revert that the step must continue.
@@ -73,7 +76,7 @@ func (o RevertOptions) encodeQuery(cursor string) url.Values {
 		query.Set("partition", o.Partition.String())
 	}
 	setToken(query, "snapshot", o.Start)
-	for name, value := range map[string]string{"backup": o.BackupID, "domain": o.Domain, "url_prefix": o.URLPrefix, "restart": o.RestartID, "cursor": cursor} {
+	for name, value := range map[string]string{"backup": o.BackupID, "domain": o.Domain, "url_prefix": o.URLPrefix, "restart": o.RestartID, "cursor": cursor, "division": o.Division} {
 		if value != "" {
 			query.Set(name, value)
 		}

@@ -175,6 +175,10 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
 		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(),
 	}
+	if record.Deleted && page.Revocation.IsZero() {
+		// It is rounded up, since earlier releases dated an expiry 1 ns after its page, which wins a tie.
+		record.FetchedAt = page.FetchedAt.Add(time.Microsecond - 1).UnixMicro()
+	}
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
 	}

@@ -25,7 +25,7 @@ const (
 )
 
 // ErrSuperseded reports a step whose api.RevertOptions.Start is not that of the stored progress.
-var ErrSuperseded = errors.New("another command has restarted this revert, or the cluster was restored or recovered; run the command again")
+var ErrSuperseded = errors.New("another command has restarted this revert, or the cluster was restored or recovered; run the command again, without --restart")
 
 // Progress is the state of a job between two steps.
 type Progress struct {
@@ -94,17 +94,41 @@ func (j *Job) readProgress(ctx context.Context, reader client.Reader) (progress 
 }
 
 // Begin returns the stored progress, after storing that of a new start if necessary. A dry run stores nothing.
-func (j *Job) Begin(ctx context.Context) (Progress, error) {
-	start, err := j.cluster.NewSnapshot(ctx)
-	if err != nil {
-		return Progress{}, err
+func (j *Job) Begin(ctx context.Context, index *linkindex.Index) (Progress, error) {
+	for {
+		start, err := j.cluster.NewSnapshot(ctx)
+		if err != nil {
+			return Progress{}, err
+		}
+		progress, err := j.beginAt(ctx, index, start)
+		// If the timeline of start has ended, the error says nothing about the snapshots of the job.
+		if !errors.Is(err, client.ErrSnapshotTooOld) || !errors.Is(j.cluster.CheckToken(ctx, start.Token()), client.ErrTimelineMismatch) {
+			return progress, err
+		}
 	}
+}
+
+func (j *Job) beginAt(ctx context.Context, index *linkindex.Index, start *client.Snapshot) (Progress, error) {
 	stored, err := j.readProgress(ctx, start)
 	if err == nil && !j.options.Start.IsZero() && j.options.Start != stored.Snapshot {
 		err = ErrSuperseded
 	}
 	if err != nil || (!stored.Snapshot.IsZero() && (j.options.RestartID == "" || j.options.RestartID == stored.RestartID)) {
 		return stored, err
+	}
+	if j.options.RestartID == "" {
+		indexIDs, err := index.ListIDs(ctx)
+		if err == nil {
+			err = j.checkEarlierHistories(ctx, start, indexIDs)
+		}
+		if err != nil {
+			return Progress{}, err
+		}
+	}
+	if !j.options.IsDryRun {
+		if err := index.RecordID(ctx); err != nil {
+			return Progress{}, err
+		}
 	}
 	progress := Progress{RevertSummary: api.RevertSummary{Snapshot: start.Token()}, RestartID: j.options.RestartID}
 	release, err := j.PinSnapshots(ctx, progress)
@@ -115,7 +139,19 @@ func (j *Job) Begin(ctx context.Context) (Progress, error) {
 	if err := j.cluster.CommitCheckpoint(ctx, start); err != nil {
 		return Progress{}, err
 	}
-	return j.SaveProgress(ctx, stored, progress)
+	// A restart replaces the earlier attempt, whatever steps that has run meanwhile.
+	return j.replaceProgress(ctx, progress, func(current Progress) bool { return current.Snapshot == stored.Snapshot })
+}
+
+// CheckAttempt fails with ErrSuperseded unless the stored attempt is that of progress. transaction
+// then commits only before a restart.
+func (j *Job) CheckAttempt(ctx context.Context, transaction client.ReadWriter, progress Progress) error {
+	stored, err := j.readProgress(ctx, transaction)
+	if err == nil && stored.Snapshot != progress.Snapshot {
+		return ErrSuperseded
+	}
+	transaction.LockForRead(j.getKey())
+	return err
 }
 
 // GetOldestToken returns the older of the snapshots that the steps read.
@@ -136,8 +172,18 @@ func (j *Job) PinSnapshots(ctx context.Context, progress Progress) (release func
 }
 
 // SaveProgress replaces previous by next, and returns the stored progress. That is another request's
-// if it has replaced previous first, so each step is counted once.
-func (j *Job) SaveProgress(ctx context.Context, previous, next Progress) (stored Progress, err error) {
+// if it has replaced previous first, so each step is counted once. It fails with ErrSuperseded after a restart.
+func (j *Job) SaveProgress(ctx context.Context, previous, next Progress) (Progress, error) {
+	stored, err := j.replaceProgress(ctx, next, func(current Progress) bool {
+		return current.Snapshot == previous.Snapshot && string(current.NextRow) == string(previous.NextRow) && current.IsComplete == previous.IsComplete
+	})
+	if err == nil && stored.Snapshot != previous.Snapshot {
+		err = ErrSuperseded
+	}
+	return stored, err
+}
+
+func (j *Job) replaceProgress(ctx context.Context, next Progress, isReplaceable func(current Progress) bool) (stored Progress, err error) {
 	if j.options.IsDryRun {
 		return next, nil
 	}
@@ -148,7 +194,7 @@ func (j *Job) SaveProgress(ctx context.Context, previous, next Progress) (stored
 	}
 	_, err = j.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) (err error) {
 		stored, err = j.readProgress(ctx, transaction)
-		if err != nil || stored.Snapshot != previous.Snapshot || string(stored.NextRow) != string(previous.NextRow) || stored.IsComplete != previous.IsComplete {
+		if err != nil || !isReplaceable(stored) {
 			return err
 		}
 		encoded, err := json.Marshal(next)
