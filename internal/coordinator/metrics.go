@@ -28,6 +28,7 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	cluster := c.buildStatus(l)
 	readNodeMetrics(scrape, cluster)
 	readFeedMetrics(scrape, cluster.Feeds)
+	readUnreportedLag(scrape, cluster.Workers, l.recorder.GetUnreportedLag())
 	underReplicatedCount, leaderlessCount := countUnhealthyShards(cluster, c.config.ReplicaCount)
 	scrape.AddFlag("cluster_disks_full", "Whether new writes are rejected for lack of disk space.", l.balancer.GetDiskQuota().GetLimitingDisk() != nil)
 	scrape.AddGauge("cluster_version", "The finalized cluster version.", float64(cluster.History.ClusterVersion))
@@ -35,6 +36,18 @@ func (c *coordinator) readMetrics(scrape monitor.Scrape) {
 	scrape.AddGauge("cluster_shards", "Shards.", float64(len(cluster.Shards)))
 	scrape.AddGauge("cluster_under_replicated_shards", "Shards with fewer than --replicas live voters.", float64(underReplicatedCount))
 	scrape.AddGauge("cluster_leaderless_shards", "Shards without a leader, or without a quorum that can commit.", float64(leaderlessCount))
+}
+
+// readUnreportedLag completes the freshness by the shards whose replicas are all down. The watermark
+// of each observer needs them.
+func readUnreportedLag(scrape monitor.Scrape, workers []*pb.WorkerStatus, lag time.Duration) {
+	isAdded := map[string]bool{}
+	for _, worker := range workers {
+		if lag > 0 && !isAdded[worker.Observer] {
+			isAdded[worker.Observer] = true
+			scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of a store's shards or, at the coordinators' leader, of those that no store reports. Freshness is its maximum over all nodes.", lag.Seconds(), "observer", worker.Observer)
+		}
+	}
 }
 
 func readFeedMetrics(scrape monitor.Scrape, feeds []*pb.FeedStatus) {

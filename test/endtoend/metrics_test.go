@@ -143,6 +143,10 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	waitForMetric(coordinators, "cluster_under_replicated_shards", isPositive)
 	waitForMetric(stores[:1], "store_leaderless_replicas", isPositive)
 	waitForMetric(stores[:1], "observer_watermark_age_seconds", func(value float64) bool { return value > 3 })
+	// Without any replica, the coordinators' leader reports the freshness.
+	resumeLastStore := suspendProcesses(t, stores[:1])
+	waitForMetric(coordinators, "observer_watermark_age_seconds", func(value float64) bool { return value > 3 }, "links")
+	resumeLastStore()
 	resumeStores()
 	waitForReadiness(t, http.StatusOK, processes...)
 	waitForMetric(coordinators, "cluster_leaderless_shards", isZero)

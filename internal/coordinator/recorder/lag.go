@@ -89,6 +89,18 @@ func (t *lagTracker) takeSlowestShard(cluster *pb.ClusterStatus, now time.Time) 
 	return slowest
 }
 
+// getUnreportedLag returns the greatest lag of a shard whose leader has stopped reporting, or zero.
+func (t *lagTracker) getUnreportedLag(now time.Time) (lag time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, shard := range t.byShardID {
+		if age := now.Sub(shard.reportTime); age >= reportTimeout {
+			lag = max(lag, shard.lag+age)
+		}
+	}
+	return lag
+}
+
 // findStoppedStore returns a store of shard that is down, preferably lastLeaderName, or else that name.
 func findStoppedStore(cluster *pb.ClusterStatus, shard *pb.ShardDescriptor, lastLeaderName string) (name string) {
 	for _, store := range cluster.Stores {

@@ -32,6 +32,9 @@ func (r *Recorder) RecordHeartbeat(request *pb.HeartbeatRequest) {
 	r.lag.recordWatermarks(request, r.term.Clock())
 }
 
+// GetUnreportedLag returns the greatest lag of a shard that no store reports, or zero. It is safe for concurrent use.
+func (r *Recorder) GetUnreportedLag() time.Duration { return r.lag.getUnreportedLag(r.term.Clock()) }
+
 // Run returns when the term ends. address is that of this coordinator.
 func (r *Recorder) Run(address string, buildStatus func() *pb.ClusterStatus) {
 	history := r.term.State.Events.Export().Events

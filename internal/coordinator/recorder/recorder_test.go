@@ -55,3 +55,11 @@ func TestLossAndReturnOfWorkerAreEvents(t *testing.T) {
 	}
 	require.Equal(t, []string{"worker w is down", "worker w is live"}, messages)
 }
+
+func TestLagOfShardWithoutReportsKeepsGrowing(t *testing.T) {
+	t.Parallel()
+	tracker := &lagTracker{}
+	reportWatermark(tracker, "store", startTime.Add(-time.Second), startTime)
+	require.Zero(t, tracker.getUnreportedLag(startTime.Add(time.Second)))
+	require.Equal(t, 61*time.Second, tracker.getUnreportedLag(startTime.Add(time.Minute)))
+}

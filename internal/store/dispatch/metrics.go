@@ -66,7 +66,7 @@ func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, leaderles
 	}
 	scrape.AddGauge("store_locked_rows", "Locked rows in the shards that the store leads.", float64(lockedRowCount))
 	for observer, total := range totals {
-		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of the store's shards. Freshness is its maximum over all stores.", total.watermarkAge.Seconds(), "observer", observer)
+		scrape.AddGauge("observer_watermark_age_seconds", "Age of the oldest watermark of a store's shards or, at the coordinators' leader, of those that no store reports. Freshness is its maximum over all nodes.", total.watermarkAge.Seconds(), "observer", observer)
 		scrape.AddGauge("observer_backlog_rows", "Unprocessed rows, excluding quarantined and spilled ones.", float64(total.backlog), "observer", observer)
 		scrape.AddGauge("observer_blocked_rows", "Rows whose last run failed, including quarantined ones.", float64(total.blockedCount), "observer", observer)
 		scrape.AddGauge("observer_quarantined_rows", "Rows on which the observer keeps failing.", float64(total.quarantinedCount), "observer", observer)
