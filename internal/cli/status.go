@@ -70,8 +70,11 @@ func addSummaryRows(rows table, status *api.StatusResponse) {
 	if index := status.Index; index == nil {
 		rows.addRow("index", "unknown: "+status.IndexError)
 	} else {
-		rows.addRow("index", fmt.Sprintf("lag %s, backlog %s, %d quarantined",
-			formatDuration(time.Duration(index.LagMilliseconds)*time.Millisecond), formatCount(index.Backlog, "page"), index.QuarantinedCount))
+		lag := formatDuration(time.Duration(index.LagMilliseconds) * time.Millisecond)
+		if index.IsLagLowerBound {
+			lag = "unknown (timestamps are ahead of the clock)"
+		}
+		rows.addRow("index", fmt.Sprintf("lag %s, backlog %s, %d quarantined", lag, formatCount(index.Backlog, "page"), index.QuarantinedCount))
 	}
 	addObserverRows(rows, status)
 	addRankingRow(rows, status.Index)

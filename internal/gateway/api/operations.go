@@ -93,6 +93,8 @@ type IndexStatus struct {
 	Processed client.Timestamp `json:"processed"`
 	// LagMilliseconds is how far Processed is behind the oracle.
 	LagMilliseconds int64 `json:"lag_ms"`
+	// IsLagLowerBound is set while the timestamps are ahead of the clock, and so measure no time.
+	IsLagLowerBound bool `json:"lag_is_lower_bound,omitempty"`
 	// Backlog counts the pages that wait to be indexed, apart from quarantined ones.
 	Backlog int `json:"backlog"`
 	// BlockedCount counts all blocked pages, of which BlockedRows has the oldest.
