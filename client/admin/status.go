@@ -35,6 +35,7 @@ type Status struct {
 	// running store and worker yet.
 	IsLeaderNew bool `json:"leader_is_new"`
 	// TimestampDelay is how far new timestamps are behind the clock, because no quorum of stores writes their limit.
+	// It is negative while they are ahead, as after a reboot of all coordinators or a step of the clock.
 	TimestampDelay time.Duration `json:"-"`
 	// SafePoint is the oldest timestamp that can still be read.
 	SafePoint client.Timestamp `json:"safe_point"`

@@ -19,6 +19,8 @@ const (
 	statusWatermarkTimeout = 2 * time.Second
 	// statusCoordinatorTimeout outlasts an election of the coordinators.
 	statusCoordinatorTimeout = 5 * time.Second
+	// maxTimestampLead exceeds what a change of the coordinators' leader puts the timestamps ahead of the clock.
+	maxTimestampLead = time.Second
 )
 
 func (s *service) handleStatus(ctx context.Context, _ *request) (any, error) {
@@ -55,7 +57,8 @@ func (s *service) readStatus(ctx context.Context) (*api.StatusResponse, error) {
 	response.Cluster = cluster
 	if response.Index != nil {
 		// A difference of timestamps omits the time for which they have not advanced.
-		response.Index.LagMilliseconds += cluster.TimestampDelay.Milliseconds()
+		response.Index.LagMilliseconds += max(cluster.TimestampDelay.Milliseconds(), 0)
+		response.Index.IsLagLowerBound = cluster.TimestampDelay < -maxTimestampLead
 	}
 	workerCounts := map[string]int{}
 	for _, worker := range cluster.Workers {

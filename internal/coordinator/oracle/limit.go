@@ -56,13 +56,15 @@ func (o *Oracle) getClockTimestamp() uint64 {
 	return o.term.GetClockMilliseconds() << pb.TimestampCounterBits
 }
 
-// GetTimestampDelay returns how far the limit holds new timestamps behind the clock.
+// GetTimestampDelay returns how far the limit holds new timestamps behind the clock. It is negative
+// while they are ahead of it, and only count.
 func (o *Oracle) GetTimestampDelay() time.Duration {
-	reachable := max(max(o.term.State.GetTimestampLimit(), limitReserve)-limitReserve, o.GetLastTimestamp())
-	if reachable == 0 {
+	last, limit := o.GetLastTimestamp(), o.term.State.GetTimestampLimit()
+	if limit < limitReserve {
 		return 0
 	}
-	return max(pb.GetTimestampTime(o.getClockTimestamp()).Sub(pb.GetTimestampTime(reachable)), 0)
+	now := o.getClockTimestamp()
+	return pb.GetTimestampTime(now).Sub(pb.GetTimestampTime(max(min(now, limit-limitReserve), last)))
 }
 
 // RecordStoredLimit takes the limit of a heartbeat that the directory.Tracker has recorded.
