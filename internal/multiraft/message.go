@@ -8,8 +8,14 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// newTermBytes covers the vote and the first entry of a term.
+const newTermBytes = 1 << 10
+
 func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	if space := h.config.LogSpace; space != nil && len(message.Entries) > 0 && !space.HasLogSpace(int64(transport.EstimateMessageBytes(message))) {
+		if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To && space.HasLogSpace(newTermBytes) {
+			group.replica.RecordDroppedAppend(message)
+		}
 		return
 	}
 	if len(message.Entries) > 0 {

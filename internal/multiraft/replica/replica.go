@@ -83,6 +83,7 @@ type Replica struct {
 	pendingQueries map[uint64]pendingQuery
 	acceptedRounds *continuity.Follower
 	catchUp        catchUp
+	droppedAppends droppedAppends
 	// leaderlessTicks is how long the replica has known no leader.
 	leaderlessTicks int
 	// heldBatchCount is the number of batches of messages that wait for a log write.
@@ -142,6 +143,7 @@ func (r *Replica) Stop() { r.endLeadership() }
 func (r *Replica) Tick(syncDuration time.Duration) {
 	r.election.syncDuration = syncDuration
 	r.updateCatchUp()
+	r.droppedAppends.advanceTime()
 	if r.leader != nil {
 		r.leader.updateLaggingVoters()
 	}
@@ -194,6 +196,7 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 		r.restartElection(message.Term + 1)
 	}
 	r.receiveRounds(message)
+	r.forgetStalledLeader(message)
 	r.election.postponeCampaign(message)
 	r.catchUp.leaderCommitIndex = max(r.catchUp.leaderCommitIndex, message.Commit)
 	r.stepRaft(decodeMessage(message))

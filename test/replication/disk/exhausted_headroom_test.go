@@ -67,11 +67,12 @@ func TestShardCommitsAfterAdmittedEntryExceedsHeadroomOfBothFollowers(t *testing
 		f := fixture.Start(t, clustertest.Options{})
 		f.EnableBalancer()
 		require.Error(t, f.CommitWhileFollowersFill(fixture.NewIncompressibleValue(512<<10), 2<<20+256<<10))
-		errorWhileFull := commitSafePoint(f)
+		require.NoError(t, commitSafePoint(f))
+		require.Empty(t, f.GetCell(fixture.LeftRow))
 
 		setAvailableMebibytes(f, 300, 300, 300)
 		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
-		knownbug.ExpectFailure(t, "admitted-write-beyond-headroom-stalls-shard", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+		f.Workload.VerifyReplicas()
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 // Failure: the rows are admitted by their small size in memory, and their flush takes the reserve.
 func TestRowsWithLongSharedPrefixAreRejectedBeforeTheirFlushTakesTheReserve(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		const batchRowCount, spareBytes = 250, 4 << 20
+		const batchRowCount, spareBytes = 1000, 12 << 20
 		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
 		disks, prefix := attachMinimumDisks(f), fixture.NewIncompressibleValue(16000)
 		// The reserve is twice the headroom, which is preallocated.

@@ -95,3 +95,21 @@ func TestEntryAdmittedBeforeBothFollowersFillCommits(t *testing.T) {
 		require.Equal(t, value, f.GetCell(fixture.LeftRow))
 	})
 }
+
+// Failure: the follower deposes the leader, whose successor commits nothing and so serves no read.
+func TestLeaderServesReadsWhileOneFollowerDropsEntryAndTheOtherIsDown(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SetCell(fixture.LeftRow+"-other", "before")
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+		// The third store neither appends the entry nor votes.
+		f.StoreNodes[2].Stop()
+		f.StoreNodes[1].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 2<<20 + 256<<10, TotalBytes: 1 << 40})
+		time.Sleep(1100 * time.Millisecond)
+		err := commitMutations(f, f.NewDeadline(20*time.Second), func(transaction client.ReadWriter) {
+			transaction.Set(newPlainKey(fixture.LeftRow), []byte(fixture.NewIncompressibleValue(512<<10)))
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NoError(t, f.ReadWithTimeout(fixture.LeftRow+"-other", 5*time.Second))
+	})
+}
