@@ -74,7 +74,7 @@ type WriteResult struct {
 // WritePages stores, in one transaction, each of versions that wins over the
 // stored version of its page and over the other given ones. A replay writes
 // nothing, so the call is safe to repeat after any error. A call with only deletions
-// may use the disk reserve.
+// of stored pages may use the disk reserve.
 func (x *Index) WritePages(ctx context.Context, versions []Version) (WriteResult, error) {
 	result, err := x.writeVersions(ctx, client.WriteOptions{}, listCellVersions(versions))
 	result.IsWritten = result.IsWritten[:min(len(result.IsWritten), len(versions))]
@@ -101,14 +101,30 @@ func (x *Index) getReadableTimestamp(timestamp client.Timestamp) client.Timestam
 	return max(timestamp, x.cluster.GetHistoryStart())
 }
 
-// writeVersions writes one cell for each version.
+// errPageNotStored ends a write that may only replace stored versions.
+var errPageNotStored = errors.New("the page has no stored version")
+
+// writeVersions writes one cell for each version. Deletions use the disk reserve if they all replace
+// a stored version: the tombstone of an unknown URL frees nothing, and is permanent.
 func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, versions []Version) (WriteResult, error) {
+	if !options.UsesDiskReserve && !slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
+		deletionOptions := options
+		deletionOptions.UsesDiskReserve = true
+		if result, err := x.commitVersions(ctx, deletionOptions, versions, true); !errors.Is(err, errPageNotStored) {
+			return result, err
+		}
+	}
+	return x.commitVersions(ctx, options, versions, false)
+}
+
+// commitVersions fails with errPageNotStored if replacesOnly is set and a version's cell does not exist.
+func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions, versions []Version, replacesOnly bool) (WriteResult, error) {
 	keys, winners, err := selectWinners(versions)
 	if err != nil {
 		return WriteResult{}, err
 	}
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
-	commitTimestamp, err := x.cluster.UpdateWithOptions(ctx, allowReserveForDeletions(options, versions), func(transaction client.ReadWriter) error {
+	commitTimestamp, err := x.cluster.UpdateWithOptions(ctx, options, func(transaction client.ReadWriter) error {
 		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
 		if err != nil {
 			return err
@@ -130,6 +146,8 @@ func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, 
 					}
 				}
 				result.Timestamp = max(result.Timestamp, x.getReadableTimestamp(cell.Timestamp))
+			} else if replacesOnly {
+				return errPageNotStored
 			}
 			result.IsWritten[winners[keyIndex]] = order > 0
 			if order > 0 {
@@ -145,14 +163,6 @@ func (x *Index) writeVersions(ctx context.Context, options client.WriteOptions, 
 	}
 	result.Timestamp = max(result.Timestamp, commitTimestamp)
 	return result, nil
-}
-
-// allowReserveForDeletions lets versions use the disk reserve if they are all deletions.
-func allowReserveForDeletions(options client.WriteOptions, versions []Version) client.WriteOptions {
-	if !slices.ContainsFunc(versions, func(version Version) bool { return !version.IsDeletion() }) {
-		options.UsesDiskReserve = true
-	}
-	return options
 }
 
 // readComparableCells returns enough of each stored version to order it against the

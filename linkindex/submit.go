@@ -64,7 +64,7 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 	for index, page := range s.pages {
 		values[index] = client.RowValue{Row: page.winner.row, Value: page.winner.value}
 	}
-	x.cluster.SetIfNewerWithOptions(ctx, allowReserveForDeletions(options, versions), column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
+	x.cluster.SetIfNewerWithOptions(ctx, options, column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
 	s.transactions.Wait()
 }
 
@@ -120,7 +120,7 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 	var superseded []client.SetResult
 	for _, result := range setResults {
 		page := &s.pages[result.Index]
-		// A deletion may use the disk reserve only apart from the other pages.
+		// A deletion may use the disk reserve only in a transaction, which finds whether its page is stored.
 		isRefusedDeletion := page.winner.IsDeletion() && errors.Is(result.Err, client.ErrDiskFull)
 		// A page is safe to write twice, since its tombstone keeps a fetch time.
 		if result.Outcome == client.SetUnordered || isRefusedDeletion || errors.Is(result.Err, client.ErrSnapshotTooOld) {

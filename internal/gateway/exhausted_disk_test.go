@@ -45,6 +45,23 @@ func TestExhaustedDiskIndexesDeletionsBesideItsBacklog(t *testing.T) {
 	require.EqualValues(t, 2, gateway.getCount(targetURL, api.ReadOptions{}).Count)
 }
 
+// Failure: tombstones that free nothing take the space for the deletions of stored pages.
+func TestFullDiskRejectsDeletionOfUnknownURL(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{})
+	gateway := startGateway(t, cluster, defaultIngestLimits)
+	startWorker(t, cluster)
+	gateway.indexLines(formatLine("http://a.com/", 1, linkToTarget))
+	cluster.StoreNodes[0].Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: 100 << 20, TotalBytes: 1 << 40})
+	gateway.waitForDiskRefusal(t, "http://a.com/")
+
+	unknown := formatLine("http://a.com/unknown", 2, `"deleted":true`)
+	_, err := gateway.Ingest(t.Context(), strings.NewReader(unknown))
+	require.ErrorContains(t, err, "disks are full")
+	gateway.indexLines(formatLine("http://a.com/", 2, `"deleted":true`))
+	require.Zero(t, gateway.getCount(targetURL, api.ReadOptions{}).Count)
+}
+
 // The followers too must take the deletion and its effects.
 func TestDeletionEndsStallBelowQuarterOfReserve(t *testing.T) {
 	t.Parallel()
