@@ -2457,6 +2457,7 @@ components:
             run_files: {$ref: "#/components/schemas/Count"}
             garbage_bytes: {$ref: "#/components/schemas/Count", description: The estimated part of the data that garbage collection would free.}
             max_runs: {$ref: "#/components/schemas/Count", description: The most sorted runs that a read may have to search.}
+            shortage: {type: string, description: "Why the disk is full whatever its available bytes, such as a lack of inodes. Otherwise absent."}
         events: {$ref: "#/components/schemas/CountByName", description: "Commits, conflicts, splits and so on since the store started. Absent until the coordinator's leader has heard from the store."}
         uptime_ms: {$ref: "#/components/schemas/Count", description: "The store's age at its last heartbeat, which had `events`."}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
