@@ -13,8 +13,8 @@ const newTermBytes = 1 << 10
 
 func (h *Host) receiveMessage(fromNodeID uint64, message *pb.RaftMessage) {
 	if space := h.config.LogSpace; space != nil && len(message.Entries) > 0 && !space.HasLogSpace(int64(transport.EstimateMessageBytes(message))) {
-		if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To && space.HasLogSpace(newTermBytes) {
-			group.replica.RecordDroppedAppend(message)
+		if group := h.groups[message.GroupId]; group != nil && group.id.Replica == message.To {
+			group.replica.RecordDroppedAppend(message, space.HasLogSpace(newTermBytes))
 		}
 		return
 	}

@@ -74,14 +74,18 @@ func (g *Group) startSnapshots(ready *replica.Ready) {
 		clear(g.snapshotIndexes)
 	}
 	for _, replicaID := range ready.SnapshotReplicaIDs {
-		g.startTransfer(replicaID)
+		g.startTransfer(replicaID, true)
 	}
 	if ready.AbsentVoterID != 0 && g.snapshotSendCount == 0 {
-		g.startTransfer(ready.AbsentVoterID)
+		g.startTransfer(ready.AbsentVoterID, true)
+	}
+	if ready.FullFollowerID != 0 && g.snapshotSendCount == 0 {
+		g.startTransfer(ready.FullFollowerID, false)
 	}
 }
 
-func (g *Group) startTransfer(replicaID uint64) {
+// startTransfer sends a snapshot. With offersLog, the receiver declines it if appends can bring it up to date.
+func (g *Group) startTransfer(replicaID uint64, offersLog bool) {
 	h := g.host
 	g.snapshotSendCount++
 	// The entries after the last snapshot stay until the replica accepts another.
@@ -91,7 +95,7 @@ func (g *Group) startTransfer(replicaID uint64) {
 	h.tasks.Go(func() {
 		defer g.tasks.Done()
 		status := raft.SnapshotFinish
-		err := g.sendSnapshot(nodeID, replicaID)
+		err := g.sendSnapshot(nodeID, replicaID, offersLog)
 		if err != nil {
 			status = raft.SnapshotFailure
 		}
@@ -119,7 +123,7 @@ func (g *Group) recordSnapshotResult(replicaID uint64, err error) {
 	g.logger.Log(g.ctx, level, "snapshot was not installed", "to_replica", replicaID, "failure_count", g.snapshotFailureCount, "error", err)
 }
 
-func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
+func (g *Group) sendSnapshot(nodeID, replicaID uint64, offersLog bool) error {
 	select {
 	case g.host.snapshotSlots <- struct{}{}:
 		defer func() { <-g.host.snapshotSlots }()
@@ -146,11 +150,12 @@ func (g *Group) sendSnapshot(nodeID, replicaID uint64) error {
 	if err != nil {
 		return err
 	}
-	log, _ := config.Log.GetState(g.id)
 	header := &pb.SnapshotHeader{
 		ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: nodeID, GroupId: g.id.Group, ToReplicaId: replicaID,
 		AppliedTerm: snapshot.Applied.Term, AppliedIndex: snapshot.Applied.Index, State: snapshot.State,
-		LogBaseTerm: log.Base.Term, LogBaseIndex: log.Base.Index,
+	}
+	if log, _ := config.Log.GetState(g.id); offersLog {
+		header.LogBaseTerm, header.LogBaseIndex = log.Base.Term, log.Base.Index
 	}
 	// The status of the stream, which Recv returns, explains a failed Send.
 	_ = stream.Send(&pb.SnapshotChunk{Header: header})

@@ -15,3 +15,5 @@
 **Tests:** `TestFullFollowerTakesCommittedEntriesThatPrecedeStalledEntry`. `TestGroupCommitsIfLagOfFullFollowerExceedsEmergencySpace` is expected to fail.
 
 **Cost:** the follower does not know the size of its lag. It can spend its emergency space on a shard that it cannot catch up with, and then lacks it for another.
+
+**Reads without a commit are unsafe.** A new leader could serve reads before its first entry commits, if it has applied all earlier ones. That was designed, and not built, because of this history: the stopped leader has an uncommitted conditional write with timestamp 10. The new leader serves a read at 20 without it, and stops. The first returns, the full follower elects it, and the write commits below a timestamp that has been read. Only the new leader's committed entry prevents that election. Registering the uncommitted entry would too, but then no other replica could lead if that store were lost. A fix needs a fence in the commit registry that makes later leaders discard such entries.

@@ -64,6 +64,8 @@ Both need a cluster without a spare store, or a second fault within one move. Wi
 
 `external-writer-shrinks-headroom` is the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
 
+The third and the fourth row are fixed: see [the follower](../bugs/bug-exhausted-follower-keeps-deleted-data.md) and [the entry](../bugs/bug-admitted-write-beyond-headroom-stalls-shard.md).
+
 ## Two stalls that had no test
 
 | Stall | Result |

@@ -348,8 +348,10 @@ type RaftMessage struct {
 	// In a heartbeat with a context, and in its response. See package internal/multiraft/continuity.
 	PendingRounds *PendingRounds `protobuf:"bytes,300,opt,name=pending_rounds,json=pendingRounds,proto3" json:"pending_rounds,omitempty"`
 	AcceptedRound *AcceptedRound `protobuf:"bytes,301,opt,name=accepted_round,json=acceptedRound,proto3" json:"accepted_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a response to a heartbeat, from a follower that has no space for committed entries.
+	RequestsSnapshot bool `protobuf:"varint,310,opt,name=requests_snapshot,json=requestsSnapshot,proto3" json:"requests_snapshot,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -513,6 +515,13 @@ func (x *RaftMessage) GetAcceptedRound() *AcceptedRound {
 		return x.AcceptedRound
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetRequestsSnapshot() bool {
+	if x != nil {
+		return x.RequestsSnapshot
+	}
+	return false
 }
 
 // PendingRounds has the confirmation rounds of a leader that no quorum has accepted yet.
@@ -1292,7 +1301,7 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\x10is_last_fragment\x18\x15 \x01(\bR\x0eisLastFragment\":\n" +
 	"\vRaftReceipt\x12\x1f\n" +
 	"\vis_fetching\x18\x03 \x01(\bR\n" +
-	"isFetchingJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xaa\x05\n" +
+	"isFetchingJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xd8\x05\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
@@ -1314,7 +1323,8 @@ const file_cutwater_raft_proto_rawDesc = "" +
 	"\bflush_id\x18\x14 \x01(\x04R\aflushId\x12\x1d\n" +
 	"\tchecksums\x18\xdc\x01 \x03(\x06R\tchecksums\x12?\n" +
 	"\x0epending_rounds\x18\xac\x02 \x01(\v2\x17.cutwater.PendingRoundsR\rpendingRounds\x12?\n" +
-	"\x0eaccepted_round\x18\xad\x02 \x01(\v2\x17.cutwater.AcceptedRoundR\racceptedRoundJ\x06\b\xa0\x01\x10\xa4\x01\"U\n" +
+	"\x0eaccepted_round\x18\xad\x02 \x01(\v2\x17.cutwater.AcceptedRoundR\racceptedRound\x12,\n" +
+	"\x11requests_snapshot\x18\xb6\x02 \x01(\bR\x10requestsSnapshotJ\x06\b\xa0\x01\x10\xa4\x01\"U\n" +
 	"\rPendingRounds\x12,\n" +
 	"\x12confirmed_round_id\x18\x01 \x01(\x04R\x10confirmedRoundId\x12\x16\n" +
 	"\x06nonces\x18\x02 \x03(\x06R\x06nonces\"\xa9\x01\n" +

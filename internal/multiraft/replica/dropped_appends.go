@@ -11,6 +11,9 @@ import (
 // small. A leader cannot remove it. But the followers that drop it can elect one of themselves, whose
 // log then replaces it. That is an ordinary election, and its pre-vote leaves the leader in place
 // unless those followers are a quorum.
+//
+// A follower that has no space for committed entries asks for a snapshot instead. That replaces its
+// files, and so fits once the others have collected enough deleted data.
 
 const (
 	// commitStallTicks is how long the leader's commit index stays unchanged, while a follower drops
@@ -18,20 +21,25 @@ const (
 	commitStallTicks = 3 * electionTicks
 	// dropExpiryTicks ends a stall without a further dropped append. A leader repeats one with each heartbeat.
 	dropExpiryTicks = 2 * electionTicks
+	// snapshotRequestTicks is how long a follower drops the same committed entries before each request for a snapshot.
+	snapshotRequestTicks = 30 * electionTicks
 )
 
-// droppedAppends describes the appends with one term and commit index that the log had no space for.
+// droppedAppends describes the latest series of appends that the log had no space for.
 type droppedAppends struct {
 	term, commitIndex uint64
-	// stallTicks counts from the first of them, and expiryTicks down from the last.
+	// stallTicks counts from the first append with term and commitIndex, and expiryTicks down from the last.
 	stallTicks, expiryTicks int
 	// campaignTicks is the value of stallTicks from which the next campaign is due.
 	campaignTicks int
+	// lagTicks is how long the log has ended at lastIndex, since the last request for a snapshot.
+	lastIndex uint64
+	lagTicks  int
 }
 
 func (d *droppedAppends) advanceTime() {
 	if d.expiryTicks > 0 {
-		d.stallTicks, d.expiryTicks = d.stallTicks+1, d.expiryTicks-1
+		d.stallTicks, d.lagTicks, d.expiryTicks = d.stallTicks+1, d.lagTicks+1, d.expiryTicks-1
 	}
 }
 
@@ -39,24 +47,38 @@ func (d *droppedAppends) isTermStalled(term uint64) bool {
 	return d.term == term && d.expiryTicks > 0 && d.stallTicks >= commitStallTicks
 }
 
-// RecordDroppedAppend takes an append in place of Step, if the log has no space for it, but has space
-// for the first entry of a term.
-func (r *Replica) RecordDroppedAppend(message *pb.RaftMessage) {
+// RecordDroppedAppend takes an append in place of Step, if the log has no space for it. canBeginTerm
+// is set if it has space for a vote and the first entry of a term.
+func (r *Replica) RecordDroppedAppend(message *pb.RaftMessage, canBeginTerm bool) {
 	status, d := r.node.BasicStatus(), &r.droppedAppends
-	if message.Term != status.GetTerm() || status.RaftState != raft.StateFollower || !r.recovery.IsCaughtUp() {
+	if message.Term != status.GetTerm() || status.RaftState != raft.StateFollower {
 		return
 	}
 	// The spacing keeps two followers from splitting the vote.
 	delayTicks := commitStallTicks + campaignSpacingTicks*(1+r.election.getSuccessorRank(message.From))
-	if d.term != message.Term || d.commitIndex != message.Commit || d.expiryTicks == 0 {
-		*d = droppedAppends{term: message.Term, commitIndex: message.Commit, campaignTicks: delayTicks}
+	if d.term != message.Term || d.commitIndex != message.Commit || d.expiryTicks == 0 || !canBeginTerm {
+		d.term, d.commitIndex, d.stallTicks, d.campaignTicks = message.Term, message.Commit, 0, delayTicks
 	}
-	d.expiryTicks = dropExpiryTicks
-	// A follower that lacks committed entries cannot win.
-	if d.stallTicks >= d.campaignTicks && r.log.GetLastPosition().Index >= message.Commit {
+	lastIndex := r.log.GetLastPosition().Index
+	hasCommittedEntries := lastIndex >= message.Commit
+	if d.lastIndex != lastIndex || hasCommittedEntries {
+		d.lastIndex, d.lagTicks = lastIndex, 0
+	}
+	switch d.expiryTicks = dropExpiryTicks; {
+	case !r.recovery.IsRecovered():
+	case d.lagTicks >= snapshotRequestTicks:
+		d.lagTicks = 0
+		r.sendMessage(&pb.RaftMessage{To: message.From, Type: int32(raftpb.MsgHeartbeatResp), Term: message.Term, RequestsSnapshot: true})
+	case hasCommittedEntries && d.stallTicks >= d.campaignTicks && r.recovery.IsCaughtUp():
 		d.campaignTicks = d.stallTicks + delayTicks
 		r.markChanged()
 		_ = r.node.Campaign()
+	}
+}
+
+func (r *Replica) receiveSnapshotRequest(message *pb.RaftMessage) {
+	if message.RequestsSnapshot && r.findLeader(message.Term) != nil && r.membership.FindReplica(message.From) != nil {
+		r.getOutput().FullFollowerID = message.From
 	}
 }
 

@@ -36,6 +36,8 @@ type Ready struct {
 	SnapshotReplicaIDs []uint64
 	// AbsentVoterID, unless zero, needs the same if the replica is sending no snapshot.
 	AbsentVoterID uint64
+	// FullFollowerID is like AbsentVoterID, for a follower that has no space for the entries that it lacks.
+	FullFollowerID uint64
 	// NeedsProbeRound asks for a round of the probe.Prober without a delay.
 	NeedsProbeRound bool
 	// NeedsFallback is set while a leader waits for a minimal quorum. If no Ready without it follows

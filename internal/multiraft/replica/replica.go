@@ -197,6 +197,7 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 	}
 	r.receiveRounds(message)
 	r.forgetStalledLeader(message)
+	r.receiveSnapshotRequest(message)
 	r.election.postponeCampaign(message)
 	r.catchUp.leaderCommitIndex = max(r.catchUp.leaderCommitIndex, message.Commit)
 	r.stepRaft(decodeMessage(message))

@@ -191,11 +191,11 @@ func TestFollowerWithoutHeadroomCatchesUpAfterDeletions(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		// Only a follower that has caught up can complete the quorum.
 		f.StoreNodes[2].Stop()
-		errorWhileFull := commitSafePoint(f)
+		require.NoError(t, commitSafePoint(f))
 
 		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
-		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
-		knownbug.ExpectFailure(t, "exhausted-follower-keeps-deleted-data", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+		f.StoreNodes[2].Start()
+		f.Workload.VerifyReplicas()
 	})
 }
 
