@@ -2430,7 +2430,8 @@ components:
         id: {type: string}
         address: {type: string}
         state: {type: string, enum: [leader, follower, learner, down]}
-        stall_cause: {type: string, description: The log write or the apply that is overdue. Absent unless the coordinator is stalled.}
+        stall_cause: {type: string, description: "The overdue log write or apply, or the lag. Absent unless the coordinator is stalled."}
+        disk_warning: {type: string, description: Absent unless the coordinator's disk is full.}
         usage: {$ref: "#/components/schemas/ProcessUsage"}
     StoreStatus:
       type: object
@@ -2443,6 +2444,7 @@ components:
         state: {type: string, enum: [live, suspect, dead, draining, drained, lost, unknown]}
         replica_count: {$ref: "#/components/schemas/Count"}
         leader_count: {$ref: "#/components/schemas/Count"}
+        stall_cause: {type: string, description: Why the store runs but has replicas that cannot commit. Absent unless it is stalled.}
         slow_cause: {type: string, description: Why the store gives up its leaders. Absent unless it is much slower than the others.}
         disk:
           type: object
@@ -2517,6 +2519,7 @@ components:
       properties:
         processed: {$ref: "#/components/schemas/Timestamp", description: "The watermark: the views reflect every change at or below it."}
         lag_ms: {type: integer, format: int64, description: How far `processed` is behind the oracle.}
+        lag_is_lower_bound: {type: boolean, description: "Present while the timestamps are ahead of the clock, as after a reboot of all coordinators. They then measure no time."}
         backlog: {$ref: "#/components/schemas/Count", description: "Pages that wait to be indexed, apart from quarantined ones."}
         blocked_count: {$ref: "#/components/schemas/Count", description: Pages whose last run failed. Only the quarantined ones are not part of `backlog`.}
         quarantined_count: {$ref: "#/components/schemas/Count", description: Those of them that are quarantined.}
