@@ -113,7 +113,7 @@ paths:
       responses:
         "200":
           description: The version at a new snapshot.
-          content: {application/json: {schema: {type: object, required: [version], properties: {version: {type: string}}}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/BlockListVersion"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
         default: {$ref: "#/components/responses/Error"}
@@ -1879,6 +1879,8 @@ components:
       allOf:
         - $ref: "#/components/schemas/Block"
         - {type: object, required: [state], properties: {state: {type: string, enum: [applying, active, removing]}}}
+    BlockListVersion:
+      {type: object, required: [version], properties: {version: {type: string}}}
     BlocksResponse:
       allOf:
         - {type: object, required: [blocks], properties: {blocks: {type: array, items: {$ref: "#/components/schemas/BlockStatus"}}}}

@@ -35,6 +35,7 @@ var typeBySchemaName = map[string]any{
 	"RevertResponse":       api.RevertResponse{},
 	"RevertPagesRequest":   api.RevertPagesRequest{},
 	"BlockResponse":        api.BlockResponse{},
+	"BlockListVersion":     api.BlockListVersion{},
 	"BlocksResponse":       api.BlocksResponse{},
 	"PageBlocksResponse":   api.PageBlocksResponse{},
 	"RedirectsResponse":    api.RedirectsResponse{},
@@ -251,6 +252,7 @@ func TestEveryOperationConformsToTheDocument(t *testing.T) {
 	send(http.MethodPost, "/v1/revert?domain=a.com&to="+timestamp, "", "")
 	require.Contains(t, send(http.MethodPost, "/v1/revert/pages?backup=b&dry_run=true", "application/json", `{"start_row":"","end_row":"/w==","pages":[],"last":true}`), `"action":"removed"`)
 	send(http.MethodGet, "/v1/blocks", "", "")
+	send(http.MethodGet, "/v1/blocks/version", "", "")
 	send(http.MethodGet, "/v1/page/blocks?url=http://spam.com/", "", "")
 	send(http.MethodPost, "/v1/unblock?url=http://absent.com/", "", "")
 	send(http.MethodPost, "/v1/remove-observer?name=other", "", "")
