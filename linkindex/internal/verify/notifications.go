@@ -4,10 +4,33 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/observer"
 )
+
+// A shard renews its stable timestamp several times within stableWaitTimeout, unless a lock holds it.
+const (
+	stableWaitTimeout  = 3 * time.Second
+	stablePollInterval = 50 * time.Millisecond
+)
+
+// getProgressInCurrentHistory returns the progress of the link observer. Just after a restore or a recovery, it
+// waits for a stable timestamp of the present history: checkNotifications can judge only the pages below that.
+func (x *Verifier) getProgressInCurrentHistory(ctx context.Context) (client.Progress, error) {
+	for deadline := time.Now().Add(stableWaitTimeout); ; {
+		progress, err := observer.GetProgress(ctx, x.cluster, schema.NewObserver(nil))
+		if err != nil || progress.IsBackfilling || progress.Stable >= x.cluster.GetHistoryStart() || time.Now().After(deadline) {
+			return progress, err
+		}
+		if err := rpc.Sleep(ctx, stablePollInterval); err != nil {
+			return progress, err
+		}
+	}
+}
 
 // checkNotifications turns each pending page of result that has lost its notification into a defect. The
 // watermark cannot show that: the older notification of another page may hold it below them all.

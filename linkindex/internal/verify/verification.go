@@ -17,7 +17,6 @@ import (
 	"github.com/cutwater/cutwater/linkindex/internal/blocklist"
 	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
-	"github.com/cutwater/cutwater/observer"
 )
 
 // ErrInvalidCheckpoint reports a checkpoint that Verification.EncodeCheckpoint did not return.
@@ -80,7 +79,7 @@ func (x *Verifier) BeginVerification(ctx context.Context) (*Verification, error)
 	if err := x.metadata.RefreshInCurrentHistory(ctx); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	progress, err := observer.GetProgress(ctx, x.cluster, schema.NewObserver(nil))
+	progress, err := x.getProgressInCurrentHistory(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("verify: read watermark: %w", err)
 	}
