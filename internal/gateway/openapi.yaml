@@ -1170,7 +1170,7 @@ paths:
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
-          description: The index is open. Before that, every operation but declare-lost answers 503.
+          description: The index is open. Before that, every operation but status and declare-lost answers 503.
           content: {application/json: {schema: {$ref: "#/components/schemas/ReadyResponse"}}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
