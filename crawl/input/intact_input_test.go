@@ -2,10 +2,13 @@ package input
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl"
 )
 
 func TestPairingOfIntactFilesWithoutLinks(t *testing.T) {
@@ -56,4 +59,25 @@ func TestRecordWithWrongLengthIsReadIfDigestShowsItsEnd(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestLengthAboveRecordLimitLosesNoRecordIfDigestShowsItsEnd(t *testing.T) {
+	// The second file continues past the limit.
+	for _, paddingBytes := range []int{0, crawl.MaxRecordBytes + 2<<20} {
+		file := formatResponse(0, formatBlockDigest(pageBlock), pageBlock, 90_000_000) + formatDigestedRecord(1) + strings.Repeat("\x00", paddingBytes)
+		require.Equal(t, []string{"live", "live"}, listResponseOutcomes(readAll(t, []byte(file))), paddingBytes)
+	}
+}
+
+func TestCorruptMemberInsideRecordHidesNoRecordPastItsDeclaredLength(t *testing.T) {
+	const memberBytes = 10_000
+	large := formatResponse(1, warcinfoField, pageBlock+strings.Repeat("a", 3*memberBytes), 0)
+	var file []byte
+	for index, content := range slices.Collect(slices.Chunk([]byte(formatResponse(0, warcinfoField, pageBlock, 0)+large+formatResponse(2, warcinfoField, pageBlock, 0)), memberBytes)) {
+		file = append(file, compressGzip(t, content)...)
+		if index == 1 {
+			file[len(file)-8]++ // The first byte of the member's CRC-32.
+		}
+	}
+	require.Equal(t, []string{"live", "invalid_compression", "live"}, listResponseOutcomes(readAll(t, file)))
 }

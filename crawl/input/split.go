@@ -232,14 +232,17 @@ func (s *splitter) skipWARCMembers(ctx context.Context, stream io.Reader, damage
 		return nil
 	}
 	// A cut member whose decoder has run on into appended ones contains their magic.
-	hasWholeRecords := damage.hasKnownExtent && len(damage.content) < maxBufferedBytes &&
-		!bytes.Contains(damage.content, []byte(s.members.codec.magic)) && warc.HasOnlyWholeRecords(damage.content)
-	if s.damage == nil && (hasWholeRecords || damage.endsInHeader) {
+	hasWholeContent := damage.hasKnownExtent && len(damage.content) < maxBufferedBytes && !bytes.Contains(damage.content, []byte(s.members.codec.magic))
+	if s.damage == nil && (hasWholeContent && warc.HasOnlyWholeRecords(damage.content) || damage.endsInHeader) {
 		s.records.SkipWholeRecords(damage.content)
 		s.recordCount++
 		return s.addWARCRejection(ctx, s.getPosition(), damage.newRejection(damage.isAtEnd), s.records.GetDamageRole())
 	}
-	s.records.SkipGap(damage.content)
+	gapBytes := 0
+	if hasWholeContent {
+		gapBytes = len(damage.content)
+	}
+	s.records.SkipGap(damage.content, gapBytes)
 	switch {
 	case s.damage == nil:
 		s.damage = &warcDamage{offset: s.offset, members: damage, role: s.records.GetDamageRole()}

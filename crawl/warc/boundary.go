@@ -76,24 +76,29 @@ func (r *Reader) hasMiscountedLineBreaks() bool {
 }
 
 // mayHaveWrongLength is called if a record can end after block, which was just read. A length that is off by
-// line breaks leaves another terminator. It waits for no input after an exact one, unless the digest differs.
+// line breaks leaves another terminator. It waits for no input after an exact one, unless a digest of the stored bytes differs.
 func (r *Reader) mayHaveWrongLength(record *Record, block []byte) bool {
 	following, _ := r.stream.Peek(min(r.stream.Buffered(), len(terminator)+1))
 	if len(following) > len(terminator) && bytes.HasPrefix(following, []byte(terminator)) && !isBlankLine(following) {
 		return false
 	}
-	return record.withBlock(block).compareDigests() == digestDiffers
+	record = record.withBlock(block)
+	return record.compareDigests() == digestDiffers && (string(following) != terminator || record.hasDigestMismatch() || record.hasPayloadMismatch())
 }
 
-// readToDigestEnd is called after block, of the declared length or up to the end of the stream, was read.
+// readToDigestEnd is called after block, of the declared length or up to the size limit or the end of the stream, was read.
 // If a digest confirms an earlier end, or one within maxLengthErrorBytes, it completes record at that end.
 func (r *Reader) readToDigestEnd(record *Record, block []byte) (found bool) {
-	if record.blockLength > maxBlockBytes || record.withBlock(block).compareDigests() == digestAbsent || !r.mayLookAhead() {
+	if record.withBlock(block).compareDigests() == digestAbsent || !r.mayLookAhead() {
 		return false
 	}
 	data := slices.Concat(block, r.peekAfterBlock())
 	var verifier *digestVerifier
-	for length, hashedLength := 0, 0; length <= min(len(data), len(block)+maxLengthErrorBytes); length++ {
+	minLength := 0
+	if record.withBlock(block).mayDigestDecodedBody() {
+		minLength = max(0, len(block)-maxLengthErrorBytes)
+	}
+	for length, hashedLength := minLength, 0; length <= min(len(data), len(block)+maxLengthErrorBytes); length++ {
 		index := bytes.Index(data[length:], []byte(terminator))
 		if length += index; index < 0 {
 			break
@@ -118,6 +123,16 @@ func (r *Reader) readToDigestEnd(record *Record, block []byte) (found bool) {
 		}
 	}
 	return false
+}
+
+// mayDigestDecodedBody reports whether the only digest may be that of the body without its codings.
+// A site can choose a body that starts with those bytes, and continues with forged records.
+func (r *Record) mayDigestDecodedBody() bool {
+	if r.newVerifier(blockDigestField) != nil {
+		return false
+	}
+	response, err := parseResponse(r.block)
+	return err == nil && (len(response.listCodings()) > 0 || response.wasCompressed())
 }
 
 // peekAfterBlock returns enough bytes for isRecordEnd at each offset within maxLengthErrorBytes.

@@ -307,11 +307,14 @@ func hasRepeatedField(fields header) bool {
 // readBlock reads the block of record and checks that the record ends after it.
 func (r *Reader) readBlock(record *Record) error {
 	blockOffset := r.getOffset()
-	keptLength := record.blockLength
-	if keptLength > maxBlockBytes {
-		keptLength = maxHeaderBytes
+	keptLength, isPastLimit := record.blockLength, record.blockLength > maxBlockBytes
+	if isPastLimit {
+		keptLength = maxBlockBytes - maxLengthErrorBytes
 	}
 	block, err := readBytes(r.stream, int(keptLength))
+	if isPastLimit && err == nil && !r.HasTrustedFraming && containsVersionLine(block) && r.readToDigestEnd(record, block) {
+		return nil
+	}
 	var content blockContent
 	if err == nil {
 		content, err = inspectBlock(record, block, r.stream)
@@ -328,7 +331,9 @@ func (r *Reader) readBlock(record *Record) error {
 		return nil
 	}
 	if isTerminated && (r.HasTrustedFraming || !content.hasWrongDigest && (r.IsCompressed || !content.endsInsideRecord)) {
-		record.block = block
+		if record.block = block; isPastLimit {
+			record.block = bytes.Clone(block[:maxHeaderBytes])
+		}
 		return nil
 	}
 	if err != nil && !errors.Is(err, io.EOF) {

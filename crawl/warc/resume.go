@@ -170,7 +170,9 @@ func (r *Reader) GetUnauthenticatedOffset() int64 { return r.unauthenticatedOffs
 
 // SkipGap is called after io.EOF if the stream continues after bytes that are lost. The
 // gap counts as damage. gapStart has as much of its start as is known, and is not verified.
-func (r *Reader) SkipGap(gapStart []byte) {
+// gapBytes is its length, or 0 if that is unknown.
+func (r *Reader) SkipGap(gapStart []byte, gapBytes int) {
+	r.payloadEndOffset -= int64(gapBytes) // Offsets omit the gap.
 	// Otherwise the gap starts inside a record, and gapStart may be payload.
 	if !r.isResynchronizing {
 		r.authenticator.addDamagedHeader(gapStart)

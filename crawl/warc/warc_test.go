@@ -325,9 +325,10 @@ func FuzzConvertRecord(f *testing.F) {
 	})
 }
 
+// In text, unlike in an attribute, HTML decodes a reference without a semicolon.
 func TestWATReferencesAreDecodedOnce(t *testing.T) {
 	page := formatWAT("response", `"Response-Message":{"Status":"200"},"HTML-Metadata":{"Links":[{"path":"A@/href","url":"/q?a&amp;b","text":"&lt; ?id=1&currency=EUR&section=2"}]}`)
-	const undecoded, decoded = "live /q?a&amp;b|&lt; ?id=1&currency=EUR&section=2|[]", "live /q?a&b|< ?id=1&currency=EUR&section=2|[]"
+	const undecoded, decoded = "live /q?a&amp;b|&lt; ?id=1&currency=EUR&section=2|[]", "live /q?a&b|< ?id=1¤cy=EUR§ion=2|[]"
 	for software, expected := range map[string]string{
 		"ia-web-commons.1.1.10-SNAPSHOT-20240513074037": undecoded, "ia-web-commons.1.0-SNAPSHOT-20150415075912": decoded, "another generator": decoded,
 	} {
@@ -338,4 +339,28 @@ func TestWATReferencesAreDecodedOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, convertText(string(record.AppendTo(nil))), software)
 	}
+}
+
+func formatCompressedResponse(digestedBody, storedBody string) string {
+	return formatRecord(fmt.Sprintf("WARC-Payload-Digest: sha256:%x\r\n", sha256.Sum256([]byte(digestedBody)))+pageFields, htmlHeader+"Content-Encoding: gzip\r\n\r\n"+storedBody)
+}
+
+// readFunc is an io.Reader.
+type readFunc func([]byte) (int, error)
+
+func (f readFunc) Read(buffer []byte) (int, error) { return f(buffer) }
+
+func TestRecordWithDigestOfDecodedBodyNeedsNoLaterInput(t *testing.T) {
+	openPipe := readFunc(func([]byte) (int, error) {
+		t.Error("the reader waited for input after the record")
+		return 0, io.EOF
+	})
+	_, err := NewReader(io.MultiReader(strings.NewReader(formatCompressedResponse("decoded", "stored")), openPipe)).ReadRecord()
+	require.NoError(t, err)
+}
+
+// A site can choose a compressed body that starts with its own decoded content.
+func TestDigestOfDecodedBodyConfirmsNoEarlierEnd(t *testing.T) {
+	descriptions, _ := convertStream(strings.NewReader(formatCompressedResponse("start", "start"+terminator+formatRecord(pageFields, htmlHeader+"\r\n"+pageBody))))
+	require.Equal(t, []string{"invalid_warc", "cannot resume"}, descriptions)
 }

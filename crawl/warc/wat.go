@@ -196,7 +196,7 @@ func isFromDecodingGenerator(warcinfo *Record) bool {
 	return match != nil && string(match[1]) >= firstDecodingBuildDate
 }
 
-// decodeValue returns the text that an attribute or a link of the page had in HTML.
+// decodeValue returns the text that an attribute of the page had in HTML.
 func (p *watPage) decodeValue(value string) string {
 	if p.HasDecodedReferences {
 		return value
@@ -204,10 +204,18 @@ func (p *watPage) decodeValue(value string) string {
 	return unescapeAttribute(value)
 }
 
+// decodeText is decodeValue for the content of an element, where a reference needs no semicolon.
+func (p *watPage) decodeText(text string) string {
+	if p.HasDecodedReferences {
+		return text
+	}
+	return html.UnescapeString(text)
+}
+
 var characterReferencePattern = regexp.MustCompile(`&#?[0-9A-Za-z]+;`)
 
 // unescapeAttribute decodes the character references that older WAT files leave
-// in URLs and anchors. Only complete references count, so "&copy=3" stays a query parameter.
+// in attributes. Only complete references count, so "&copy=3" stays a query parameter.
 func unescapeAttribute(value string) string {
 	if count := strings.Count(value, "&"); count == 0 {
 		return value

@@ -24,7 +24,7 @@ func (p *watPage) extractLinks(change *crawl.Change, head watHead) (crawl.LinkSt
 	var anchors anchorArena
 	err := visitLinks(p.Links, func(link watLink) {
 		if link.path == "A@/href" || link.path == "AREA@/href" {
-			builder.AddElement(head.base, p.decodeValue(link.url), anchors.decodeAnchor(p.decodeValue(link.text)), anchors.decodeAnchor(p.decodeValue(link.alt)), pageRel|crawl.ParseRel(link.rel))
+			builder.AddElement(head.base, p.decodeValue(link.url), anchors.decodeAnchor(p.decodeText(link.text)), anchors.decodeAnchor(p.decodeValue(link.alt)), pageRel|crawl.ParseRel(link.rel))
 		}
 	})
 	stats := builder.BuildInPlace(change)

@@ -16,6 +16,7 @@ from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPa
 from scrapy.exceptions import StopDownload
 from scrapy.http import Headers, HtmlResponse, Response
 from scrapy.linkextractors import IGNORED_EXTENSIONS
+from w3lib.html import strip_html5_whitespace
 
 DEFAULT_PORT_BY_SCHEME = {"http": 80, "https": 443}
 FILE_SUFFIXES = tuple(f".{extension}" for extension in IGNORED_EXTENSIONS)
@@ -124,5 +125,5 @@ class SiteSpider(scrapy.Spider):
         # Scrapy's LinkExtractor would escape the targets.
         for reference in dict.fromkeys(response.xpath("//a/@href | //area/@href").getall()):
             with contextlib.suppress(ValueError):
-                targets.append(response.urljoin(reference.strip()))
+                targets.append(response.urljoin(strip_html5_whitespace(reference)))
         return targets

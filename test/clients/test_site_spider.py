@@ -205,12 +205,12 @@ class SiteSpiderTest(unittest.TestCase):
         self.assert_live_pages("/q?a[]=1", "/g|h", "/café")
 
     def test_target_is_requested_without_new_escapes(self):
-        self.server.responses["/"] = 200, {}, format_links("/list?tag[]=a", " /gone[1]#top", "/moved", "/café|1?q=é{}", "/a b")
+        self.server.responses["/"] = 200, {}, format_links("/list?tag[]=a", " /gone[1]#top", "/moved", "/café|1?q=é{}", "/a b", "/c\u00a0")
         self.server.responses["/gone[1]"] = 404, {}, b""
         self.server.responses["/moved"] = 301, {"Location": "/final|x"}, b""
         self.server.responses["/"][1]["Content-Type"] = "text/html; charset=utf-8"
         self.run_spider(self.site_url)
-        self.assert_page_states({"/gone[1]": "deleted"} | dict.fromkeys(["/list?tag[]=a", "/final|x", "/café|1?q=é{}", "/a b"], "live"))
+        self.assert_page_states({"/gone[1]": "deleted"} | dict.fromkeys(["/list?tag[]=a", "/final|x", "/café|1?q=é{}", "/a b", "/c%C2%A0"], "live"))
 
     def test_job_is_resumed_only_after_clean_end(self):
         job_arguments = ["-s", "JOBDIR=job"]
