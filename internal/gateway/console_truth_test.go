@@ -42,6 +42,13 @@ func TestConsoleReportsLaggingRankingViews(t *testing.T) {
 	}
 }
 
+func TestConsoleReportsStalledStoresFullCoordinatorsAndUnknownLag(t *testing.T) {
+	browser := openChangedOverview(t, func(overview *api.OverviewResponse) {
+		overview.Stores[0].StallCause, overview.Coordinators[0].DiskWarning, overview.Index.IsLagLowerBound = "a write is overdue", "the disk is full", true
+	})
+	browser.waitForText("#health, .alert", `(?s)1 store stalled.*a write is overdue.*1 coordinator without disk space.*the disk is full.*Freshness may be understated`)
+}
+
 func TestConsoleListsPageAtOneSnapshot(t *testing.T) {
 	skipWithoutChromium(t)
 	gateway, _ := startSystem(t)

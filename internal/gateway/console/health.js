@@ -12,6 +12,8 @@ export function listProblems(overview) {
   const downCoordinatorCount = overview.coordinators.filter((coordinator) => coordinator.state === "down").length;
   const stalledCoordinators = overview.coordinators.filter((coordinator) => coordinator.stall_cause);
   const reportingStores = overview.stores.filter(isStoreReporting);
+  const stalledStores = reportingStores.filter((store) => store.stall_cause);
+  const fullCoordinators = overview.coordinators.filter((coordinator) => coordinator.disk_warning);
   const fullStores = reportingStores.filter((store) => store.disk?.level === "full");
   const slowStores = reportingStores.filter((store) => store.slow_cause);
   const quarantinedCount = overview.index?.quarantined_count;
@@ -23,12 +25,16 @@ export function listProblems(overview) {
     quarantinedCount && ["warning", `${formatCount(quarantinedCount, "page")} quarantined`, "They hold the watermark back. Other pages are still indexed.", formatRoute("quarantine")],
     silentStores.length && ["warning", `${formatCount(silentStores.length, "store")} not responding`,
       `${describeStores(silentStores, (store) => store.state)} ${storeAdvice}`, formatRoute("nodes", { order: "state" })],
+    stalledStores.length && ["warning", `${formatCount(stalledStores.length, "store")} stalled`, describeStores(stalledStores, (store) => store.stall_cause), formatRoute("nodes")],
     downCoordinatorCount && ["warning", `${formatCount(downCoordinatorCount, "coordinator")} down`, "The others have a quorum.", formatRoute("nodes", { role: "coordinators" })],
     stalledCoordinators.length && ["warning", `${formatCount(stalledCoordinators.length, "coordinator")} stalled`,
       stalledCoordinators.map(({ address, stall_cause }) => `${address}: ${stall_cause}.`).join(" "), formatRoute("nodes", { role: "coordinators" })],
+    fullCoordinators.length && ["warning", `${formatCount(fullCoordinators.length, "coordinator")} without disk space`,
+      fullCoordinators.map(({ address, disk_warning }) => `${address}: ${disk_warning}.`).join(" "), formatRoute("nodes", { role: "coordinators" })],
     fullStores.length && ["warning", `${formatCount(fullStores.length, "store")} without disk space`,
       `${describeStores(fullStores, (store) => `disk ${store.disk.level}`)} A shard refuses new pages unless a quorum has space.`, formatRoute("nodes")],
     !quarantinedCount && overview.index?.lag_ms > MAX_HEALTHY_LAG_MS && ["warning", "Indexing is behind", `${formatCount(overview.index.backlog, "page")} in the backlog.`, formatRoute("nodes", { role: "workers" })],
+    overview.index?.lag_is_lower_bound && ["warning", "Freshness may be understated", "The timestamps are ahead of the clock, so they measure no time.", formatRoute("nodes", { role: "coordinators" })],
     findRankingProblem(overview.index),
     ...(overview.observers ?? []).map((observer) => findObserverProblem(observer, overview.leader_is_new)),
     slowStores.length && ["warning", `${formatCount(slowStores.length, "store")} slow`, describeStores(slowStores, (store) => store.slow_cause), formatRoute("nodes")],

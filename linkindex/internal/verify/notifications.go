@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 	"github.com/cutwater/cutwater/observer"
 )
@@ -26,9 +25,7 @@ func (x *Verifier) getProgressInCurrentHistory(ctx context.Context) (client.Prog
 		if err != nil || progress.IsBackfilling || progress.Stable >= x.cluster.GetHistoryStart() || time.Now().After(deadline) {
 			return progress, err
 		}
-		if err := rpc.Sleep(ctx, stablePollInterval); err != nil {
-			return progress, err
-		}
+		time.Sleep(stablePollInterval) // The next call fails if ctx has ended.
 	}
 }
 
