@@ -46,6 +46,7 @@ func (c *coordinator) addHealth(identity *pb.IdentifyResponse) {
 	identity.IsReady = !nodeSample.IsStarting && health.CheckTransferTarget(nodeSample, sample, 0) == nil
 	identity.AppliedIndex, identity.LaggingNodeIds, identity.DiskWarning = sample.AppliedIndex, r.Group.ListLaggingVoters(), c.getDiskWarning()
 	identity.QuorumRoundTripMs = uint32(c.peers.MeasureQuorumRoundTrip(r.State.GetMembership(), slices.Max).Milliseconds())
+	identity.PollRoundTripsMs = c.peers.GetPollRoundTripsMs()
 	if err := c.host.CheckProgress(); err != nil {
 		identity.StallCause = err.Error()
 	}

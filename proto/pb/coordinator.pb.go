@@ -131,6 +131,8 @@ type IdentifyResponse struct {
 	RebuildStoreCount uint32 `protobuf:"varint,171,opt,name=rebuild_store_count,json=rebuildStoreCount,proto3" json:"rebuild_store_count,omitempty"`
 	// The time in which the node reaches a quorum of coordinators, by its slowest recent polls.
 	QuorumRoundTripMs uint32 `protobuf:"varint,190,opt,name=quorum_round_trip_ms,json=quorumRoundTripMs,proto3" json:"quorum_round_trip_ms,omitempty"`
+	// The duration of the node's fastest recent poll of each coordinator that answers, by node ID.
+	PollRoundTripsMs map[uint64]uint32 `protobuf:"bytes,191,rep,name=poll_round_trips_ms,json=pollRoundTripsMs,proto3" json:"poll_round_trips_ms,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The node's directory has not been rolled back since it last followed a running oracle.
 	IsTimelineProven bool `protobuf:"varint,300,opt,name=is_timeline_proven,json=isTimelineProven,proto3" json:"is_timeline_proven,omitempty"`
 	// The node has a state but no replica yet, so is_timeline_proven is unknown.
@@ -262,6 +264,13 @@ func (x *IdentifyResponse) GetQuorumRoundTripMs() uint32 {
 		return x.QuorumRoundTripMs
 	}
 	return 0
+}
+
+func (x *IdentifyResponse) GetPollRoundTripsMs() map[uint64]uint32 {
+	if x != nil {
+		return x.PollRoundTripsMs
+	}
+	return nil
 }
 
 func (x *IdentifyResponse) GetIsTimelineProven() bool {
@@ -4130,7 +4139,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[51]
+	mi := &file_cutwater_coordinator_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4151,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[51]
+	mi := &file_cutwater_coordinator_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4196,7 +4205,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[52]
+	mi := &file_cutwater_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4217,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[52]
+	mi := &file_cutwater_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4287,7 @@ var File_cutwater_coordinator_proto protoreflect.FileDescriptor
 const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutwater/coordinator.proto\x12\bcutwater\x1a\x1ecutwater/commit_registry.proto\x1a\x13cutwater/feed.proto\x1a\x13cutwater/link.proto\x1a\x19cutwater/operations.proto\x1a\x13cutwater/raft.proto\x1a\x14cutwater/shard.proto\x1a\x14cutwater/store.proto\x1a\x18cutwater/timestamp.proto\"\a\n" +
-	"\x05Empty\"\xc8\x06\n" +
+	"\x05Empty\"\xef\a\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -4295,7 +4304,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\vstall_cause\x18\xaa\x01 \x01(\tR\n" +
 	"stallCause\x12/\n" +
 	"\x13rebuild_store_count\x18\xab\x01 \x01(\rR\x11rebuildStoreCount\x120\n" +
-	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12-\n" +
+	"\x14quorum_round_trip_ms\x18\xbe\x01 \x01(\rR\x11quorumRoundTripMs\x12`\n" +
+	"\x13poll_round_trips_ms\x18\xbf\x01 \x03(\v20.cutwater.IdentifyResponse.PollRoundTripsMsEntryR\x10pollRoundTripsMs\x12-\n" +
 	"\x12is_timeline_proven\x18\xac\x02 \x01(\bR\x10isTimelineProven\x12/\n" +
 	"\x13is_replica_starting\x18\xad\x02 \x01(\bR\x11isReplicaStarting\x12-\n" +
 	"\x12rebuild_cluster_id\x18\xae\x02 \x01(\x06R\x10rebuildClusterId\x12$\n" +
@@ -4303,7 +4313,10 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12&\n" +
 	"\x0efailure_domain\x18\x91\x03 \x01(\tR\rfailureDomain\x12\"\n" +
 	"\fdisk_warning\x18\xc8\x06 \x01(\tR\vdiskWarning\x12)\n" +
-	"\x10lagging_node_ids\x18\xc9\x06 \x03(\x06R\x0elaggingNodeIds\"\xa2\x03\n" +
+	"\x10lagging_node_ids\x18\xc9\x06 \x03(\x06R\x0elaggingNodeIds\x1aC\n" +
+	"\x15PollRoundTripsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa2\x03\n" +
 	"\fProcessUsage\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12)\n" +
@@ -4749,7 +4762,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -4796,197 +4809,199 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*ForecastStatus)(nil),                // 42: cutwater.ForecastStatus
 	(*ShardIdList)(nil),                   // 43: cutwater.ShardIdList
 	(*StoreOutages)(nil),                  // 44: cutwater.StoreOutages
-	nil,                                   // 45: cutwater.HeartbeatRequest.EventsEntry
-	nil,                                   // 46: cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	nil,                                   // 47: cutwater.HeartbeatRequest.ShardWatermarksEntry
-	nil,                                   // 48: cutwater.HeartbeatRequest.LaggingVotersEntry
-	nil,                                   // 49: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 50: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 51: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 52: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 53: cutwater.CollectorState.Feed
-	nil,                                   // 54: cutwater.StoreOutages.DurationsMsEntry
-	(*Build)(nil),                         // 55: cutwater.Build
-	(*CoordinatorGroup)(nil),              // 56: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 57: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 58: cutwater.ShardLocation
-	(*History)(nil),                       // 59: cutwater.History
-	(*ShardDescriptor)(nil),               // 60: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 61: cutwater.Membership
-	(*FeedStatus)(nil),                    // 62: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 63: cutwater.LinkFault
-	(*MaintenanceWindow)(nil),             // 64: cutwater.MaintenanceWindow
-	(*GatewayReport)(nil),                 // 65: cutwater.GatewayReport
-	(*Timeline)(nil),                      // 66: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 67: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 68: cutwater.TermCommand
-	(*EventLog)(nil),                      // 69: cutwater.EventLog
-	(*RegisterCommitsRequest)(nil),        // 70: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 71: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 72: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 73: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 74: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 75: cutwater.LinkReport
-	(*MaintenanceRequest)(nil),            // 76: cutwater.MaintenanceRequest
-	(*Event)(nil),                         // 77: cutwater.Event
-	(*ListEventsRequest)(nil),             // 78: cutwater.ListEventsRequest
-	(*TimestampResponse)(nil),             // 79: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 80: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 81: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 82: cutwater.RegisterCommitsResponse
+	nil,                                   // 45: cutwater.IdentifyResponse.PollRoundTripsMsEntry
+	nil,                                   // 46: cutwater.HeartbeatRequest.EventsEntry
+	nil,                                   // 47: cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	nil,                                   // 48: cutwater.HeartbeatRequest.ShardWatermarksEntry
+	nil,                                   // 49: cutwater.HeartbeatRequest.LaggingVotersEntry
+	nil,                                   // 50: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 51: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 52: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 53: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 54: cutwater.CollectorState.Feed
+	nil,                                   // 55: cutwater.StoreOutages.DurationsMsEntry
+	(*Build)(nil),                         // 56: cutwater.Build
+	(*CoordinatorGroup)(nil),              // 57: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 58: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 59: cutwater.ShardLocation
+	(*History)(nil),                       // 60: cutwater.History
+	(*ShardDescriptor)(nil),               // 61: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 62: cutwater.Membership
+	(*FeedStatus)(nil),                    // 63: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 64: cutwater.LinkFault
+	(*MaintenanceWindow)(nil),             // 65: cutwater.MaintenanceWindow
+	(*GatewayReport)(nil),                 // 66: cutwater.GatewayReport
+	(*Timeline)(nil),                      // 67: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 68: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 69: cutwater.TermCommand
+	(*EventLog)(nil),                      // 70: cutwater.EventLog
+	(*RegisterCommitsRequest)(nil),        // 71: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 72: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 74: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 75: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 76: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 77: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 78: cutwater.Event
+	(*ListEventsRequest)(nil),             // 79: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 80: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 81: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 82: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 83: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	31,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
-	55,  // 2: cutwater.ProcessUsage.build:type_name -> cutwater.Build
-	4,   // 3: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	56,  // 4: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	57,  // 5: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	6,   // 6: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	4,   // 7: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	58,  // 8: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
-	7,   // 9: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	59,  // 10: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	60,  // 11: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
-	0,   // 12: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
-	12,  // 13: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	57,  // 14: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	4,   // 15: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
-	11,  // 16: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
-	45,  // 17: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
-	46,  // 18: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
-	3,   // 19: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
-	31,  // 20: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
-	12,  // 21: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
-	5,   // 22: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	56,  // 23: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	47,  // 24: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
-	48,  // 25: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
-	6,   // 26: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	57,  // 27: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,   // 28: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	60,  // 29: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	60,  // 30: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13,  // 31: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	56,  // 32: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17,  // 33: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 34: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,   // 35: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	59,  // 36: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	60,  // 37: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	61,  // 38: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	49,  // 39: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	34,  // 40: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	35,  // 41: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	36,  // 42: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	33,  // 43: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19,  // 44: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	62,  // 45: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	63,  // 46: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	59,  // 47: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	61,  // 48: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	64,  // 49: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	65,  // 50: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	3,   // 51: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 52: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 53: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	50,  // 54: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 55: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 56: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 57: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	61,  // 58: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 59: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	60,  // 60: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	60,  // 61: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	51,  // 62: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39,  // 63: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	66,  // 64: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	67,  // 65: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	68,  // 66: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	60,  // 67: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 68: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	64,  // 69: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	69,  // 70: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	44,  // 71: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
-	52,  // 72: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	53,  // 73: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	52,  // 74: cutwater.CollectorState.leases:type_name -> cutwater.CollectorState.Sample
-	4,   // 75: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	60,  // 76: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	60,  // 77: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	70,  // 78: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 79: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	66,  // 80: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	66,  // 81: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	67,  // 82: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	60,  // 83: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 84: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	64,  // 85: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	69,  // 86: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	44,  // 87: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	54,  // 88: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	43,  // 89: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	71,  // 90: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	52,  // 91: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 92: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	72,  // 93: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 94: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 95: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 96: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 97: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 98: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 99: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	73,  // 100: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 101: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	66,  // 102: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	74,  // 103: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 104: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 105: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 106: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 107: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	70,  // 108: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 109: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 110: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	75,  // 111: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 112: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 113: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 114: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	76,  // 115: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	77,  // 116: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	78,  // 117: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	65,  // 118: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 119: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	79,  // 120: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 121: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 122: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 123: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 124: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 125: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 126: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	80,  // 127: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 128: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 129: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	81,  // 130: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 131: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 132: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 133: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 134: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	82,  // 135: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 136: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 137: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 138: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 139: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 140: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 141: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 142: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 143: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	69,  // 144: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 145: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	119, // [119:146] is the sub-list for method output_type
-	92,  // [92:119] is the sub-list for method input_type
-	92,  // [92:92] is the sub-list for extension type_name
-	92,  // [92:92] is the sub-list for extension extendee
-	0,   // [0:92] is the sub-list for field type_name
+	45,  // 2: cutwater.IdentifyResponse.poll_round_trips_ms:type_name -> cutwater.IdentifyResponse.PollRoundTripsMsEntry
+	56,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
+	4,   // 4: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
+	57,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	58,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	6,   // 7: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	4,   // 8: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
+	59,  // 9: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	7,   // 10: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
+	60,  // 11: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	61,  // 12: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	0,   // 13: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
+	12,  // 14: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
+	58,  // 15: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	4,   // 16: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
+	11,  // 17: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
+	46,  // 18: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
+	47,  // 19: cutwater.HeartbeatRequest.append_delays_us:type_name -> cutwater.HeartbeatRequest.AppendDelaysUsEntry
+	3,   // 20: cutwater.HeartbeatRequest.usage:type_name -> cutwater.ProcessUsage
+	31,  // 21: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
+	12,  // 22: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
+	5,   // 23: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
+	57,  // 24: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	48,  // 25: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
+	49,  // 26: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
+	6,   // 27: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	58,  // 28: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,   // 29: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	61,  // 30: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	61,  // 31: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13,  // 32: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	57,  // 33: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17,  // 34: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 35: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,   // 36: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	60,  // 37: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	61,  // 38: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	62,  // 39: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	50,  // 40: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34,  // 41: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35,  // 42: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36,  // 43: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33,  // 44: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19,  // 45: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	63,  // 46: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	64,  // 47: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	60,  // 48: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	62,  // 49: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	65,  // 50: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	66,  // 51: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
+	3,   // 52: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 53: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 54: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	51,  // 55: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 56: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 57: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 58: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	62,  // 59: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 60: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	61,  // 61: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	61,  // 62: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	52,  // 63: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39,  // 64: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	67,  // 65: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	68,  // 66: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	69,  // 67: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	61,  // 68: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 69: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	65,  // 70: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	70,  // 71: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	44,  // 72: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	53,  // 73: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	54,  // 74: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	53,  // 75: cutwater.CollectorState.leases:type_name -> cutwater.CollectorState.Sample
+	4,   // 76: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	61,  // 77: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	61,  // 78: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	71,  // 79: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 80: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	67,  // 81: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	67,  // 82: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	68,  // 83: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	61,  // 84: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 85: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	65,  // 86: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	70,  // 87: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	44,  // 88: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	55,  // 89: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	43,  // 90: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	72,  // 91: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	53,  // 92: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 93: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	73,  // 94: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 95: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 96: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 97: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 98: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 99: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 100: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	74,  // 101: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 102: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	67,  // 103: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	75,  // 104: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 105: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 106: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 107: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 108: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	71,  // 109: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 110: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 111: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	76,  // 112: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 113: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 114: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 115: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	77,  // 116: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	78,  // 117: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	79,  // 118: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	66,  // 119: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 120: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	80,  // 121: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 122: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 123: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 124: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 125: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 126: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 127: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	81,  // 128: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 129: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 130: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	82,  // 131: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 132: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 133: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 134: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 135: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	83,  // 136: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 137: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 138: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 139: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 140: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 141: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 142: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 143: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 144: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	70,  // 145: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 146: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	120, // [120:147] is the sub-list for method output_type
+	93,  // [93:120] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -5008,7 +5023,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

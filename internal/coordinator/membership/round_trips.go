@@ -3,6 +3,7 @@ package membership
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/health"
@@ -29,11 +30,24 @@ func (t *PeerTracker) MeasureQuorumRoundTrip(membership *pb.Membership, selectSa
 	for _, p := range t.ListPeers() {
 		if p.Identity != nil {
 			nodeID := p.Identity.NodeId
-			margins[nodeID] = max(margins[nodeID], pollTimeout-selectSample(p.roundTrips[:]))
+			// Raft's responses use the peer's connection, which may be delayed while this node's is rerouted.
+			roundTrip, reverseRoundTrip := selectSample(p.roundTrips[:]), time.Duration(p.Identity.PollRoundTripsMs[t.node.GetID()])*time.Millisecond
+			margins[nodeID] = max(margins[nodeID], pollTimeout-max(roundTrip, (roundTrip+reverseRoundTrip)/2))
 		}
 	}
 	margins[t.node.GetID()] = pollTimeout
 	return pollTimeout - time.Duration(membership.GetQuorumValue(func(member *pb.Member) uint64 { return uint64(margins[member.NodeId]) }))
+}
+
+// GetPollRoundTripsMs returns pb.IdentifyResponse.PollRoundTripsMs.
+func (t *PeerTracker) GetPollRoundTripsMs() map[uint64]uint32 {
+	roundTripsMs := map[uint64]uint32{}
+	for _, p := range t.ListPeers() {
+		if p.IsUp {
+			roundTripsMs[p.Identity.NodeId] = uint32(slices.Min(p.roundTrips[:]).Milliseconds())
+		}
+	}
+	return roundTripsMs
 }
 
 // CheckTransferTarget implements multiraft.GroupConfig.CheckTransferTarget.
