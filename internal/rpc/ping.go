@@ -16,11 +16,12 @@ import (
 const pingMethod = "/cutwater.Ping/Ping"
 
 // FindUnresponsiveTransport sends a request on the current transport of client. It returns that transport
-// if ctx is cancelled before the answer, and otherwise nil. After its Close, client connects again.
+// if ctx is cancelled before the answer and the transport is not busy, and otherwise nil. After its Close,
+// client connects again.
 func FindUnresponsiveTransport(ctx context.Context, client *grpc.ClientConn) io.Closer {
 	var remote peer.Peer
 	err := client.Invoke(ctx, pingMethod, &pb.Empty{}, &pb.Empty{}, grpc.Peer(&remote))
-	if info, isFramed := remote.AuthInfo.(framedAuthInfo); isFramed && status.Code(err) == codes.Canceled {
+	if info, isFramed := remote.AuthInfo.(framedAuthInfo); isFramed && status.Code(err) == codes.Canceled && !info.connection.IsBusy() {
 		return info.connection
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // requireFreshWithin repeats observeChange until it succeeds.
@@ -105,5 +106,46 @@ func TestSlowConnectionIsReplaced(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// throttledConnection transfers packetBytes in each packetInterval, in each direction.
+type throttledConnection struct{ net.Conn }
+
+const packetBytes, packetInterval = 1400, 20 * time.Millisecond
+
+func (c throttledConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer[:min(len(buffer), packetBytes)])
+	time.Sleep(packetInterval * time.Duration(byteCount) / packetBytes)
+	return byteCount, err
+}
+
+func (c throttledConnection) Write(data []byte) (int, error) {
+	time.Sleep(packetInterval * time.Duration(len(data)) / packetBytes)
+	return c.Conn.Write(data)
+}
+
+// Failure: the ping waits behind a large message, so a probe overtakes it, and the message is lost.
+func TestBusyConnectionIsNotReplaced(t *testing.T) {
+	for name, request := range map[string]*pb.IdentifyResponse{"download": {}, "upload": {FounderNodeIds: make([]uint64, 40_000)}} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, 0, nil, nil)
+				// The last packets of the closed connections must leave before the virtual time ends.
+				t.Cleanup(func() { time.Sleep(time.Second) })
+				host := f.network.NewHost("throttled")
+				f.table = f.newTable(nil, tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+					connection, err := host.Dial(ctx, address)
+					if err != nil {
+						return nil, err
+					}
+					return throttledConnection{connection}, nil
+				}))
+				connection := f.dialNode(targetAddress)
+				time.AfterFunc(time.Second, func() { f.table.CheckConnection(connection) })
+				// The server ignores the fields of request.
+				require.NoError(t, connection.Invoke(t.Context(), pb.Coordinator_Identify_FullMethodName, request, &pb.IdentifyResponse{}))
+			})
+		})
 	}
 }

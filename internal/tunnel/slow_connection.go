@@ -16,6 +16,7 @@ const pingMargin = 500 * time.Millisecond
 
 // CheckConnection notes that a call of client has timed out. It closes client's transport if a new
 // connection on the same path overtakes a ping on it, as when one of several routes is congested.
+// A transport on which the ping waits behind a large message stays open.
 func (t *Table) CheckConnection(client *grpc.ClientConn) {
 	l := t.findLink(rpc.GetAddress(client))
 	if l == nil {

@@ -12,6 +12,8 @@
 
 **Cost:** one ping after a timeout, and one probe if that is late.
 
+**Regression:** on a link of low bandwidth, the probe overtook a ping that waited behind a large message, and the close aborted that message. A connection now stays open while a write is in progress, or if a read in the last second returned 1 KiB or more. `TestBusyConnectionIsNotReplaced` shows both directions.
+
 **Rejected:** closing after several timeouts. A slow disk causes those too, and the close would fail the other calls.
 
 **Limit:** Raft's connections have no calls that time out, and are not checked.

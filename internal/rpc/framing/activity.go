@@ -10,6 +10,10 @@ const (
 	keepAliveInterval = 10 * time.Second
 	// KeepAliveTimeout is how late a keep-alive may be before the connection is closed.
 	KeepAliveTimeout = 3 * time.Second
+	// minBulkReadBytes is below the payload of a full packet, and above that of a small response.
+	minBulkReadBytes = 1 << 10
+	// bulkReadWindow is the longest interval between the reads of a message that is still arriving.
+	bulkReadWindow = time.Second
 )
 
 // activityReader records the arrival of bytes. On a slow link, a whole message takes longer
@@ -20,12 +24,22 @@ func (r activityReader) Read(buffer []byte) (int, error) {
 	c := r.connection
 	byteCount, err := c.Conn.Read(buffer)
 	if byteCount > 0 {
-		c.lastRead.Store(int64(time.Since(c.startTime)))
+		now := time.Since(c.startTime)
+		c.lastRead.Store(int64(now))
+		if byteCount >= minBulkReadBytes {
+			c.bulkReadEnd.Store(int64(now + bulkReadWindow))
+		}
 		if onReceive := c.onReceive.Load(); onReceive != nil {
 			(*onReceive)()
 		}
 	}
 	return byteCount, err
+}
+
+// IsBusy reports whether a write is in progress or full packets are arriving. A small message then
+// waits for the link's bandwidth, as it would on another connection with the same load.
+func (c *Connection) IsBusy() bool {
+	return len(c.writeSlot) > 0 || time.Since(c.startTime) < time.Duration(c.bulkReadEnd.Load())
 }
 
 // ObserveReceivedBytes calls onReceive, which must not block, whenever bytes arrive, until ctx

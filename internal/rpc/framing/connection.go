@@ -53,9 +53,9 @@ type Connection struct {
 	// writeSlot is a semaphore that is held while a frame is written.
 	writeSlot chan struct{}
 	onReceive atomic.Pointer[func()]
-	// lastRead and lastWrite are durations since startTime.
-	startTime           time.Time
-	lastRead, lastWrite atomic.Int64
+	// lastRead, lastWrite and bulkReadEnd are durations since startTime.
+	startTime                        time.Time
+	lastRead, lastWrite, bulkReadEnd atomic.Int64
 
 	mutex          sync.Mutex
 	streams        map[uint64]*Stream
