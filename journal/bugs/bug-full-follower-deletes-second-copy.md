@@ -23,3 +23,5 @@ A silent member counts if it is not lost and the shard never had an import: it i
 **Cost.** In a shard that has had an import, a lagging follower without space for two copies waits for space while the third store is down. So does any such follower while the third store has lost its data.
 
 **Tests.** `test/replication/shipping/full_follower_test.go`; all five cases fail without the check of the peers. `TestShardElectsLeaderAfterSnapshotWithoutSpaceWhileStoreIsDown` had stopped reaching the deletion when snapshots began to reuse files. It now replaces the files, and asserts the deletion.
+
+**Still open.** Since [no silent member counts](bug-full-follower-counts-silent-member.md), that cost applies to every shard. It is a case of `full-follower-stalls-shard-while-other-is-down`, shown by `TestShardCommitsIfFollowerHasSpaceForOneCopyWhileOtherIsDown`.

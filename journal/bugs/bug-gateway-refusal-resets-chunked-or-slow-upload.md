@@ -11,3 +11,5 @@
 **Test:** `TestRefusalReachesClientThatSendsItsWholeBodyFirst`.
 
 **Cost:** a refused request with a body closes its connection. An upload that continues for over a minute is still reset.
+
+**Still open:** that is `long-refused-upload-is-reset`. In `TestGatewayReadsRefusedUploadThatLastsTwoMinutes` the connection is open after 30 s and closed after 120 s. No fix was tried: without a limit, a refused client could hold a connection for good.

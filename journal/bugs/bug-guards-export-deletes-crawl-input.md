@@ -13,3 +13,5 @@
 **Cost:** one hidden file. A file that was edited, or that `--files pages` of v0.4.0 wrote, must be moved first.
 
 Content alone was not enough: exported pages are in the input format.
+
+**Still open:** `export-deletes-input-beside-unrecorded-export`. Without a record, an input in the layout of an export is deleted if another exported file is beside it: `TestExportKeepsCrawlInputBesideUnrecordedExport`. Refusing it would also refuse every repeated export into a directory of v0.4.0.

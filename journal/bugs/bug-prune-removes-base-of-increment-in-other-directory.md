@@ -13,3 +13,5 @@
 **Cost:** after an outside increment is deleted by other means, its base stays until the operator deletes the record that prune names.
 
 Increments of v0.4.0 have no record, nor have those of a base that the command may not write to. Nothing in the base can reveal them. Refusing a read-only base would have broken documented use, so the command says so and continues.
+
+**Still open:** that case is `prune-removes-base-of-unrecorded-increment`, shown by `TestPruneKeepsBaseOfUnrecordedIncrementInOtherDirectory`, which deletes the record.

@@ -16,3 +16,5 @@ The histories with and without the removal leave the same column and the same ac
 **Fix.** `Register` reads all shards first, and fails with `ErrAmbiguousBackfill`, which names both ways out. A check in each store would not do: a shard outside the table has no such column, would store the backfill, and would spread it in the next merge. A weak observer has no acks, and is not refused. The cost is that a new strong observer with `Backfill` starts on no shard while one is unavailable.
 
 **Test.** `TestAddingBackfillAfterUpgradeRunsRowOfRemovedObserver`.
+
+**Still open.** If `AssumesNameNotReused` is set although the name was reused, the row gets no run and no error: `backfill-skips-rows-of-reused-name`, shown by `TestBackfillWithFalseAssumptionOfUnusedNameRunsRowOrFails`. By the argument above no check can refute the statement, so only removing the option would prevent it.

@@ -11,3 +11,8 @@
 **Test:** `TestRevertedPageReturnsAfterUnblock`.
 
 **Cost:** one batched read for the pages that lose to a later version.
+
+**Still open,** with no fix tried:
+
+- `revoked-version-hides-unblocked-page`: `selectWinners` drops the restored version before the tombstone is read. `TestRevertedPageReturnsAfterUnblockFromBatchWithBothVersions` writes the batch itself, since two records of one `ingest` did not show it in 5 runs.
+- `unblocked-page-ties-with-revoked-version`: `TestRevertedPageReturnsAfterUnblockIfVersionsHaveSameFetchTime`.

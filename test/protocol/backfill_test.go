@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // The cell commits after the round's snapshot and before the registration, whose backfill
@@ -65,7 +67,7 @@ func TestBackfillContinuesPastQuarantinedRows(t *testing.T) {
 	for name, options := range map[string]struct {
 		throttlesWrites bool
 		rowCount        int
-	}{"in memory": {false, 50}, "spilled": {false, 600}, "throttled": {true, 50}} {
+	}{"in memory": {false, 50}, "spilled": {false, 600}, "throttled": {true, 50}, "throttled at the limit": {true, 600}} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startFixture(t, clustertest.Options{MaxBacklog: 40})
@@ -81,6 +83,11 @@ func TestBackfillContinuesPastQuarantinedRows(t *testing.T) {
 					return newRunCounter().Observe(ctx, transaction, rows)
 				}
 				f.startWorker(f.client, counter)
+				if options.throttlesWrites && options.rowCount == 600 {
+					time.Sleep(testTimeout / 2) // The backfill reaches the limit of its queue in this virtual time.
+					runCount := f.getSum("runs:valid")
+					knownbug.ExpectFailure(t, "quarantined-rows-stop-throttling-backfill", func(t require.TestingT) { require.EqualValues(t, 1, runCount) })
+				}
 				f.waitUntil("the valid row is processed", func() bool { return f.getSum("runs:valid") == 1 })
 			})
 		})

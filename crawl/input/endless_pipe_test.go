@@ -1,0 +1,41 @@
+package input
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/crawl/warc"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+func TestOpenPipeDeliversResponseWithoutLinkedRequest(t *testing.T) {
+	records := formatDatedFetches(t, "GET/a -/a GET/b@600 -/b@600 GET/c@1200 -/c@1200")
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		var responseCount atomic.Int64
+		result := make(chan error, 1)
+		go func() {
+			result <- ReadRecords(t.Context(), reader, testOptions, func(record Record) error {
+				if record.SkipReason != warc.SkipRequest {
+					responseCount.Add(1)
+				}
+				return nil
+			})
+		}()
+		for _, record := range records {
+			_, err := io.WriteString(writer, record)
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Hour)
+		countWhileOpen := responseCount.Load()
+		require.NoError(t, writer.Close())
+		require.NoError(t, <-result)
+		require.EqualValues(t, 3, responseCount.Load())
+		knownbug.ExpectFailure(t, "endless-pipe-holds-unlinked-responses", func(t require.TestingT) { require.Positive(t, countWhileOpen) })
+	})
+}
