@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/cutwater/cutwater/internal/fileio"
@@ -14,16 +17,23 @@ import (
 
 // An increment writes a record into its base, and then looks for removalFileName there. A removal
 // writes that file, and then reads the records. So at least one of them notices the other.
+//
+// The record of a running increment names only its location. That of a complete one also names its
+// ID, and counts until a prune removes that increment: its absence may mean that it was moved.
 
 // dependentFilePrefix starts the name of a dependentRecord.
 const dependentFilePrefix = "NEEDED-BY-"
 
 // ErrBaseUnprotected reports that an increment could not write its record into its base.
-var ErrBaseUnprotected = errors.New("the base is read-only, so only a prune of a directory that has both backups keeps it")
+var ErrBaseUnprotected = errors.New("the base is not writable, so only a prune of a directory that has both backups keeps it")
 
 type dependentRecord struct {
 	// Location is a result of location.FormatReference.
 	Location string `json:"location"`
+	// ID is empty while the increment is running.
+	ID string `json:"id,omitempty"`
+	// IsInherited is set in a merged copy. It counts only once that has the location of its source.
+	IsInherited bool `json:"inherited,omitempty"`
 }
 
 // AttachBase makes the backup an increment of that in baseDirectory, and protects that from
@@ -35,17 +45,64 @@ func (w *Writer) AttachBase(ctx context.Context, baseDirectory location.Director
 		return err
 	}
 	w.baseDirectory = baseDirectory
-	name, content, err := encodeDependentRecord(w.directory, baseDirectory)
+	return w.writeDependentRecord(ctx, "")
+}
+
+// ConfirmBase protects the base of the increment backupID wherever that is moved. It precedes
+// Finish. After ErrBaseUnprotected the writer remains usable.
+func (w *Writer) ConfirmBase(ctx context.Context, backupID string) error {
+	if err := w.writeDependentRecord(ctx, backupID); err != nil {
+		return err
+	}
+	if record, err := newDependentRecord(w.directory, w.baseDirectory, ""); err == nil {
+		_ = w.baseDirectory.RemoveFile(ctx, record.getFileName()) // One that remains only keeps the base.
+	}
+	return nil
+}
+
+func (w *Writer) writeDependentRecord(ctx context.Context, backupID string) error {
+	record, err := newDependentRecord(w.directory, w.baseDirectory, backupID)
+	if err != nil {
+		return cmp.Or(w.checkBase(ctx), err)
+	}
+	content, err := fileio.MarshalRecord(record)
 	if err != nil {
 		return err
 	}
-	writeErr := location.WriteBytes(ctx, baseDirectory, name, content)
+	writeErr := location.WriteBytes(ctx, w.baseDirectory, record.getFileName(), content)
+	if location.IsSpaceError(writeErr) {
+		// An empty file needs no data block, and keeps the base too.
+		writeErr = location.WriteBytes(ctx, w.baseDirectory, record.getFileName(), nil)
+	}
 	if err := w.checkBase(ctx); err != nil {
 		return err
-	} else if location.IsPermissionError(writeErr) {
+	} else if location.IsPermissionError(writeErr) || location.IsSpaceError(writeErr) {
 		return fmt.Errorf("%w: %w", ErrBaseUnprotected, writeErr)
 	}
 	return writeErr
+}
+
+// InheritDependents protects the merged copy of source, in case it replaces that. It follows Finish.
+func (w *Writer) InheritDependents(ctx context.Context, source *Reader) error {
+	sourceDirectory := source.chain[len(source.chain)-1].directory
+	names, err := listRecordNames(ctx, sourceDirectory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		record, err := readDependentRecord(ctx, sourceDirectory, name)
+		if err != nil {
+			continue // It was deleted meanwhile, or names no location.
+		}
+		record = dependentRecord{Location: record.Location, IsInherited: true}
+		content, err := fileio.MarshalRecord(record)
+		if err != nil {
+			return err
+		} else if err := location.WriteBytes(ctx, w.directory, record.getFileName(), content); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkBase fails if the chain of an increment is broken, or is being removed.
@@ -70,17 +127,19 @@ func (w *Writer) checkBase(ctx context.Context) error {
 }
 
 // findDependent returns why a recorded increment may need d, or "" if none does. The increments in
-// isRemoved, by resolved location, do not count.
-func (d *PruneDecision) findDependent(ctx context.Context, isRemoved map[string]bool) (reason string, _ error) {
-	sizeByName, err := listFileSizes(ctx, d.member.directory)
+// removed do not count.
+func (d *PruneDecision) findDependent(ctx context.Context, removed []*PruneDecision) (reason string, _ error) {
+	names, err := listRecordNames(ctx, d.member.directory)
 	if err != nil {
 		return "", err
 	}
-	for name := range sizeByName {
-		if !strings.HasPrefix(name, dependentFilePrefix) {
+	for _, name := range names {
+		if slices.ContainsFunc(removed, func(increment *PruneDecision) bool {
+			return slices.Contains(increment.bases, d) && increment.ownsRecord(ctx, d.member.directory, name)
+		}) {
 			continue
 		}
-		if dependent, err := d.checkDependent(ctx, name, isRemoved); err != nil {
+		if dependent, err := d.checkDependent(ctx, name); err != nil {
 			return fmt.Sprintf("an increment may need it (%v); if that no longer exists, delete %s/%s", err, d.Location, name), context.Cause(ctx)
 		} else if dependent != nil {
 			return fmt.Sprintf("the increment %s needs it", dependent), nil
@@ -90,47 +149,112 @@ func (d *PruneDecision) findDependent(ctx context.Context, isRemoved map[string]
 }
 
 // checkDependent returns the directory that the record in the file name refers to, if that needs d.
-func (d *PruneDecision) checkDependent(ctx context.Context, name string, isRemoved map[string]bool) (location.Directory, error) {
-	var record dependentRecord
-	content, err := location.ReadFile(ctx, d.member.directory, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
-	} else if err := fileio.UnmarshalRecord(content, &record); err != nil {
-		return nil, err
-	}
-	directory, err := location.OpenReference(ctx, d.member.directory, record.Location)
-	if err != nil || isRemoved[directory.String()] {
-		return nil, err
-	}
-	dependent, _, err := loadDirectory(ctx, directory)
+// It fails if the increment may be elsewhere.
+func (d *PruneDecision) checkDependent(ctx context.Context, name string) (location.Directory, error) {
+	record, directory, dependent, err := loadDependent(ctx, d.member.directory, name)
 	switch {
-	case err != nil && !errors.Is(err, fs.ErrNotExist):
+	case err != nil || directory == nil:
 		return nil, err
-	case dependent == nil && !isWithin(d.root, directory):
+	case record.IsInherited:
+		if dependent != nil && dependent.BaseID == d.ID && dependent.refersToBase(d) {
+			return directory, nil
+		}
+		return nil, nil
+	case dependent != nil && dependent.removedManifest != nil && dependent.removedManifest.ID == record.ID:
+		return nil, nil
+	case dependent == nil && (record.ID != "" || !isWithin(d.root, directory)):
 		// It may have been moved, or be on another machine or on a disk that is not mounted.
 		return nil, fmt.Errorf("%s has no backup", directory)
-	case dependent == nil || dependent.BaseID != d.ID:
-		return nil, nil
-	default:
+	case dependent != nil && dependent.BaseID == d.ID && (record.ID == "" || dependent.ID == "" || record.ID == dependent.ID):
 		return directory, nil
+	case record.ID != "":
+		return nil, fmt.Errorf("%s no longer has the increment %s", directory, record.ID)
+	default:
+		return nil, nil
 	}
 }
 
-// detachFromBase deletes the record that the increment in directory has written. One that remains
-// only keeps the base.
-func detachFromBase(ctx context.Context, directory, baseDirectory location.Directory) {
-	if name, _, err := encodeDependentRecord(directory, baseDirectory); err == nil {
-		_ = baseDirectory.RemoveFile(ctx, name)
+// loadDependent reads the record in the file name, and the backup, if any, at its location. directory
+// is nil if the file is absent.
+func loadDependent(ctx context.Context, baseDirectory location.Directory, name string) (record dependentRecord, directory location.Directory, dependent *PruneDecision, _ error) {
+	record, err := readDependentRecord(ctx, baseDirectory, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return record, nil, nil, nil
+	} else if err != nil {
+		return record, nil, nil, err
+	} else if directory, err = location.OpenReference(ctx, baseDirectory, record.Location); err != nil {
+		return record, nil, nil, err
+	} else if dependent, _, err = loadDirectory(ctx, directory); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return record, nil, nil, err
 	}
+	return record, directory, dependent, nil
 }
 
-func encodeDependentRecord(directory, baseDirectory location.Directory) (name string, content []byte, _ error) {
-	reference, err := location.FormatReference(baseDirectory, directory)
+func readDependentRecord(ctx context.Context, baseDirectory location.Directory, name string) (record dependentRecord, _ error) {
+	content, err := location.ReadFile(ctx, baseDirectory, name)
 	if err != nil {
-		return "", nil, err
+		return record, err
+	} else if len(content) == 0 {
+		return record, errors.New("the disk had no space for its location")
 	}
-	content, err = fileio.MarshalRecord(dependentRecord{reference})
-	return fmt.Sprintf("%s%.8x", dependentFilePrefix, sha256.Sum256([]byte(reference))), content, err
+	err = fileio.UnmarshalRecord(content, &record)
+	return record, err
+}
+
+// ownsRecord reports whether the increment d wrote the file name in baseDirectory, from its present
+// location or from one that it has left within the root.
+func (d *PruneDecision) ownsRecord(ctx context.Context, baseDirectory location.Directory, name string) bool {
+	own, err := newDependentRecord(d.member.directory, baseDirectory, d.ID)
+	if err != nil {
+		return false
+	} else if slices.ContainsFunc([]dependentRecord{own, {Location: own.Location}, {Location: own.Location, IsInherited: true}},
+		func(record dependentRecord) bool { return record.getFileName() == name }) {
+		return true
+	} else if !strings.HasSuffix(name, own.getFileSuffix()) {
+		return false
+	}
+	record, directory, dependent, err := loadDependent(ctx, baseDirectory, name)
+	return err == nil && record.ID == d.ID && isWithin(d.root, directory) && (dependent == nil || dependent.ID != d.ID || dependent.BaseID != d.BaseID)
+}
+
+// detachFromBases deletes the records of the increment d. One that remains only keeps the base.
+func (d *PruneDecision) detachFromBases(ctx context.Context) {
+	if manifest := d.removedManifest; manifest != nil && manifest.IsIncrement() {
+		if baseDirectory, err := location.OpenReference(ctx, d.member.directory, manifest.Base.Location); err == nil {
+			if record, err := newDependentRecord(d.member.directory, baseDirectory, manifest.ID); err == nil {
+				_ = baseDirectory.RemoveFile(ctx, record.getFileName())
+			}
+		}
+	}
+	for _, base := range d.bases {
+		names, _ := listRecordNames(ctx, base.member.directory)
+		for _, name := range names {
+			if d.ownsRecord(ctx, base.member.directory, name) {
+				_ = base.member.directory.RemoveFile(ctx, name)
+			}
+		}
+	}
+}
+
+func listRecordNames(ctx context.Context, baseDirectory location.Directory) ([]string, error) {
+	sizeByName, err := listFileSizes(ctx, baseDirectory)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(sizeByName)), func(name string) bool { return !strings.HasPrefix(name, dependentFilePrefix) }), err
+}
+
+func newDependentRecord(directory, baseDirectory location.Directory, backupID string) (dependentRecord, error) {
+	reference, err := location.FormatReference(baseDirectory, directory)
+	return dependentRecord{Location: reference, ID: backupID}, err
+}
+
+func (r dependentRecord) getFileName() string {
+	return fmt.Sprintf("%s%.8x%s", dependentFilePrefix, sha256.Sum256([]byte(r.Location)), r.getFileSuffix())
+}
+
+func (r dependentRecord) getFileSuffix() string {
+	if r.IsInherited {
+		return "_merged"
+	} else if r.ID == "" {
+		return ""
+	}
+	return fmt.Sprintf("_%.8x", sha256.Sum256([]byte(r.ID)))
 }

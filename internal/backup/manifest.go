@@ -41,10 +41,22 @@ type Manifest struct {
 	RetainChangesMilliseconds int64 `json:"retain_changes_ms,omitempty"`
 	// PinID replaces ChainID in the name of the pin, once the chain has changed its retention.
 	PinID string `json:"pin_id,omitempty"`
+	// PinRetentionMilliseconds is the greatest retention of the backups that share the pin, if they differ.
+	PinRetentionMilliseconds int64 `json:"pin_retention_ms,omitempty"`
+	// PinCandidate is the snapshot of this backup or of an earlier one, to which the pin can advance later.
+	PinCandidate PinCandidate `json:"pin_candidate,omitzero"`
 	// SchemaVersion is that of the link index.
 	SchemaVersion string         `json:"schema_version"`
 	Observers     []api.Observer `json:"observers"`
 	Files         []File         `json:"files"`
+}
+
+// PinCandidate measures the age of a snapshot by the lag of a pin, which no clock step changes.
+type PinCandidate struct {
+	Snapshot api.BackupSnapshot `json:"snapshot"`
+	// Checkpoint and LagMilliseconds are those of the pin at an instant after Snapshot.
+	Checkpoint      api.BackupSnapshot `json:"checkpoint"`
+	LagMilliseconds int64              `json:"lag_ms"`
 }
 
 // BaseReference names the backup to which an increment applies.

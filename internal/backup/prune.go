@@ -42,6 +42,8 @@ type PruneDecision struct {
 	root   location.Directory
 	// isPartlyRemoved implies hasRemovalFile, and an empty manifest.
 	isExternal, hasRemovalFile, isPartlyRemoved bool
+	// removedManifest is the file that a partly removed backup still has, or nil.
+	removedManifest *Manifest
 	// These are set once checkCountedBackups has proved them.
 	hasIntactFiles, isConsistent bool
 	// bases has the directory of the base, or all copies of a base that was moved.
@@ -63,15 +65,15 @@ func PlanPruning(ctx context.Context, root location.Directory, keptCount int) ([
 	})
 	for {
 		counted := selectActions(decisions, keptCount)
-		isRemoved := map[string]bool{}
+		var removed []*PruneDecision
 		for _, decision := range decisions {
-			if err := decision.keepIfNeeded(ctx, isRemoved); err != nil {
+			if err := decision.keepIfNeeded(ctx, removed); err != nil {
 				return nil, err
 			} else if decision.Action == ActionRemove && !decision.isPartlyRemoved {
-				isRemoved[decision.member.directory.String()] = true
+				removed = append(removed, decision)
 			}
 		}
-		if len(isRemoved) == 0 || checkCountedBackups(ctx, counted) || ctx.Err() != nil {
+		if len(removed) == 0 || checkCountedBackups(ctx, counted) || ctx.Err() != nil {
 			return decisions, context.Cause(ctx)
 		}
 	}
@@ -129,12 +131,12 @@ func (d *PruneDecision) keepBases() {
 	}
 }
 
-// keepIfNeeded cancels the removal of a backup that has the record of an increment outside isRemoved.
-func (d *PruneDecision) keepIfNeeded(ctx context.Context, isRemoved map[string]bool) (err error) {
+// keepIfNeeded cancels the removal of a backup that has the record of an increment outside removed.
+func (d *PruneDecision) keepIfNeeded(ctx context.Context, removed []*PruneDecision) (err error) {
 	if d.Action != ActionRemove || d.isPartlyRemoved {
 		return nil
 	}
-	if d.Reason, err = d.findDependent(ctx, isRemoved); d.Reason != "" {
+	if d.Reason, err = d.findDependent(ctx, removed); d.Reason != "" {
 		d.Action = ActionKeepBase
 		d.keepBases()
 	}
@@ -148,7 +150,7 @@ func (d *PruneDecision) linkBases(candidates []*PruneDecision) {
 		if d.ID != "" && !candidate.member.isBaseOf(d.member) {
 			continue
 		}
-		if reference, err := location.FormatReference(d.member.directory, candidate.member.directory); err == nil && reference == d.member.Base.Location {
+		if d.refersToBase(candidate) {
 			d.bases = []*PruneDecision{candidate}
 			break
 		}
@@ -161,6 +163,12 @@ func (d *PruneDecision) linkBases(candidates []*PruneDecision) {
 	case len(d.bases) > 0 && d.bases[0].chainLength > 0:
 		d.chainLength = d.bases[0].chainLength + 1
 	}
+}
+
+// refersToBase reports whether candidate is at the location that d names for its base.
+func (d *PruneDecision) refersToBase(candidate *PruneDecision) bool {
+	reference, err := location.FormatReference(d.member.directory, candidate.member.directory)
+	return err == nil && reference == d.member.Base.Location
 }
 
 // keepShortestChains keeps one restorable copy of each partition of a backup, or else all copies.

@@ -62,14 +62,13 @@ func (d *PruneDecision) applyAction(ctx context.Context) error {
 		return err
 	}
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(sizeByName)), func(name string) bool { return !isContentFileName(name) || name == manifestFileName })
-	// The manifest identifies the directory as that of a backup.
-	for _, names := range [][]string{{markerFileName}, {checksumFileName}, names, {manifestFileName}, {removalFileName}} {
-		if err := removeFiles(ctx, directory, names); err != nil {
-			return err
-		}
+	if err := removeInOrder(ctx, directory, []string{markerFileName}, []string{checksumFileName}); err != nil {
+		return err
 	}
-	for _, base := range d.bases {
-		detachFromBase(ctx, directory, base.member.directory)
+	d.detachFromBases(ctx)
+	// The manifest identifies the directory as that of a backup.
+	if err := removeInOrder(ctx, directory, names, []string{manifestFileName}, []string{removalFileName}); err != nil {
+		return err
 	}
 	_ = directory.RemoveFile(ctx, "") // A directory that has other files stays.
 	return nil
@@ -84,6 +83,15 @@ func (d *PruneDecision) confirmRemoval(ctx context.Context) error {
 		return err
 	}
 	return d.keepIfNeeded(ctx, nil)
+}
+
+func removeInOrder(ctx context.Context, directory location.Directory, nameGroups ...[]string) error {
+	for _, names := range nameGroups {
+		if err := removeFiles(ctx, directory, names); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func removeFiles(ctx context.Context, directory location.Directory, names []string) error {

@@ -114,6 +114,8 @@ func loadDirectory(ctx context.Context, directory location.Directory) (*PruneDec
 			return nil, entries, nil //nolint:nilerr // The file is that of another program.
 		} else if d.isPartlyRemoved = d.hasRemovalFile; !d.isPartlyRemoved {
 			d.member.Manifest, d.Problem = manifest, "the backup is incomplete: "+checksumFileName+" is missing"
+		} else {
+			d.removedManifest = manifest
 		}
 	case d.hasRemovalFile && !slices.ContainsFunc(entries, isForeignEntry):
 		d.isPartlyRemoved = true

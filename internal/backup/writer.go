@@ -55,7 +55,8 @@ func NewWriter(ctx context.Context, directory location.Directory) (*Writer, erro
 		return nil, errors.New("the directory holds a complete backup; use an empty one")
 	}
 	for _, name := range names {
-		if !isIncomplete || !isContentFileName(name) {
+		// The prune of v0.4.0 leaves the records of increments.
+		if (!isIncomplete && !strings.HasPrefix(name, dependentFilePrefix)) || !isContentFileName(name) {
 			return nil, fmt.Errorf("the directory holds %q; use an empty one", name)
 		}
 	}

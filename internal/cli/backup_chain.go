@@ -44,7 +44,11 @@ func (r *backupRun) attachBase(ctx context.Context) error {
 	if r.base == nil {
 		return nil
 	}
-	err := r.writer.AttachBase(ctx, r.baseDirectory, r.baseReference)
+	return r.warnIfUnprotected(r.writer.AttachBase(ctx, r.baseDirectory, r.baseReference))
+}
+
+// warnIfUnprotected returns err, unless that is backup.ErrBaseUnprotected.
+func (r *backupRun) warnIfUnprotected(err error) error {
 	if errors.Is(err, backup.ErrBaseUnprotected) {
 		r.connection.stderr.printLine("%v", err)
 		return nil
@@ -64,8 +68,13 @@ func (r *backupRun) buildManifest(checkpoint *backup.Checkpoint, observers []api
 
 func (r *backupRun) finishBackup(ctx context.Context, manifest backup.Manifest) (*backup.Manifest, error) {
 	if getPinName(&manifest) != "" {
-		if err := r.connection.sendRequest(ctx, func(ctx context.Context) error { return r.extendPin(ctx, &manifest) }); err != nil {
+		if err := r.establishPin(ctx, &manifest); err != nil {
 			return nil, fmt.Errorf("create the pin of --retain-changes (--resume keeps the files): %w", err)
+		}
+	}
+	if r.base != nil {
+		if err := r.warnIfUnprotected(r.writer.ConfirmBase(ctx, manifest.ID)); err != nil {
+			return nil, err
 		}
 	}
 	return r.writer.Finish(ctx, manifest)

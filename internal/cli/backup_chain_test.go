@@ -78,7 +78,10 @@ func TestChainRestoresItsLastSnapshot(t *testing.T) {
 	pin, err := admin.New(source.client).GetFeed(t.Context(), last.PinName)
 	require.NoError(t, err)
 	require.Equal(t, first.Snapshot.Token, pin.Checkpoint)
-	require.Equal(t, last.Snapshot.Timestamp().Time().Add(time.Hour), pin.Checkpoint.Timestamp().Time().Add(time.Duration(pin.MaxLagMilliseconds)*time.Millisecond))
+	// The retention counts from an instant between the last snapshot and now.
+	snapshotLag := last.Snapshot.Timestamp().Time().Sub(pin.Checkpoint.Timestamp().Time()).Milliseconds()
+	require.GreaterOrEqual(t, pin.MaxLagMilliseconds, snapshotLag+time.Hour.Milliseconds())
+	require.LessOrEqual(t, pin.MaxLagMilliseconds, max(snapshotLag, pin.LagMilliseconds)+time.Hour.Milliseconds())
 	expected := readTable(t, source.takeSnapshot(t), "other")
 
 	// The references are relative.

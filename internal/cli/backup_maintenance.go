@@ -72,7 +72,13 @@ func mergeChain(ctx context.Context, stderr *console, source backupSource, outpu
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	return writer.Finish(ctx, *reader.Manifest)
+	manifest, err := writer.Finish(ctx, *reader.Manifest)
+	if err != nil {
+		return nil, err
+	} else if err := writer.InheritDependents(ctx, reader); err != nil {
+		return nil, fmt.Errorf("the copy is complete, but does not record the increments of its source: %w", err)
+	}
+	return manifest, nil
 }
 
 type pruneResult struct {

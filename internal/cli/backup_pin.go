@@ -17,6 +17,7 @@ import (
 // The pin of --retain-changes is a named feed. Each partition of a chain has its own, since one
 // may fail while the others advance. All backups of one pin have the same retention, so the pin
 // follows the newest by that much, and then keeps each of them for as long as it has promised.
+// If the cluster has no room for the pin of another retention, the greater one applies to the old pin.
 
 // maxPinnedPartitionCount leaves room for a second chain among the named feeds.
 const maxPinnedPartitionCount = 32
@@ -63,6 +64,28 @@ func (r *backupRun) checkBasePin(ctx context.Context) error {
 	}
 }
 
+// establishPin extends the pin of manifest. If it cannot create a new one, it assigns that of the base.
+func (r *backupRun) establishPin(ctx context.Context, manifest *backup.Manifest) error {
+	sendExtension := func() error {
+		return r.connection.sendRequest(ctx, func(ctx context.Context) error { return r.extendPin(ctx, manifest) })
+	}
+	if r.base == nil || getPinName(r.base) == "" {
+		return sendExtension()
+	} else if manifest.PinID == r.base.PinID {
+		manifest.PinRetentionMilliseconds = r.base.PinRetentionMilliseconds
+		return sendExtension()
+	}
+	err := sendExtension()
+	if err == nil || ctx.Err() != nil {
+		return err
+	}
+	manifest.PinID = r.base.PinID
+	manifest.PinRetentionMilliseconds = max(r.base.PinRetentionMilliseconds, r.base.RetainChangesMilliseconds, manifest.RetainChangesMilliseconds)
+	r.connection.stderr.printLine("cannot create a pin for --retain-changes %s (%v); using %s, which retains %s of changes",
+		r.retention, err, getPinName(manifest), time.Duration(manifest.PinRetentionMilliseconds)*time.Millisecond)
+	return sendExtension()
+}
+
 // extendPin keeps the snapshot of manifest for the retention. It does not pass the base, so it is
 // safe before the backup is complete, and leaves nothing to do afterwards.
 func (r *backupRun) extendPin(ctx context.Context, manifest *backup.Manifest) error {
@@ -78,18 +101,30 @@ func (r *backupRun) extendPin(ctx context.Context, manifest *backup.Manifest) er
 		_, err := gateway.CreateFeedAt(ctx, name, r.retention, snapshot)
 		return err
 	}
-	pin, position := feeds[index], snapshot.SubtractDuration(r.retention)
+	pinRetention := max(r.retention, time.Duration(manifest.PinRetentionMilliseconds)*time.Millisecond)
+	pin, position := &feeds[index], snapshot.SubtractDuration(pinRetention)
 	if position.Timestamp() > r.base.Snapshot.Timestamp() {
 		position = r.base.Snapshot.Token
 	}
-	position = client.SelectLaterToken(pin.Checkpoint, position)
-	// A step of the clock can inflate the difference of the timestamps, but not the lag of the pin.
-	age := min(snapshot.Timestamp().Time().Sub(position.Timestamp().Time()), max(r.retention, time.Duration(pin.LagMilliseconds)*time.Millisecond))
-	maxLag := age + r.retention
-	// A longer lag may be that of a later backup.
-	if _, err = gateway.CreateFeedAt(ctx, name, max(maxLag, time.Duration(pin.MaxLagMilliseconds)*time.Millisecond), snapshot); err == nil && position != pin.Checkpoint {
-		_, err = gateway.AcknowledgeFeed(ctx, name, position)
+	// Timestamps stand still after a backward step of the clock, and then only the candidate advances the pin.
+	candidate := r.base.PinCandidate
+	if candidate.Checkpoint.Token == pin.Checkpoint && pin.LagMilliseconds-candidate.LagMilliseconds > pinRetention.Milliseconds() {
+		position = client.SelectLaterToken(position, candidate.Snapshot.Token)
 	}
+	if position = client.SelectLaterToken(pin.Checkpoint, position); position != pin.Checkpoint {
+		if pin, err = gateway.AcknowledgeFeed(ctx, name, position); err != nil {
+			return err
+		}
+	}
+	if manifest.PinCandidate = candidate; candidate.Checkpoint.Token != pin.Checkpoint {
+		manifest.PinCandidate = backup.PinCandidate{Snapshot: manifest.Snapshot, Checkpoint: api.BackupSnapshot{Token: pin.Checkpoint}, LagMilliseconds: pin.LagMilliseconds}
+	}
+	// The pin expires by its lag, which is elapsed time. A step of the clock can inflate the difference
+	// of the timestamps, or hold it near zero.
+	lag := time.Duration(pin.LagMilliseconds) * time.Millisecond
+	age := max(lag, min(snapshot.Timestamp().Time().Sub(position.Timestamp().Time()), pinRetention))
+	// A longer lag may be that of a later backup.
+	_, err = gateway.CreateFeedAt(ctx, name, max(age+r.retention, time.Duration(pin.MaxLagMilliseconds)*time.Millisecond), snapshot)
 	return err
 }
 

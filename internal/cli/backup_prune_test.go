@@ -2,11 +2,15 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -165,4 +169,93 @@ func TestPruneKeepsWhatItCannotIdentify(t *testing.T) {
 	}
 	require.Equal(t, map[string]string{"first": backup.ActionKeep, "second": backup.ActionKeep}, pruneToNewest(t, root))
 	require.Len(t, readDirectory(t, foreign), 4)
+}
+
+func TestPruneKeepsBaseOfMovedIncrement(t *testing.T) {
+	t.Parallel()
+	source := startGateway(t)
+	for _, successorBase := range []string{"", "base", "newer"} {
+		root, archive := t.TempDir(), filepath.Join(t.TempDir(), "increment")
+		base, increment := filepath.Join(root, "base"), filepath.Join(root, "increment")
+		source.writeBackupTo(t, base, "--retain-changes", "1h")
+		source.writeBackupTo(t, increment, "--base", base)
+		source.writeBackupTo(t, filepath.Join(root, "newer"), "--retain-changes", "1h")
+		require.NoError(t, os.Rename(increment, archive))
+		if successorBase != "" {
+			source.writeBackupTo(t, increment, "--base", filepath.Join(root, successorBase))
+		}
+		source.writeBackupTo(t, filepath.Join(root, "newest"))
+		require.Equal(t, backup.ActionKeepBase, pruneToNewest(t, root)["base"], "base of the successor: %q", successorBase)
+		require.NoDirExists(t, increment)
+
+		// A prune that removes the increment under another name releases the base.
+		require.NoError(t, os.Rename(archive, filepath.Join(root, "renamed")))
+		require.Equal(t, map[string]string{"base": backup.ActionRemove, "renamed": backup.ActionRemove, "newest": backup.ActionKeep}, pruneToNewest(t, root))
+	}
+}
+
+func TestPruneRemovesBaseOfDeletedUnfinishedIncrement(t *testing.T) {
+	t.Parallel()
+	source, root := startGateway(t), t.TempDir()
+	base, increment := filepath.Join(root, "base"), filepath.Join(root, "increment")
+	source.writeBackupTo(t, base, "--retain-changes", "1h")
+	source.failRequests(t, "/v1/backup/plan", 0).runCommand(t, "backup", "--output-dir", increment, "--base", base).requireExitCode(t, exitFailure)
+	require.NoError(t, os.RemoveAll(increment))
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
+}
+
+// fullDirectory refuses each file of at least minRefusedBytes.
+type fullDirectory struct {
+	location.Directory
+	minRefusedBytes int
+}
+
+func (d fullDirectory) WriteFile(ctx context.Context, name string, content io.Reader) error {
+	data, err := io.ReadAll(content)
+	if err != nil || len(data) >= d.minRefusedBytes {
+		return cmp.Or[error](err, syscall.ENOSPC)
+	}
+	return location.WriteBytes(ctx, d.Directory, name, data)
+}
+
+func TestIncrementAttachesToBaseOnFullDisk(t *testing.T) {
+	t.Parallel()
+	source, root := startGateway(t), t.TempDir()
+	base := location.Local(filepath.Join(root, "base"))
+	reference := backup.BaseReference{ID: source.writeBackupTo(t, string(base)).ID}
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	writer, err := backup.NewWriter(t.Context(), location.Local(t.TempDir()))
+	require.NoError(t, err)
+	require.ErrorIs(t, writer.AttachBase(t.Context(), fullDirectory{base, 0}, reference), backup.ErrBaseUnprotected)
+	require.NoError(t, writer.AttachBase(t.Context(), fullDirectory{base, 1}, reference))
+	require.Equal(t, backup.ActionKeepBase, pruneToNewest(t, root)["base"])
+}
+
+func TestPruneKeepsMergedCopyOnceItReplacesBase(t *testing.T) {
+	t.Parallel()
+	source, root, otherRoot := startGateway(t), t.TempDir(), t.TempDir()
+	base, merged, increment := filepath.Join(root, "base"), filepath.Join(root, "merged"), filepath.Join(otherRoot, "increment")
+	source.writeBackupTo(t, filepath.Join(root, "full"), "--retain-changes", "1h")
+	source.writeBackupTo(t, base, "--base", filepath.Join(root, "full"))
+	source.writeBackupTo(t, increment, "--base", base)
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	source.writeBackupTo(t, filepath.Join(otherRoot, "newest"))
+	for _, directory := range []string{merged, filepath.Join(root, "unused")} {
+		runCommand(t, "backup", "merge", "--input-dir", base, "--output-dir", directory).requireExitCode(t, exitSuccess)
+	}
+	require.NoError(t, errors.Join(os.RemoveAll(base), os.Rename(merged, base)))
+	require.Equal(t, map[string]string{"full": backup.ActionKeepBase, "base": backup.ActionKeepBase, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+	requireReadableChain(t, increment)
+	pruneToNewest(t, otherRoot)
+	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
+}
+
+func TestBackupReusesDirectoryThatEarlierReleaseHasPruned(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	record := filepath.Join(directory, "NEEDED-BY-0123456789abcdef")
+	require.NoError(t, os.WriteFile(record, nil, 0o666))
+	startGateway(t).writeBackupTo(t, directory)
+	require.NoFileExists(t, record)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/cutwater/cutwater/test/tokentest"
 )
 
-// readDirectory returns the content of every entry of directory but the record of an export. Each must be a file.
+// readDirectory returns the content of every entry of directory. Each must be a file.
 func readDirectory(t *testing.T, directory string) map[string]string {
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
@@ -26,6 +26,12 @@ func readDirectory(t *testing.T, directory string) map[string]string {
 		require.NoError(t, err)
 		contents[entry.Name()] = string(content)
 	}
+	return contents
+}
+
+// readExportedFiles is readDirectory without the record of the export.
+func readExportedFiles(t *testing.T, directory string) map[string]string {
+	contents := readDirectory(t, directory)
 	delete(contents, exportRecordName)
 	return contents
 }
@@ -49,7 +55,7 @@ func TestExportWritesAllFilesAndItsPagesCanBeIngested(t *testing.T) {
 	expected := map[string]int64{api.FilePages: 3, api.FileInlinks: 3, api.FileInlinkCounts: 2, api.FileClusters: 1, api.FileDomains: 2, api.FileLinkFeatures: 1, api.FileDomainLinks: 1}
 	require.Equal(t, expected, result.RowCounts)
 	lineCounts := map[string]int64{}
-	for name, content := range readDirectory(t, directory) {
+	for name, content := range readExportedFiles(t, directory) {
 		lineCounts[name] = int64(strings.Count(content, "\n"))
 	}
 	require.Equal(t, expected, lineCounts)
@@ -99,7 +105,7 @@ func TestConcurrentExportToOneDirectoryIsRefused(t *testing.T) {
 	})
 	proxy.requireSuccess(t, "export", "--output-dir", directory)
 	require.Contains(t, (<-secondResult).requireExitCode(t, exitFailure).stderr, "another export is writing to this directory")
-	require.Len(t, readDirectory(t, directory), len(api.ListExportFiles()))
+	require.Len(t, readExportedFiles(t, directory), len(api.ListExportFiles()))
 }
 
 func TestExportReplacesOnlyTheFilesOfAnExport(t *testing.T) {

@@ -48,7 +48,7 @@ func formatPartition(index int) string { return fmt.Sprintf("%d/%d", index+1, te
 func readSortedLines(t *testing.T, directories ...string) map[string][]string {
 	linesByFile := map[string][]string{}
 	for _, directory := range directories {
-		for name, content := range readDirectory(t, directory) {
+		for name, content := range readExportedFiles(t, directory) {
 			linesByFile[name] = slices.AppendSeq(linesByFile[name], strings.Lines(content))
 			slices.Sort(linesByFile[name])
 		}
@@ -102,7 +102,7 @@ func TestFilteredExportReplacesAllFilesByThoseOfTheFilter(t *testing.T) {
 	directory := t.TempDir()
 	exportRowCounts := func(arguments ...string) map[string]int64 {
 		rowCounts := decodeResult[exportResult](t, system.requireSuccess(t, append([]string{"export", "--json", "--output-dir", directory}, arguments...)...)).RowCounts
-		require.Equal(t, slices.Sorted(maps.Keys(rowCounts)), slices.Sorted(maps.Keys(readDirectory(t, directory))))
+		require.Equal(t, slices.Sorted(maps.Keys(rowCounts)), slices.Sorted(maps.Keys(readExportedFiles(t, directory))))
 		return rowCounts
 	}
 	require.Len(t, exportRowCounts(), 7)

@@ -68,7 +68,7 @@ func startHTTP10Proxy(t *testing.T, editBody func([]byte) []byte, gateways ...te
 func (g testGateway) exportSortedLines(t *testing.T) map[string][]string {
 	directory, linesByFile := t.TempDir(), map[string][]string{}
 	g.requireSuccess(t, "export", "--output-dir", directory)
-	for name, content := range readDirectory(t, directory) {
+	for name, content := range readExportedFiles(t, directory) {
 		linesByFile[name] = slices.Sorted(strings.Lines(content))
 	}
 	return linesByFile
@@ -105,7 +105,7 @@ func TestCommandsRepeatResponsesThatProxyTruncates(t *testing.T) {
 			directory := t.TempDir()
 			result := decodeResult[exportResult](t, source.requireSuccess(t, "export", "--format", "parquet", "--output-dir", directory, "--json"))
 			require.EqualValues(t, restoredPageCount+1, result.RowCounts["pages.parquet"])
-			for name, content := range readDirectory(t, directory) {
+			for name, content := range readExportedFiles(t, directory) {
 				require.True(t, len(content) > 8 && strings.HasSuffix(content, "PAR1"), name)
 			}
 			for _, arguments := range [][]string{

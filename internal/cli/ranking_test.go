@@ -60,7 +60,7 @@ func TestRankingQueries(t *testing.T) {
 
 	directory := t.TempDir()
 	gateway.requireSuccess(t, "export", "--output-dir", directory, "--files", "link_features, domains.jsonl")
-	require.Equal(t, []string{api.FileDomains, api.FileLinkFeatures}, slices.Sorted(maps.Keys(readDirectory(t, directory))))
+	require.Equal(t, []string{api.FileDomains, api.FileLinkFeatures}, slices.Sorted(maps.Keys(readExportedFiles(t, directory))))
 	for _, flags := range [][]string{{"--files", "features"}, {"--files", ""}, {"--files", "pages.parquet"}, {"--files", "clusters", "--domain", "t.example"}} {
 		gateway.runCommand(t, append([]string{"export", "--output-dir", directory}, flags...)...).requireExitCode(t, exitUsage)
 	}

@@ -80,7 +80,7 @@ func (d Local) ListEntries(context.Context) (infos []fs.FileInfo, err error) {
 	entries, err := os.ReadDir(string(d))
 	for _, entry := range entries {
 		info, err := os.Stat(d.getPath(entry.Name()))
-		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ELOOP) {
+		if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ELOOP) || errors.Is(err, syscall.ENOTDIR) {
 			info, err = entry.Info()
 		}
 		if err == nil {

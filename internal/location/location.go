@@ -148,6 +148,11 @@ func IsPermissionError(err error) bool {
 	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)
 }
 
+// IsSpaceError reports whether err is due to a full disk or an exhausted quota.
+func IsSpaceError(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
 // ReadFile returns the content of a file.
 func ReadFile(ctx context.Context, directory Directory, name string) ([]byte, error) {
 	file, err := directory.OpenFile(ctx, name)

@@ -166,6 +166,32 @@ func TestS3UploadOfSeveralAppendsSurvivesLostCompletion(t *testing.T) {
 	}
 }
 
+func TestS3RemovesArchivedObject(t *testing.T) {
+	server := s3test.Start(t)
+	directory := openTestPrefix(t, "archive")
+	require.NoError(t, WriteBytes(t.Context(), directory, "file", []byte("content")))
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method == http.MethodGet && filepath.Base(request.URL.Path) == "file" {
+			s3test.RefuseRequest(http.StatusForbidden, "InvalidObjectState")(response, request, forward)
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	})
+	require.NoError(t, directory.RemoveFile(t.Context(), "file"))
+	entries, err := directory.ListEntries(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestLocalDirectoryListsLinkThroughFile(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(root, "file"), nil, 0o666))
+	require.NoError(t, os.Symlink("file/child", filepath.Join(root, "link")))
+	entries, err := Local(root).ListEntries(t.Context())
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+}
+
 func TestKeysKeepTheirEmptySegments(t *testing.T) {
 	keys := []string{"", "a/", "a/0/", "a//0/", "a//1/", "/a/", "a/./0/", "a/../0/", "b/0/"}
 	for _, originKey := range keys {

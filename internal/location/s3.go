@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -117,6 +118,8 @@ func (p *prefix) wrapError(operation, name string, err error) error {
 			err = fs.ErrNotExist
 		case "AccessDenied":
 			err = fmt.Errorf("%s: %s: %w", code, strings.TrimSuffix(response.ErrorMessage(), "."), fs.ErrPermission)
+		case "QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull": // Ceph and MinIO.
+			err = fmt.Errorf("%s: %s: %w", code, strings.TrimSuffix(response.ErrorMessage(), "."), syscall.ENOSPC)
 		case "NoSuchBucket":
 			err = fmt.Errorf("%s: the bucket %q does not exist", code, p.bucket)
 		default:

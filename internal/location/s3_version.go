@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
 )
 
 // A request can be delayed past the end of its lock. So each one that replaces or deletes an object
@@ -31,12 +32,23 @@ func (v objectVersion) getConditions() (ifMatch, ifNoneMatch *string) {
 // getVersion sends GET, since an error response to HEAD has no cause.
 func (p *prefix) getVersion(ctx context.Context, name string) (objectVersion, error) {
 	output, err := p.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
-	if err = p.wrapError("open", name, err); errors.Is(err, fs.ErrNotExist) {
+	if response, ok := errors.AsType[smithy.APIError](err); ok && response.ErrorCode() == "InvalidObjectState" {
+		return p.getArchivedVersion(ctx, name)
+	} else if err = p.wrapError("open", name, err); errors.Is(err, fs.ErrNotExist) {
 		return objectVersion{}, nil
 	} else if err != nil {
 		return objectVersion{}, err
 	}
 	_ = output.Body.Close()
+	return objectVersion{aws.String(aws.ToString(output.ETag)), output.Metadata[nonceMetadataKey]}, nil
+}
+
+// getArchivedVersion is getVersion for an object in a storage class that refuses GET.
+func (p *prefix) getArchivedVersion(ctx context.Context, name string) (objectVersion, error) {
+	output, err := p.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name)})
+	if err != nil {
+		return objectVersion{}, p.wrapError("open", name, err)
+	}
 	return objectVersion{aws.String(aws.ToString(output.ETag)), output.Metadata[nonceMetadataKey]}, nil
 }
 

@@ -1,0 +1,84 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/clustertest"
+)
+
+func TestIncrementRenewsPinAfterBackwardClockStep(t *testing.T) {
+	t.Parallel()
+	var clockOffset atomic.Int64
+	source := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
+	base := t.TempDir()
+	full := source.writeBackupTo(t, base, "--retain-changes", "1h")
+	clockOffset.Store(int64(-2 * time.Hour))
+	var before admin.Feed
+	require.Eventually(t, func() bool {
+		var err error
+		before, err = admin.New(source.client).GetFeed(t.Context(), full.PinName)
+		return err == nil && before.LagMilliseconds > source.takeSnapshot(t).Timestamp().Time().Sub(full.Snapshot.Timestamp().Time()).Milliseconds()+200
+	}, conditionTimeout, pollInterval)
+	source.writeBackupTo(t, t.TempDir(), "--base", base)
+	after, err := admin.New(source.client).GetFeed(t.Context(), full.PinName)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, after.MaxLagMilliseconds, before.LagMilliseconds+time.Hour.Milliseconds())
+}
+
+func TestPinAdvancesWhileTimestampsStandStill(t *testing.T) {
+	t.Parallel()
+	var clockOffset atomic.Int64
+	source := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
+	// The pin must not expire, however slowly the test runs.
+	proxy := source.interceptRequests(t, "/v1/feeds/create", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		query := request.URL.Query()
+		query.Set("max_lag", "1h")
+		request.URL.RawQuery = query.Encode()
+		forward.ServeHTTP(response, request)
+	})
+	source.takeSnapshot(t)
+	clockOffset.Store(int64(-2 * time.Hour))
+	root := t.TempDir()
+	full := proxy.writeBackupTo(t, filepath.Join(root, "0"), "--retain-changes", "1s")
+	getPin := func() admin.Feed {
+		pin, err := admin.New(source.client).GetFeed(t.Context(), full.PinName)
+		require.NoError(t, err)
+		return pin
+	}
+	first := proxy.writeBackupTo(t, filepath.Join(root, "1"), "--base", filepath.Join(root, "0"))
+	before := getPin()
+	require.Equal(t, full.Snapshot.Token, before.Checkpoint)
+	require.Eventually(t, func() bool { return getPin().LagMilliseconds > before.LagMilliseconds+1000 }, conditionTimeout, pollInterval)
+	proxy.writeBackupTo(t, filepath.Join(root, "2"), "--base", filepath.Join(root, "1"))
+	require.Equal(t, first.Snapshot.Token, getPin().Checkpoint)
+}
+
+func TestRetentionChangeAtFeedLimitSharesPinOfBase(t *testing.T) {
+	t.Parallel()
+	var clockOffset atomic.Int64
+	source := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
+	root := t.TempDir()
+	full := source.writeBackupTo(t, filepath.Join(root, "0"), "--retain-changes", "1h")
+	for index := range 2*maxPinnedPartitionCount - 1 {
+		_, err := admin.New(source.client).CreateFeed(t.Context(), fmt.Sprint("other", index), time.Hour)
+		require.NoError(t, err)
+	}
+	for index, retention := range []string{"5h", "10m", "10m"} {
+		now := time.Now().Add(time.Duration(clockOffset.Add(int64(time.Hour))))
+		require.Eventually(t, func() bool { return source.takeSnapshot(t).Timestamp().Time().After(now) }, conditionTimeout, pollInterval)
+		increment := source.writeBackupTo(t, filepath.Join(root, fmt.Sprint(index+1)), "--base", filepath.Join(root, fmt.Sprint(index)), "--retain-changes", retention)
+		require.Equal(t, full.PinName, increment.PinName)
+	}
+	pin, err := admin.New(source.client).GetFeed(t.Context(), full.PinName)
+	require.NoError(t, err)
+	require.Equal(t, full.Snapshot.Token, pin.Checkpoint)
+	require.GreaterOrEqual(t, pin.MaxLagMilliseconds, (6 * time.Hour).Milliseconds())
+}
