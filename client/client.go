@@ -123,15 +123,13 @@ func (c *Client) Update(ctx context.Context, update func(ReadWriter) error) (Tim
 	return c.UpdateWithOptions(ctx, WriteOptions{}, update)
 }
 
-// maxLossCount is the number of conflicts after which an Update reserves its cell against younger writers.
-const maxLossCount = 4
-
 // UpdateWithOptions is Update with options for each commit.
 func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, update func(ReadWriter) error) (Timestamp, error) {
 	backoff := rpc.Backoff{Initial: minRetryDelay, Max: maxRetryDelay}
 	// contendedKey is the cell on which the previous attempt lost.
 	var contendedKey Key
-	lossCount := 0
+	reservation := cellReservation{client: c}
+	defer reservation.stopRenewal()
 	for firstStart := Timestamp(0); ; {
 		startTime := time.Now()
 		transaction, err := c.Begin(ctx)
@@ -142,6 +140,8 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 		if err := update(transaction); err != nil {
 			return 0, err
 		}
+		reservation.stopRenewal()
+		reservation.removeUnusedKeys(transaction.writes)
 		writesContendedKey := firstStart != 0 && transaction.writes.hasCellWrite(contendedKey)
 		timestamp, err := transaction.CommitWithOptions(ctx, options)
 		conflict, isConflict := errors.AsType[*ConflictError](err)
@@ -151,10 +151,12 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 		firstStart = cmp.Or(firstStart, transaction.StartTimestamp())
 		if len(conflict.Keys) > 0 {
 			reservesCell := writesContendedKey && slices.Contains(conflict.Keys, contendedKey)
-			if lossCount++; !reservesCell {
+			if !reservesCell {
 				contendedKey = conflict.Keys[0]
 			}
-			if c.awaitRetry(ctx, contendedKey, firstStart, time.Since(startTime), reservesCell, reservesCell && lossCount >= maxLossCount) == nil {
+			request := &pb.AwaitRetryRequest{FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(time.Since(startTime).Microseconds())}
+			isReserved := reservation.addLoss(ctx, conflict.Keys, firstStart)
+			if request.ReservesCell = reservesCell && !isReserved; c.awaitRetry(ctx, contendedKey, request) == nil {
 				continue
 			}
 		}
@@ -164,14 +166,9 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 	}
 }
 
-// awaitRetry waits in the queue of the transactions that lost a conflict on key. With
-// reservesCell, the read locks of younger transactions on key yield to the next attempt, and with
-// excludesWriters their writes too.
-func (c *Client) awaitRetry(ctx context.Context, key Key, firstStart Timestamp, attemptDuration time.Duration, reservesCell, excludesWriters bool) error {
-	request := &pb.AwaitRetryRequest{
-		Column: []byte(key.Column), FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(attemptDuration.Microseconds()),
-		ReservesCell: reservesCell, ExcludesWriters: excludesWriters,
-	}
+// awaitRetry sends request to the queue of the transactions that lost a conflict on key.
+func (c *Client) awaitRetry(ctx context.Context, key Key, request *pb.AwaitRetryRequest) error {
+	request.Column = []byte(key.Column)
 	_, err := c.router.CallRow(ctx, rowcodec.EncodeRowKey(key.Table, key.Row), &pb.Request{Body: &pb.Request_AwaitRetry{AwaitRetry: request}})
 	return err
 }

@@ -34,10 +34,14 @@ func (b *writeBuffer) compareRow(w write, row []byte) int {
 
 // hasCellWrite reports whether the buffer sets, copies or deletes the cell of key.
 func (b *writeBuffer) hasCellWrite(key Key) bool {
+	return b.hasMutation(key, rowcodec.Mutation.WritesCell)
+}
+
+func (b *writeBuffer) hasMutation(key Key, isMatch func(rowcodec.Mutation) bool) bool {
 	row := rowcodec.EncodeRowKey(key.Table, key.Row)
 	return slices.ContainsFunc(b.writes, func(w write) bool {
 		mutation := b.getMutation(w)
-		return mutation.WritesCell() && string(mutation.Column) == key.Column && b.compareRow(w, row) == 0
+		return isMatch(mutation) && string(mutation.Column) == key.Column && b.compareRow(w, row) == 0
 	})
 }
 

@@ -13,8 +13,9 @@ import (
 // since the next domain may have many links too.
 const minFilteredPageLinks, maxFilteredPageLinks = 32, 4096
 
-// maxCountedListLinks is the length up to which reading a list whole is cheaper than a seek for each domain.
-const maxCountedListLinks = 512
+// Reading a list whole is cheaper than a seek for each domain of a page if it has at most
+// maxCountedListLinks links, or countedLinksPerSeek for each link of that page.
+const maxCountedListLinks, countedLinksPerSeek = 512, 4
 
 // InlinkFilter selects some of the links to a target. The zero value selects all.
 type InlinkFilter struct {
@@ -55,7 +56,7 @@ func (x *Index) ListFilteredRedirectedInlinks(ctx context.Context, reader client
 		scan.target = nodes[index].URL
 		if scan.rows, err = getInlinkRange(scan.target, after.Source); err == nil && index == 0 {
 			scan.counter = newLinkCounter(scan.target, scan.rows)
-			err = scan.addEarlierTargets(ctx, tree, len(tree.Sources)+1-len(nodes))
+			err = scan.addEarlierTargets(ctx, tree, len(tree.Sources)+1-len(nodes), max(maxCountedListLinks, countedLinksPerSeek*int64(limit)))
 		}
 		if err == nil {
 			var part []Inlink
@@ -86,27 +87,30 @@ func newLinkCounter(target string, rows client.Range) *linkCounter {
 	return &linkCounter{linkCounts: map[string]int{}, earlierLists: []linkList{{target, rows}}, isSearched: map[string]bool{}}
 }
 
-// addEarlierTargets adds the links to the first targetCount URLs of tree to s.counter.
-func (s filteredScan) addEarlierTargets(ctx context.Context, tree *RedirectTree, targetCount int) error {
+// addEarlierTargets adds the links to the first targetCount URLs of tree to s.counter. It reads each list of up to maxListLinks whole.
+func (s filteredScan) addEarlierTargets(ctx context.Context, tree *RedirectTree, targetCount int, maxListLinks int64) error {
 	nodes, err := tree.listNodesFrom("")
 	if err != nil || s.MaxPerDomain == 0 {
 		return err
 	}
 	for index, node := range nodes[:targetCount] {
-		if index == 0 || node.InlinkCount > maxCountedListLinks {
+		var links []Inlink
+		// The tree has no count of the links to its first URL.
+		if index == 0 || node.InlinkCount > 0 && node.InlinkCount <= maxListLinks {
+			if links, err = ListInlinks(ctx, s.reader, node.URL, "", int(maxListLinks)+1); err != nil {
+				return err
+			}
+		}
+		if max(node.InlinkCount, int64(len(links))) > maxListLinks {
 			rows, err := getInlinkRange(node.URL, "")
 			if err != nil {
 				return err
 			}
 			s.counter.earlierLists = append(s.counter.earlierLists, linkList{node.URL, rows})
-		} else if node.InlinkCount > 0 {
-			links, err := ListInlinks(ctx, s.reader, node.URL, "", 0)
-			if err != nil {
-				return err
-			}
-			for _, link := range links {
-				s.counter.linkCounts[s.domains.GetDomain(urlnorm.GetHost(link.Source))]++
-			}
+			continue
+		}
+		for _, link := range links {
+			s.counter.linkCounts[s.domains.GetDomain(urlnorm.GetHost(link.Source))]++
 		}
 	}
 	return nil

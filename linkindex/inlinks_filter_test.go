@@ -1,11 +1,14 @@
 package linkindex
 
 import (
+	"context"
 	"fmt"
+	"iter"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
 
@@ -48,5 +51,37 @@ func TestFiltersApplyToAllLinksThroughRedirects(t *testing.T) {
 			}
 			require.Equal(t, expected, actual, "filter %+v", filter)
 		}
+	})
+}
+
+type scanCountingReader struct {
+	client.Reader
+	scanCount int
+}
+
+func (r *scanCountingReader) Scan(ctx context.Context, rows client.Range) iter.Seq2[client.Cell, error] {
+	r.scanCount++
+	return r.Reader.Scan(ctx, rows)
+}
+
+func TestLargePageOfRedirectedLinksNeedsNoScanForEachDomain(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		const domainCount = maxCountedListLinks + 1
+		f.startWorker()
+		targets := []string{"https://a.com/", "https://b.com/", "https://c.com/"}
+		var changes []*crawl.Change
+		for targetIndex, target := range targets[1:] {
+			changes = append(changes, parseChange(t, target, 1, `"redirect_to":"https://a.com/"`))
+			for index := range domainCount {
+				changes = append(changes, parseChange(t, fmt.Sprintf("https://s%d-%03d.com/", targetIndex, index), 1, `"links":["`+target+`"]`))
+			}
+		}
+		reader := &scanCountingReader{Reader: f.indexChanges(changes...)}
+		tree, err := GetRedirectTree(t.Context(), reader.Reader, targets[0])
+		require.NoError(t, err)
+		links, err := f.index.ListFilteredRedirectedInlinks(t.Context(), reader, tree, InlinkFilter{MaxPerDomain: 1}, Inlink{Target: targets[2], Source: "https://s1-000.com/"}, 1000)
+		require.NoError(t, err)
+		require.Len(t, links, domainCount-1)
+		require.Less(t, reader.scanCount, 10)
 	})
 }

@@ -21,7 +21,7 @@ func (s *pageSubmission) checkSupersededPages(ctx context.Context, setResults []
 	var lastCommit client.Timestamp
 	for index, result := range setResults {
 		keys[index] = client.Key{Table: schema.PageTable, Row: s.pages[result.Index].winner.row, Column: schema.SourceColumn}
-		lastCommit = max(lastCommit, result.Timestamp)
+		lastCommit = max(lastCommit, s.index.getReadableTimestamp(result.Timestamp))
 	}
 	var headers []client.Cell
 	err := indexwait.RetryWhileTooOld(ctx, func() error {
@@ -37,7 +37,7 @@ func (s *pageSubmission) checkSupersededPages(ctx context.Context, setResults []
 		if err == nil && schema.MayBeRevokingBlockTombstone(headers[index].Value) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
 		} else {
-			results = page.appendResults(results, PageResult{Timestamp: result.Timestamp, Err: err})
+			results = page.appendResults(results, PageResult{Timestamp: s.index.getReadableTimestamp(result.Timestamp), Err: err})
 		}
 	}
 	s.report(results)

@@ -66,6 +66,17 @@ func TestUnchangedIngestAfterInitialLoadReturnsAReadableToken(t *testing.T) {
 	require.EqualValues(t, 1, count.Count)
 }
 
+func TestSupersededIngestAfterInitialLoadReturnsAReadableToken(t *testing.T) {
+	t.Parallel()
+	const line = `{"url":"https://source.example/","fetched_at":"%d-01-01T00:00:00Z","content_hash":"a","links":["` + backupTarget + `"]}`
+	target := startGateway(t)
+	target.requireSuccess(t, "ingest", "--initial-load", writeInputFile(t, "pages.jsonl", fmt.Sprintf(line, 2021)))
+	replay := decodeResult[loader.Summary](t, target.requireSuccess(t, "ingest", "--json", writeInputFile(t, "older.jsonl", fmt.Sprintf(line, 2020))))
+	count, err := target.newAPIClient(t).CountInlinks(t.Context(), backupTarget, api.ReadOptions{Exact: replay.CommitTimestamp})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, count.Count)
+}
+
 func TestInitialLoadCountsURLsInTheSizeOfABatch(t *testing.T) {
 	t.Parallel()
 	var lines []string

@@ -226,7 +226,9 @@ func (r *revertRun) runStep(ctx context.Context, request *api.RevertPagesRequest
 		}
 		return r.connection.gateway.RevertToPages(ctx, r.options, previous.Cursor, request)
 	})
-	if err != nil {
+	if err != nil && strings.Contains(err.Error(), `unknown parameter "division"`) {
+		return fmt.Errorf("upgrade the gateway, which cannot check that all partitions divide the backup alike, or omit --partition: %w", err)
+	} else if err != nil {
 		return err
 	}
 	if !r.options.Start.IsZero() && state.Snapshot != r.options.Start {

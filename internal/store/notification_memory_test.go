@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/store/notification"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -70,4 +71,17 @@ func TestThrottlingQueueIsSpilledOnceItsOwnWritesExceedItsMemoryLimit(t *testing
 	require.Zero(t, countSpilledRows())
 	require.ErrorIs(t, f.sendPrewrite(l, testColumn, "observer"), pb.ErrWrongStore)
 	require.InDelta(t, 500, countSpilledRows(), 10)
+}
+
+// Writers that kept the queue above its reload threshold would starve the spilled rows.
+func TestThrottlingQueueWithSpilledRowsAdmitsWritersOnlyBelowItsReloadThreshold(t *testing.T) {
+	column := &pb.ObservedColumn{Observer: "observer", ThrottlesWrites: true}
+	spills := &pb.SpillState{ByObserver: map[string]*pb.Spill{column.Observer: {CurrentPass: &pb.SpillSpan{}}}}
+	queues := notification.NewQueues(&pb.ShardState{ObservedColumns: []*pb.ObservedColumn{column}, Spills: spills}, 80, func(string) func() { return func() {} })
+	for index := 0; !queues.IsFull(column.Observer); index++ {
+		queues.Add([]mvcc.Notification{{Observer: column.Observer, Row: fmt.Append(nil, index), Timestamp: 1}}, time.Now())
+	}
+	steps := queues.PlanSpills()
+	require.Len(t, steps, 1)
+	require.Positive(t, steps[0].ReloadRowCount)
 }

@@ -4,7 +4,7 @@
 
 **Cause.** The group bound itself to the cluster of the first store that reported. Only the accidental cluster's stores were still running.
 
-**Fix.** A store names its cluster to every coordinator before it exits. A group that was never rebuilt passes those IDs to its own stores, which keep them in `BARRIERS`. A rebuild listens for 2 s, and adopts no cluster that has displaced another. If several report, it adopts the one that all others have displaced, once that has the expected number of stores. Otherwise it waits, lists the clusters, and names `--rebuild-cluster-id`. A store of the accidental cluster that has a former store's name marks that one as lost, as it would have in the right cluster.
+**Fix.** A store names its cluster to every coordinator before it exits. A group that was never rebuilt passes those IDs to its own stores, which keep them in `BARRIERS`. A rebuild listens for 2 s, and adopts no cluster that has displaced another. If several report, it adopts the one that all others have displaced, once only that one has the expected number of stores. Otherwise it waits, lists the clusters, and names `--rebuild-cluster-id`. A store of the accidental cluster that has a former store's name marks that one as lost, as it would have in the right cluster.
 
 If no former store ever reached the accidental coordinators, and none reports in those 2 s, the rebuild sees exactly what it would see for a real cluster. No rule can tell them apart, so the manual has the operator pass the flag. The former stores then exit with their directories intact. That case stays open, with `TestRebuildAdoptsNoAccidentalClusterWithoutEvidence`.
 

@@ -1183,6 +1183,7 @@ func (m *CollectorState) CloneVT() *CollectorState {
 	r.FlushedBytes = m.FlushedBytes
 	r.LastDeleteTimestamp = m.LastDeleteTimestamp
 	r.Leases = m.Leases.CloneVT()
+	r.YieldedBelow = m.YieldedBelow
 	if rhs := m.Samples; rhs != nil {
 		tmpContainer := make([]*CollectorState_Sample, len(rhs))
 		for k, v := range rhs {
@@ -3349,6 +3350,9 @@ func (this *CollectorState) EqualVT(that *CollectorState) bool {
 		return false
 	}
 	if !this.Leases.EqualVT(that.Leases) {
+		return false
+	}
+	if this.YieldedBelow != that.YieldedBelow {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7171,6 +7175,13 @@ func (m *CollectorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.YieldedBelow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YieldedBelow))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Leases != nil {
 		size, err := m.Leases.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -9167,6 +9178,9 @@ func (m *CollectorState) SizeVT() (n int) {
 	if m.Leases != nil {
 		l = m.Leases.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.YieldedBelow != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.YieldedBelow))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18884,6 +18898,25 @@ func (m *CollectorState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldedBelow", wireType)
+			}
+			m.YieldedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YieldedBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29850,6 +29883,25 @@ func (m *CollectorState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldedBelow", wireType)
+			}
+			m.YieldedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YieldedBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

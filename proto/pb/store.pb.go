@@ -3493,7 +3493,8 @@ type AwaitRetryRequest struct {
 	AttemptMicroseconds uint64 `protobuf:"varint,3,opt,name=attempt_microseconds,json=attemptMicroseconds,proto3" json:"attempt_microseconds,omitempty"`
 	// The transaction writes the cell, and keeps losing on it. Younger read locks then yield to it.
 	ReservesCell bool `protobuf:"varint,4,opt,name=reserves_cell,json=reservesCell,proto3" json:"reserves_cell,omitempty"`
-	// It has lost so often that younger writes yield to it too.
+	// It has lost so often that younger writes yield to it too. Such a request only renews that
+	// reservation for a lock's TTL, and does not wait.
 	ExcludesWriters bool `protobuf:"varint,400,opt,name=excludes_writers,json=excludesWriters,proto3" json:"excludes_writers,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -18,30 +18,64 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// appendToCells runs an Update that reads keys, calls pause, and then writes them.
+func (f *fixture) appendToCells(ctx context.Context, pause func(), keys ...string) error {
+	_, err := f.client.Update(ctx, func(transaction client.ReadWriter) error {
+		for _, key := range keys {
+			cell, err := transaction.Get(ctx, parseKey(key))
+			if err != nil {
+				return err
+			}
+			transaction.Set(parseKey(key), append(cell.Value, 'x'))
+		}
+		pause()
+		return nil
+	})
+	return err
+}
+
 func TestSlowUpdateCommitsBesideFasterWriters(t *testing.T) {
+	for _, testCase := range []struct {
+		keys            []string
+		attemptDuration time.Duration
+	}{{[]string{"t:a"}, 300 * time.Millisecond}, {[]string{"t:a", "t:b", "t:c", "t:d"}, 300 * time.Millisecond}, {[]string{"t:a"}, 3 * time.Second}} {
+		t.Run(fmt.Sprint(testCase.keys, testCase.attemptDuration), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixture(t, clustertest.Options{})
+				ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second+5*testCase.attemptDuration)
+				var writers sync.WaitGroup
+				defer writers.Wait()
+				defer cancel()
+				for index := range 4 {
+					writers.Go(func() {
+						for f.appendToCells(ctx, func() { time.Sleep(5 * time.Millisecond) }, testCase.keys[index%len(testCase.keys)]) == nil {
+						}
+					})
+				}
+				require.NoError(t, f.appendToCells(ctx, func() { time.Sleep(testCase.attemptDuration) }, testCase.keys...))
+				require.NoError(t, f.appendToCells(ctx, func() {}, testCase.keys...), "the reservation ends with its commit")
+			})
+		})
+	}
+}
+
+func TestReservationOfAbandonedUpdateEndsLikeALock(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
-		ctx, cancel := context.WithTimeout(f.ctx, 10*time.Second)
-		increment := func(duration time.Duration) error {
-			_, err := f.client.Update(ctx, func(transaction client.ReadWriter) error {
-				cell, err := transaction.Get(ctx, parseKey("t:a"))
-				time.Sleep(duration)
-				transaction.Set(parseKey("t:a"), append(cell.Value, 'x'))
-				return err
-			})
-			return err
-		}
-		var writers sync.WaitGroup
-		defer writers.Wait()
+		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
-		for range 4 {
-			writers.Go(func() {
-				for increment(5*time.Millisecond) == nil {
-				}
-			})
-		}
-		require.NoError(t, increment(300*time.Millisecond))
-		require.NoError(t, increment(0), "the reservation ends with its commit")
+		attemptCount := 0
+		require.Error(t, f.appendToCells(ctx, func() {
+			if attemptCount++; attemptCount > 4 {
+				cancel()
+				return
+			}
+			f.setCells("x", "t:a")
+			time.Sleep(6 * time.Second)
+		}, "t:a"))
+		startTime := time.Now()
+		require.NoError(t, f.appendToCells(f.ctx, func() {}, "t:a"))
+		require.Less(t, time.Since(startTime), 3*time.Second)
 	})
 }
 

@@ -4,6 +4,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -42,6 +43,9 @@ type Collector struct {
 	retention time.Duration
 	flushes   flushMeter
 	pins      *pinTable
+
+	// lowDiskTime is that of the last heartbeat with a disk that is low on space, or nil.
+	lowDiskTime atomic.Pointer[time.Time]
 
 	// mutex guards the fields below, and is held while state is replicated. So the log has the
 	// changes of the feeds and of the fence in the order in which they were decided.
@@ -126,6 +130,7 @@ func (c *Collector) saveState() error {
 }
 
 func (c *Collector) raiseFence() {
+	c.state.YieldedBelow = c.pins.raiseYield(c.state.YieldedBelow)
 	fence, revoked := c.pins.raiseFence(c.state.Samples[0].Timestamp, time.Now(), c.listFeedTimestamps()...)
 	for _, request := range revoked {
 		c.term.Logger.Warn("a pinned snapshot is released, because a disk is filling", "holder", request.Holder, "snapshot", request.Timestamp)
@@ -177,6 +182,9 @@ func (c *Collector) RecordHeartbeat(request *pb.HeartbeatRequest) {
 	c.pins.raiseFloor(request.SafePoint)
 	c.flushes.recordTotal(request.Store.GetNodeId(), request.Events[pb.EventFlushedBytes])
 	c.pins.recordDisk(request.Store.GetNodeId(), request.Disk, request.LastTimestamp)
+	if request.Disk.GetLevel() != pb.DiskStatus_OK {
+		c.lowDiskTime.Store(new(time.Now()))
+	}
 }
 
 // AddStatus sets the safe point of cluster, the pins that hold it back, and the feeds.

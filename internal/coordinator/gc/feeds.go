@@ -21,6 +21,8 @@ const (
 	// feedWarningPeriod is how long the disk condition of the alert CutwaterFeedLagging holds before a feed
 	// yields. It covers the alert's minute, a scrape and an evaluation, and leaves time to react.
 	feedWarningPeriod = 3 * time.Minute
+	// lowDiskTimeout is how long the low disk of a store without heartbeats still counts.
+	lowDiskTimeout = 15 * time.Second
 )
 
 // UpdateFeeds returns once the change is durable. Each operation is idempotent, and only DELETE
@@ -83,9 +85,10 @@ func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
 
 // updateFeedWarnings notes since when each feed has lagged past the retention while a disk was low.
 func (c *Collector) updateFeedWarnings() {
-	warningTimes := map[string]time.Time{}
+	warningTimes, lowDiskTime := map[string]time.Time{}, c.lowDiskTime.Load()
+	hasLowDisk := lowDiskTime != nil && time.Since(*lowDiskTime) < lowDiskTimeout
 	for _, feed := range c.state.Feeds {
-		if c.pins.hasLowDisk() && c.getAge(feed.Position) > c.retention {
+		if hasLowDisk && c.getAge(feed.Position) > c.retention {
 			warningTimes[feed.Name] = cmp.Or(c.feedWarningTimes[feed.Name], time.Now())
 		}
 	}
@@ -96,7 +99,7 @@ func (c *Collector) updateFeedWarnings() {
 func (c *Collector) listFeedTimestamps() (timestamps []uint64) {
 	for _, feed := range c.state.Feeds {
 		warningTime, hasWarning := c.feedWarningTimes[feed.Name]
-		hasYielded := hasWarning && time.Since(warningTime) >= feedWarningPeriod && c.pins.hasYielded(feed.Position.Timestamp)
+		hasYielded := hasWarning && time.Since(warningTime) >= feedWarningPeriod && feed.Position.Timestamp < c.state.YieldedBelow
 		if feed.ExpiryCause == "" && !hasYielded {
 			timestamps = append(timestamps, feed.Position.Timestamp)
 		}

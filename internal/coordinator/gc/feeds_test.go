@@ -15,10 +15,16 @@ import (
 
 func TestOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, testOnlyOlderFeedExpiresWhenLowDiskFills)
+	for _, history := range []string{"plain", "removed store", "new leader"} {
+		t.Run(history, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				testOnlyOlderFeedExpiresWhenLowDiskFills(t, history == "removed store", history == "new leader")
+			})
+		})
+	}
 }
 
-func testOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
+func testOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T, hasRemovedStore, hasNewLeader bool) {
 	term := leadership.NewTerm(t.Context(), 1, leadership.Config{State: metadata.Load(&pb.CoordinatorState{}, 1), Logger: slog.New(slog.DiscardHandler)})
 	collector := NewCollector(term, nil, 0)
 	now := &sample{Timestamp: 100, ElapsedNs: 1000, FlushedBytes: 5000}
@@ -30,17 +36,36 @@ func testOnlyOlderFeedExpiresWhenLowDiskFills(t *testing.T) {
 	require.NoError(t, createFeed("newer", 50))
 
 	collector.state.Samples = []*sample{now}
-	for _, availableBytes := range []int64{1000, 900} {
-		collector.pins.recordDisk(1, &pb.DiskStatus{Level: pb.DiskStatus_LOW, AvailableBytes: availableBytes, ReserveBytes: 100 * pinCostDivisor}, 20)
+	reportLowDisk := func(nodeID uint64, availableBytes int64) {
+		disk := &pb.DiskStatus{Level: pb.DiskStatus_LOW, AvailableBytes: availableBytes, ReserveBytes: 100 * pinCostDivisor}
+		collector.RecordHeartbeat(&pb.HeartbeatRequest{Store: &pb.StoreRecord{NodeId: nodeID}, Disk: disk, LastTimestamp: 20})
+	}
+	if hasRemovedStore {
+		reportLowDisk(2, 1000)
+		for range 4 {
+			collector.expireFeeds()
+			time.Sleep(time.Minute)
+		}
+		collector.expireFeeds()
+	}
+	reportLowDisk(1, 1000)
+	reportLowDisk(1, 900)
+	if hasNewLeader {
+		collector.raiseFence()
+		state := collector.state.CloneVT()
+		collector = NewCollector(term, nil, 0)
+		collector.state = state
 	}
 	// The alert has a minute of "for", and is scraped and evaluated every 15 s.
 	for _, delay := range []time.Duration{0, 90 * time.Second} {
 		time.Sleep(delay)
+		reportLowDisk(1, 900)
 		collector.raiseFence()
 		collector.expireFeeds()
 		require.Empty(t, listFeedStatuses(collector.state)[1].ExpiryCause, "the feed has expired before its alert")
 	}
 	time.Sleep(90 * time.Second)
+	reportLowDisk(1, 900)
 	collector.raiseFence()
 	collector.expireFeeds()
 	require.Equal(t, []*pb.FeedStatus{

@@ -138,18 +138,12 @@ func (t *pinTable) recordDisk(nodeID uint64, disk *pb.DiskStatus, timestamp uint
 	t.marks[nodeID] = diskMark{timestamp, disk.AvailableBytes, disk.OverheadBytes}
 }
 
-// hasLowDisk reports whether the last heartbeat of any store had a disk that is low on space.
-func (t *pinTable) hasLowDisk() bool {
+// raiseYield lets the pins below timestamp yield, and returns the timestamp below which all do.
+func (t *pinTable) raiseYield(timestamp uint64) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.marks) > 0
-}
-
-// hasYielded reports whether a filling disk needs the space that timestamp holds.
-func (t *pinTable) hasYielded(timestamp uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return timestamp < t.yieldedBelow
+	t.yieldedBelow = max(t.yieldedBelow, timestamp)
+	return t.yieldedBelow
 }
 
 // raiseFence raises the fence to retained, to the oldest pin that has not yielded, or to the oldest feed. It

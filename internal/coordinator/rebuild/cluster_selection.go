@@ -71,12 +71,13 @@ func (r *Rebuilder) selectCluster() (clusterID uint64, remedy string) {
 }
 
 // findOriginalCluster returns the only one of clusters that has displaced none, or zero. If others
-// have reported, each must have displaced it, and it must have the storeCount stores that the operator expects.
+// have reported, each must have displaced it, and only it may have the storeCount stores that the operator
+// expects: a cluster that has replaced it on purpose has displaced it too.
 func findOriginalCluster(clusters map[uint64]reportedCluster, storeCount int) uint64 {
 	for clusterID, cluster := range clusters {
 		isOriginal := len(cluster.rejectedClusterIDs) == 0 && (len(clusters) == 1 || len(cluster.storeNames) == storeCount)
 		for otherID, other := range clusters {
-			isOriginal = isOriginal && (otherID == clusterID || slices.Contains(other.rejectedClusterIDs, clusterID))
+			isOriginal = isOriginal && (otherID == clusterID || slices.Contains(other.rejectedClusterIDs, clusterID) && len(other.storeNames) != storeCount)
 		}
 		if isOriginal {
 			return clusterID

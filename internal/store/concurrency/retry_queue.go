@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -66,11 +67,18 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 		q = &retryQueue{deadline: now.Add(maxAdmissionTimeout)}
 		m.retryQueues[cell] = q
 	}
-	if request.ReservesCell && !m.isReserved(cell, request.FirstStartTimestamp) {
+	if (request.ReservesCell || request.ExcludesWriters) && !m.isReserved(cell, request.FirstStartTimestamp) {
 		duration := min(2*time.Duration(request.AttemptMicroseconds)*time.Microsecond+reservationMargin, maxReservation)
+		if request.ExcludesWriters {
+			duration = timing.LockTTL
+		}
 		q.reservedUntil, q.reservedBy, q.excludesWriters = now.Add(duration), request.FirstStartTimestamp, request.ExcludesWriters
 	}
 	retry := &Retry{request: request, queue: q, admitted: make(chan struct{})}
+	if request.ExcludesWriters {
+		close(retry.admitted)
+		return retry
+	}
 	index, _ := slices.BinarySearchFunc(q.retries, retry, func(first, second *Retry) int {
 		return cmp.Compare(first.request.FirstStartTimestamp, second.request.FirstStartTimestamp)
 	})
@@ -143,6 +151,9 @@ func (m *Manager) admitRetries(lock *Lock, now time.Time) {
 	}
 	for _, cell := range lock.readCells {
 		if q := m.retryQueues[cell]; q != nil {
+			if q.excludesWriters && lock.firstStartTimestamp == q.reservedBy {
+				q.reservedUntil = time.Time{}
+			}
 			m.admitFromQueue(cell, q.getDoubledCount(), now)
 		}
 	}

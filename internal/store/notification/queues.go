@@ -87,9 +87,15 @@ func (s *Queues) RemoveObserver(observer string) {
 // as maxWeight falls or shards merge, and a refused write would free none of them.
 func (s *Queues) IsFull(observer string) bool {
 	q := s.byObserver[observer]
-	return q != nil && (s.hasFullBacklog(q) || q.weight-q.backfilledWeight >= s.maxWeight ||
+	return q != nil && (s.hasFullBacklog(q) || s.mustYieldToReload(observer, q) || q.weight-q.backfilledWeight >= s.maxWeight ||
 		len(q.blocked)-q.blockedBackfilledCount >= blockedBacklogFactor*s.maxBacklog ||
 		q.blockedKeyBytes-q.blockedBackfilledKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
+}
+
+// mustYieldToReload reports whether new rows would keep q from reloading its spilled ones. Writers
+// stop at half of the count up to which hasReloadCapacity holds.
+func (s *Queues) mustYieldToReload(observer string, q *queue) bool {
+	return s.Spills.GetByObserver()[observer] != nil && len(q.rows)-len(q.blocked)-q.backfilledCount > s.maxBacklog/reloadDivisor/2
 }
 
 // HasFailedRow reports whether observer has failed on the latest version of row. A write of that

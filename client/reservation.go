@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/timing"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// maxLossCount is the number of conflicts after which an Update reserves its cells.
+	maxLossCount        = 4
+	maxReservedKeyCount = 64
+	// A reservation ends with the transaction's lock, or timing.LockTTL after its last renewal.
+	reservationRenewalInterval = timing.RenewalInterval
+)
+
+// cellReservation makes younger transactions yield on the cells on which an Update keeps losing.
+// It only paces them, so its errors are ignored.
+type cellReservation struct {
+	client    *Client
+	keys      []Key
+	lossCount int
+	// stopped is nil unless renewal runs.
+	stopped chan struct{}
+	renewal sync.WaitGroup
+}
+
+// addLoss records a conflict on keys, and reports whether the cells are reserved from now until stopRenewal.
+func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Timestamp) bool {
+	for _, key := range keys {
+		if len(r.keys) < maxReservedKeyCount && !slices.Contains(r.keys, key) {
+			r.keys = append(r.keys, key)
+		}
+	}
+	if r.lossCount++; r.lossCount < maxLossCount {
+		return false
+	}
+	r.reserveCells(ctx, firstStart)
+	r.stopped = make(chan struct{})
+	r.renewal.Go(func() {
+		for {
+			select {
+			case <-r.stopped:
+				return
+			case <-ctx.Done():
+				return
+			case <-time.After(reservationRenewalInterval):
+				r.reserveCells(ctx, firstStart)
+			}
+		}
+	})
+	return true
+}
+
+func (r *cellReservation) reserveCells(ctx context.Context, firstStart Timestamp) {
+	ctx, cancel := context.WithTimeout(ctx, reservationRenewalInterval)
+	defer cancel()
+	var requests sync.WaitGroup
+	for _, key := range r.keys {
+		requests.Go(func() {
+			_ = r.client.awaitRetry(ctx, key, &pb.AwaitRetryRequest{FirstStartTimestamp: uint64(firstStart), ExcludesWriters: true})
+		})
+	}
+	requests.Wait()
+}
+
+// stopRenewal waits for the requests in flight, which would otherwise reserve a cell again after the commit.
+func (r *cellReservation) stopRenewal() {
+	if r.stopped != nil {
+		close(r.stopped)
+		r.renewal.Wait()
+		r.stopped = nil
+	}
+}
+
+// removeUnusedKeys forgets the cells that an attempt with writes does not lock.
+func (r *cellReservation) removeUnusedKeys(writes *writeBuffer) {
+	r.keys = slices.DeleteFunc(r.keys, func(key Key) bool {
+		return !writes.hasMutation(key, func(rowcodec.Mutation) bool { return true })
+	})
+}
