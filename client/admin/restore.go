@@ -71,7 +71,8 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 		return err
 	}
 	step = &pb.RestoreState{Phase: pb.RestoreState_IMPORTING, BackupId: step.BackupId, MetadataPrefix: step.MetadataPrefix, Timestamp: timestamp}
-	if options.Snapshot == 0 {
+	// A leader of v0.4.0 would store the key without using it, and would read with it once upgraded.
+	if options.Snapshot == 0 && c.router.GetClusterVersion() >= migration.ClusterVersion8 {
 		step.CandidateKey = nonce.New()
 	}
 	return c.sendRestoreStep(ctx, step)
