@@ -46,6 +46,8 @@ const (
 	CoordinatorHeadroomBytes = 32 << 20
 	// MinStoreCapacityBytes is the least disk on which the reserve of an empty store has its usual share.
 	MinStoreCapacityBytes = maxReserveDivisor * 2 * StoreHeadroomBytes
+	// MinFlushSpaceBytes is the available space below which a store flushes no memtable.
+	MinFlushSpaceBytes = reclamationFloorBytes
 
 	// The reserve is standardReserveBytes, which holds a default log, the memtables and two
 	// collections. It is at least a twentieth of the capacity, so that a large disk gives

@@ -6,6 +6,6 @@
 
 **Fix.** The exception is removed. The assertion of it in `TestLowDiskNeitherCostsFailureDomainNorCausesEndlessMoves` is replaced by a test of the whole cluster.
 
-**Cost.** A full zone is no longer relieved by the others.
+**Cost.** A full zone is no longer relieved by the others, unless its store [cannot append](bug-quorum-full-store-keeps-replicas-beside-spare.md).
 
 **Tests.** `TestShardKeepsZoneOfFullStore`.

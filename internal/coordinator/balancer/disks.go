@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/admission"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/diskspace"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -32,11 +33,21 @@ func (b *Balancer) addDiskSpace(stores []placement.Store, shards []placement.Sha
 	}
 	for index := range stores {
 		if store, disk := &stores[index], disks[stores[index].ID]; disk != nil {
-			store.SpareBytes = new(disk.SpareBytes)
+			store.SpareBytes, store.IsDiskExhausted = new(disk.SpareBytes), b.isDiskExhausted(store.ID, disk)
 			// A store that the cluster does not wait for may soon be unable to append.
 			store.IsSlow = store.IsSlow || (disk.Level > pb.DiskStatus_LOW && admission.CompareFullness(disk, limiting) > 0)
 		}
 	}
+}
+
+// isDiskExhausted returns placement.Store.IsDiskExhausted. A disk with less space than a flush needs is
+// exhausted even while its shards are idle. One that has a little more may still drop large entries.
+func (b *Balancer) isDiskExhausted(nodeID uint64, disk *pb.DiskStatus) bool {
+	if disk.Level <= pb.DiskStatus_LOW {
+		return false
+	}
+	isNearlyExhausted := disk.DeletionSpareBytes < 0 || disk.Shortage != ""
+	return disk.AvailableBytes < diskspace.MinFlushSpaceBytes || (isNearlyExhausted && len(b.stores.ListLaggingShards(nodeID)) > 0)
 }
 
 // cancelMovesWithoutSpace ends the moves to a store that has run low on space, and so may

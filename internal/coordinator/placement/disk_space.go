@@ -18,11 +18,15 @@ func (p *round) hasSpace(s *shardView, to storeIndex, limit int) bool {
 }
 
 // planDiskRelief moves replicas off the stores that are low on space, until they no longer are.
-// A shard never gives up a failure domain for that: a full disk refuses writes instead.
+// A shard gives up a failure domain only for an exhausted disk, whose replica is no copy of new commits.
 func (p *round) planDiskRelief() {
 	for i := range p.shards {
 		s := &p.shards[i]
 		if !s.healthy || s.occupied {
+			continue
+		}
+		if index := slices.IndexFunc(s.voters, func(voter storeIndex) bool { return p.stores[voter].isDiskExhausted && p.stores[voter].spareBytes < 0 }); index >= 0 {
+			p.planReplacement(s, s.voters[index], maxUrgentMoveCost)
 			continue
 		}
 		from := s.voters[0]

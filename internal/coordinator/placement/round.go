@@ -20,8 +20,8 @@ type storeView struct {
 	replicaCount int64
 	sizeBytes    int64
 
-	isBalancingSuspended                bool
-	moveCost, transferCount, mergeCount int
+	isBalancingSuspended, isDiskExhausted bool
+	moveCost, transferCount, mergeCount   int
 }
 
 // isAvailable reports whether the store's voters count toward a quorum.
@@ -79,7 +79,7 @@ func newRound(stores []Store, shards []Shard, running []Operation, replicaCount 
 			domains[store.FailureDomain] = domain
 		}
 		index := p.addStore(store.ID, store.State, domain)
-		p.stores[index].isSlow = store.IsSlow
+		p.stores[index].isSlow, p.stores[index].isDiskExhausted = store.IsSlow, store.IsDiskExhausted
 		p.stores[index].isBalancingSuspended = store.IsBalancingSuspended
 		if store.SpareBytes != nil {
 			p.stores[index].spareBytes = *store.SpareBytes

@@ -34,6 +34,9 @@ type Store struct {
 	// SpareBytes is the disk space for further replicas, or nil for no limit. Replicas
 	// move off a store where it is negative.
 	SpareBytes *int64
+	// IsDiskExhausted means that those replicas cannot store new commits. They then move even to a
+	// failure domain that their shard already uses.
+	IsDiskExhausted bool
 }
 
 // Replica is a member of a shard's Raft group. A replica on a store that the
