@@ -20,12 +20,17 @@ type BlockedRow struct {
 	UntriedTimestamp Timestamp `json:"-"`
 }
 
+// IsQuarantinedThrough reports whether r is quarantined, and has no untried change at or below through.
+func (r BlockedRow) IsQuarantinedThrough(through Timestamp) bool {
+	return r.Quarantined && (r.UntriedTimestamp == 0 || r.UntriedTimestamp > through)
+}
+
 // Progress is how far an observer has come.
 type Progress struct {
 	// Processed is a timestamp up to which every change has been processed by a
 	// transaction that committed before GetProgress returned.
 	Processed Timestamp
-	// ProcessedExceptQuarantined is Processed without regard to quarantined rows.
+	// ProcessedExceptQuarantined is Processed without regard to the changes of quarantined rows that have failed.
 	ProcessedExceptQuarantined Timestamp
 	// Stable is a timestamp up to which every change has been notified, and so is
 	// accounted for in the other fields.

@@ -1,6 +1,7 @@
 package linkindex
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
@@ -69,6 +71,32 @@ func TestVerifyAndRepairFindLostNotificationBehindABacklog(t *testing.T) {
 		require.Equal(t, sourceA, report.Differences[0].Row)
 		require.EqualValues(t, 1, report.PendingPages)
 		require.EqualValues(t, 1, f.repairIndex().PendingPages)
+		f.startWorker()
+		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
+		require.Len(t, f.listVerifiedLinks(), 3)
+	})
+}
+
+// The lock holds the stable timestamp below the page, so the verification cannot tell that its notification is lost.
+func TestRepairNotifiesInheritedPageBehindOlderLock(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		f := openFixture(t, cluster)
+		router, err := routing.New(cluster.Coordinators(), cluster.NewDialOptions())
+		require.NoError(t, err)
+		closeRouter := sync.OnceFunc(func() { router.Close() })
+		defer closeRouter()
+		undecidedWriter{t: t, router: router}.Set(client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(sourceA + "locked"), Column: schema.SourceColumn}, nil)
+		f.writeChanges(parseChange(t, sourceA, 1, linksToSpam))
+		f.dropNotification(sourceA)
+		cluster.RebuildCoordinators()
+		verification, err := f.index.BeginVerification(t.Context())
+		require.NoError(t, err)
+		defer verification.Close()
+		closeRouter() // The lock expires.
+		var result RepairReport
+		require.NoError(t, f.index.verifier.RepairVerification(t.Context(), verification, &result))
+		require.Zero(t, result.RepairedCount)
 		f.startWorker()
 		f.waitUntilIndexed(f.takeSnapshot().Timestamp())
 		require.Len(t, f.listVerifiedLinks(), 3)

@@ -115,7 +115,7 @@ func (x *Index) DrainRankingQueue(ctx context.Context) (client.Timestamp, error)
 			return true, err
 		}
 		stalledRows := slices.DeleteFunc(progress.BlockedRows, func(row client.BlockedRow) bool {
-			return row.Timestamp > through || (!row.Quarantined && !indexwait.IsBlockedByFullDisk(row))
+			return row.Timestamp > through || (!row.IsQuarantinedThrough(through) && !indexwait.IsBlockedByFullDisk(row))
 		})
 		if len(stalledRows) > 0 {
 			return true, &observer.BlockedError{Rows: stalledRows}

@@ -126,9 +126,7 @@ func waitForColumn(ctx context.Context, c *client.Client, observer Observer, thr
 		blockedRows = slices.DeleteFunc(slices.Clone(progress.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through && !progress.IsBackfilling })
 		// Below a stable timestamp of through, a version that lifts the quarantine
 		// may be committed but still locked.
-		if progress.Stable >= through && slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool {
-			return row.Quarantined && (row.UntriedTimestamp == 0 || row.UntriedTimestamp > through)
-		}) {
+		if progress.Stable >= through && slices.ContainsFunc(blockedRows, func(row client.BlockedRow) bool { return row.IsQuarantinedThrough(through) }) {
 			return false, &BlockedError{Rows: blockedRows}
 		}
 		return progress.Processed >= through && progress.Stable >= callTimestamp && !progress.IsBackfilling, nil

@@ -20,6 +20,8 @@ type Client struct {
 	router    *routing.Router
 	// fence is set during RunImportStep.
 	fence *importFence
+	// feedCallTimestamp is set by WithFeedCallTimestamp.
+	feedCallTimestamp client.Timestamp
 }
 
 // transactionClient is the part of client.Client that operator calls use.

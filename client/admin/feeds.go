@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ var (
 	ErrFeedNotFound = errors.New("feed not found")
 	// ErrFeedExpired reports a feed that no longer keeps its checkpoint readable.
 	ErrFeedExpired = errors.New("feed has expired")
+	// ErrFeedCallSuperseded reports a creation whose call timestamp precedes the deletion of a feed.
+	ErrFeedCallSuperseded = errors.New("a feed was deleted after the call timestamp")
 )
 
 var feedNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -38,6 +41,15 @@ type Feed struct {
 	RetainedBytes int64 `json:"retained_bytes"`
 	// ExpiryCause is empty, or max_lag, disk_space or new_history.
 	ExpiryCause string `json:"expiry_cause,omitempty"`
+}
+
+// WithFeedCallTimestamp returns a client for a server whose request may be a delayed copy. timestamp,
+// unless zero, was allocated before the first copy was sent. The client changes no feed that was created
+// later, and fails with ErrFeedCallSuperseded instead of creating a feed after a later deletion.
+func (c *Client) WithFeedCallTimestamp(timestamp client.Timestamp) *Client {
+	ordered := *c
+	ordered.feedCallTimestamp = timestamp
+	return &ordered
 }
 
 // CreateFeed creates a feed at a new checkpoint, with a default maxLag of 24 hours. An existing
@@ -138,10 +150,16 @@ func (c *Client) updateFeeds(ctx context.Context, request *pb.FeedRequest) ([]Fe
 		if err != nil {
 			return nil, err
 		}
-		request.CallTimestamp = uint64(timestamp)
+		if c.feedCallTimestamp > timestamp {
+			return nil, fmt.Errorf("%w: the call timestamp %s is above the current timestamp %s", client.ErrFutureTimestamp, c.feedCallTimestamp, timestamp)
+		}
+		request.CallTimestamp = uint64(cmp.Or(c.feedCallTimestamp, timestamp))
 	}
 	response, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.UpdateFeeds, request)
 	if status.Convert(err).Message() == pb.FeedRequestOvertaken {
+		if c.feedCallTimestamp != 0 {
+			return nil, fmt.Errorf("%w %s; repeat the call with a new one", ErrFeedCallSuperseded, c.feedCallTimestamp)
+		}
 		return c.updateFeeds(ctx, request.CloneVT())
 	} else if status.Code(err) == codes.FailedPrecondition {
 		return nil, fmt.Errorf("%w: %s", ErrInvalidFeed, status.Convert(err).Message())

@@ -65,7 +65,7 @@ func classifyError(ctx context.Context, err error) *api.Error {
 		code = api.CodeSnapshotTooOld
 	case errors.Is(err, admin.ErrFeedNotFound):
 		code = api.CodeNotFound
-	case errors.Is(err, linkindex.ErrBlockSuperseded):
+	case errors.Is(err, linkindex.ErrBlockSuperseded), errors.Is(err, admin.ErrFeedCallSuperseded):
 		code = api.CodeSuperseded
 	case errors.Is(err, linkindex.ErrExpiryStepUnavailable):
 		code = api.CodeStepUnavailable

@@ -21,41 +21,60 @@ func checkFeedScope(incoming *request) error {
 	return nil
 }
 
+// newFeedWriter returns the client for the change that incoming requests.
+func (s *service) newFeedWriter(incoming *request) (*admin.Client, error) {
+	var callTimestamp client.Timestamp
+	if text := incoming.Header.Get(api.HeaderCallTimestamp); text != "" {
+		var err error
+		if callTimestamp, err = client.ParseTimestamp(text); err != nil {
+			return nil, newInvalidRequestError("header %s is %.100q, expected the call_timestamp of /v1/feeds", api.HeaderCallTimestamp, text)
+		}
+	}
+	return admin.New(s.cluster).WithFeedCallTimestamp(callTimestamp), checkFeedScope(incoming)
+}
+
 func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any, error) {
 	maxLag, lagErr := incoming.getDuration("max_lag", 0)
 	checkpoint, checkpointErr := incoming.getSnapshotToken(api.ParameterCheckpoint, feedAdvice)
-	if err := cmp.Or(checkFeedScope(incoming), lagErr, checkpointErr); err != nil {
+	writer, writerErr := s.newFeedWriter(incoming)
+	if err := cmp.Or(writerErr, lagErr, checkpointErr); err != nil {
 		return nil, err
 	}
 	if checkpoint.IsZero() {
-		return admin.New(s.cluster).CreateFeed(ctx, incoming.parameters.Get("name"), maxLag)
+		return writer.CreateFeed(ctx, incoming.parameters.Get("name"), maxLag)
 	}
 	snapshot, err := s.cluster.OpenSnapshot(ctx, checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	return admin.New(s.cluster).CreateFeedAt(ctx, incoming.parameters.Get("name"), maxLag, snapshot)
+	return writer.CreateFeedAt(ctx, incoming.parameters.Get("name"), maxLag, snapshot)
 }
 
 func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {
 	checkpoint, err := incoming.getRequiredToken(api.ParameterCheckpoint, namedFeedAdvice)
-	if err := cmp.Or(checkFeedScope(incoming), err); err != nil {
+	writer, writerErr := s.newFeedWriter(incoming)
+	if err := cmp.Or(writerErr, err); err != nil {
 		return nil, err
 	}
-	return admin.New(s.cluster).AcknowledgeFeed(ctx, incoming.parameters.Get("name"), checkpoint)
+	return writer.AcknowledgeFeed(ctx, incoming.parameters.Get("name"), checkpoint)
 }
 
 func (s *service) handleDeleteFeed(ctx context.Context, incoming *request) (any, error) {
-	if err := checkFeedScope(incoming); err != nil {
+	writer, err := s.newFeedWriter(incoming)
+	if err != nil {
 		return nil, err
 	}
-	feeds, err := admin.New(s.cluster).DeleteFeed(ctx, incoming.parameters.Get("name"))
+	feeds, err := writer.DeleteFeed(ctx, incoming.parameters.Get("name"))
 	return api.FeedsResponse{Feeds: feeds}, err
 }
 
 func (s *service) handleListFeeds(ctx context.Context, _ *request) (any, error) {
+	callTimestamp, err := s.cluster.AllocateTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
 	feeds, err := admin.New(s.cluster).ListFeeds(ctx)
-	return api.FeedsResponse{Feeds: feeds}, err
+	return api.FeedsResponse{Feeds: feeds, CallTimestamp: callTimestamp}, err
 }
 
 // getFeedStart returns the token that parameter feed, since or since_time selects, or zero.

@@ -668,6 +668,7 @@ paths:
         - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
         - {name: max_lag, in: query, description: The lag at which the feed expires. The default is 24h for a new feed., schema: {type: string}}
         - {name: checkpoint, in: query, description: An earlier checkpoint for a new feed., schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/call_timestamp"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -687,6 +688,7 @@ paths:
       parameters:
         - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
         - {name: checkpoint, in: query, required: true, description: "A checkpoint, or the snapshot of an export.", schema: {$ref: "#/components/schemas/Token"}}
+        - $ref: "#/components/parameters/call_timestamp"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -705,6 +707,7 @@ paths:
       description: It also succeeds if no feed has the name.
       parameters:
         - {name: name, in: query, required: true, description: The name of the feed., schema: {$ref: "#/components/schemas/FeedName"}}
+        - $ref: "#/components/parameters/call_timestamp"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -1498,6 +1501,13 @@ components:
       scheme: bearer
       description: Required by a gateway that serves HTTPS. Scope `admin` includes `write`, which includes `read`.
   parameters:
+    call_timestamp:
+      name: Cutwater-Call-Timestamp
+      in: header
+      description: >-
+        The `call_timestamp` of a listing of the feeds, requested for this call. A delayed copy of the request then changes no feed
+        that was created later. A creation gets 409 if any feed was deleted since: repeat it with a new timestamp.
+      schema: {$ref: "#/components/schemas/Timestamp"}
     import_attempt:
       name: Cutwater-Import-Attempt
       in: header
@@ -1633,6 +1643,7 @@ components:
       required: [feeds]
       properties:
         feeds: {type: array, items: {$ref: "#/components/schemas/Feed"}}
+        call_timestamp: {$ref: "#/components/schemas/Timestamp"}
     ConvertedCheckpoint:
       type: object
       required: [checkpoint, index_id]

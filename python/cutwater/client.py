@@ -120,15 +120,26 @@ class Client:
                     raise
                 backoff.wait_or_raise(error)
 
+    def _change_feed(self, path: str, parameters: Mapping[str, object]) -> Any:
+        """Send a request with a call timestamp, so that a delayed copy of it undoes no later call."""
+        while True:
+            # A gateway of v0.4.0 returns none.
+            call_timestamp = self._transport.fetch_json("GET", "feeds", {}).get("call_timestamp")
+            try:
+                return self._transport.fetch_json("POST", path, parameters, headers={"Cutwater-Call-Timestamp": call_timestamp} if call_timestamp else None)
+            except CutwaterError as error:
+                if error.code != "superseded":
+                    raise
+
     def create_feed(self, name: str, max_lag: str | None = None) -> types.Feed:
         """Create a named feed at a new checkpoint. An existing one keeps its own."""
-        return self._transport.fetch_json("POST", "feeds/create", {"name": name, "max_lag": max_lag})
+        return self._change_feed("feeds/create", {"name": name, "max_lag": max_lag})
 
     def acknowledge_feed(self, name: str, checkpoint: str) -> types.Feed:
-        return self._transport.fetch_json("POST", "feeds/ack", {"name": name, "checkpoint": checkpoint})
+        return self._change_feed("feeds/ack", {"name": name, "checkpoint": checkpoint})
 
     def delete_feed(self, name: str) -> None:
-        self._transport.fetch_json("POST", "feeds/delete", {"name": name})
+        self._change_feed("feeds/delete", {"name": name})
 
     def watch_changes(self, since: str, views: Sequence[str] = (), *, until: str | None = None, **options: Unpack[types.FeedOptions]) -> Iterator[types.Event]:
         """Yield each line of the change feed after the checkpoint since exactly once, also across lost connections.

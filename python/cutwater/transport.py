@@ -105,10 +105,12 @@ class Transport:
         return pool
 
     @contextlib.contextmanager
-    def _open_response(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None) -> Iterator[urllib3.BaseHTTPResponse]:
+    def _open_response(
+        self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None, extra_headers: Mapping[str, str] | None = None
+    ) -> Iterator[urllib3.BaseHTTPResponse]:
         values = {name: str(value).lower() if isinstance(value, bool) else value for name, value in parameters.items() if value is not None}
         query = urlencode(values, errors="surrogateescape")
-        headers = self._headers
+        headers = {**self._headers, **(extra_headers or {})}
         if body is None and len(query) > MAX_INLINE_QUERY_LENGTH:
             method, headers, body, query = "POST", headers | {"Cutwater-Query-Method": method}, query.encode(), ""
         parts = None
@@ -124,12 +126,12 @@ class Transport:
             is_untrusted = any(isinstance(argument, ssl.SSLCertVerificationError) for argument in error.args)
             raise CutwaterError("tls_error" if is_untrusted else "unreachable", f"{self._endpoint}/v1/{path}: {error}") from error
 
-    def fetch_json(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None = None) -> Any:
+    def fetch_json(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None = None, headers: Mapping[str, str] | None = None) -> Any:
         """Send a request that is safe to repeat, with retries."""
         backoff = Backoff(self.retry_timeout_seconds)
         while True:
             try:
-                with self._open_response(method, path, {"timeout": SERVER_TIMEOUT, **parameters}, body) as response:
+                with self._open_response(method, path, {"timeout": SERVER_TIMEOUT, **parameters}, body, headers) as response:
                     return json.loads(response.read())
             except CutwaterError as error:
                 backoff.wait_or_raise(error)

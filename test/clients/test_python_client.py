@@ -246,6 +246,15 @@ class ClientTest(unittest.TestCase):
             path.write_bytes(content)
         self.follow_one_batch(anchor_search.open_index(directory), "killed")
 
+    def test_late_copy_of_deletion_keeps_new_feed(self) -> None:
+        pool = self.client._transport.pool
+        with mock.patch.object(pool, "request", wraps=pool.request) as send_request:
+            self.client.delete_feed("recreated")
+        checkpoint = self.client.create_feed("recreated")["checkpoint"]
+        self.addCleanup(self.client.delete_feed, "recreated")
+        remaining_feeds = pool.request(*send_request.call_args.args, **send_request.call_args.kwargs).json()["feeds"]
+        self.assertIn(checkpoint, [feed["checkpoint"] for feed in remaining_feeds])
+
     def test_interrupted_batch_is_yielded_exactly_once(self) -> None:
         since = self.client.create_feed("interrupted")["checkpoint"]
         self.addCleanup(self.client.delete_feed, "interrupted")

@@ -64,18 +64,28 @@ func New(snapshot client.Token, contentByFile map[string][]byte) (*Copy, error) 
 				return nil, fmt.Errorf("%s: %w", fileName, err)
 			}
 			if fileName == api.FileDomains {
-				if count, _ := row[referrersField].(float64); count != 0 {
+				count, _ := row[referrersField].(float64)
+				if delete(row, referrersField); count != 0 {
 					c.rows[formatRowKey(referrersField, row)] = jsonRow{"domain": row["domain"], referrersField: count}
-				}
-				// A domain whose other fields are zero has a row only for that one.
-				if delete(row, referrersField); row["pages"] == 0.0 && row["inlinks"] == 0.0 {
-					continue
+					// A domain whose other fields are zero has a row only for that one.
+					if hasOnlyZeroCounts(row) {
+						continue
+					}
 				}
 			}
 			c.rows[formatRowKey(fileName, row)] = row
 		}
 	}
 	return c, nil
+}
+
+func hasOnlyZeroCounts(domainRow jsonRow) bool {
+	for field, value := range domainRow {
+		if field != "domain" && value != 0.0 {
+			return false
+		}
+	}
+	return true
 }
 
 // ApplyLine takes the next line of a feed of all views. A batch takes effect at its

@@ -65,3 +65,16 @@ func TestCopyReportsEachDefectOfBatch(t *testing.T) {
 		require.Contains(t, checkBatch(t, strings.Replace(validBatch, test.old, test.replacement, 1)), test.expected)
 	}
 }
+
+func TestCopyOmitsOnlyDomainThatHasNothingButReferrers(t *testing.T) {
+	for fields, isOmitted := range map[string]bool{
+		`"outlinks":0,"external_inlinks":0,"referring_domains":1`: true,
+		`"outlinks":0,"external_inlinks":0,"referring_domains":0`: false,
+		`"outlinks":1,"external_inlinks":0,"referring_domains":1`: false,
+		`"outlinks":0,"external_inlinks":1,"referring_domains":1`: false,
+	} {
+		exported, err := New(tokentest.NewToken(1, 1), map[string][]byte{api.FileDomains: []byte(`{"domain":"d","pages":0,"inlinks":0,` + fields + "}")})
+		require.NoError(t, err)
+		require.Equal(t, isOmitted, !strings.Contains(exported.FormatDifferences(new(Copy)), api.FileDomains), fields)
+	}
+}

@@ -282,6 +282,7 @@ func (c *Client) sendRequest(ctx context.Context, method, path string, query url
 		return nil, fmt.Errorf("build request for %s: %w", path, err)
 	}
 	setImportAttempt(request)
+	setCallTimestamp(request)
 	if c.token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -219,6 +219,27 @@ func TestFailingRowIsRetriedAloneAndQuarantinedUntilItChanges(t *testing.T) {
 	require.Zero(t, s.getProgress().QuarantinedCount)
 }
 
+// Revert, expire and blocks wait for ProcessedExceptQuarantined, and then treat an unindexed page as failed.
+func TestUntriedVersionOfQuarantinedRowHoldsProgress(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	failNextRun := func() {
+		s.advanceTime(maxQuarantineDelay)
+		s.finishClaim(s.claimRows(1), "row is malformed")
+	}
+	s.notifyRow("failing")
+	for range quarantineFailureCount {
+		failNextRun()
+		s.notifyRow("failing")
+	}
+	progress := s.getProgress()
+	require.EqualValues(t, 1, progress.QuarantinedCount)
+	require.Equal(t, progress.BlockedRows[0].UntriedTimestamp-1, progress.ProcessedExceptQuarantined)
+	failNextRun()
+	progress = s.getProgress()
+	require.Equal(t, progress.StableTimestamp, progress.ProcessedExceptQuarantined)
+}
+
 // After the reload, the first and the last notification stand for all changes of the row.
 func TestLateResultDoesNotRaiseWatermarkAboveSpilledChanges(t *testing.T) {
 	t.Parallel()

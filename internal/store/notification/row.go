@@ -103,6 +103,10 @@ func (r *notifiedRow) addToProgress(response *pb.ProgressResponse) {
 	response.ProcessedTimestamp = min(response.ProcessedTimestamp, oldest-1)
 	if isQuarantined {
 		response.QuarantinedCount++
+		// A version that no run has seen may be a correction.
+		if untried := r.findUntriedTimestamp(); untried != 0 {
+			response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, max(untried, oldest)-1)
+		}
 	} else {
 		response.ProcessedExceptQuarantined = min(response.ProcessedExceptQuarantined, oldest-1)
 	}
