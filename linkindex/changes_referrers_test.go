@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const referredDomainCount = 20
@@ -63,6 +64,23 @@ func TestEventsOfOneDomainShareAPartitionFromOneTimestampOn(t *testing.T) {
 			require.Len(t, oldPartitions[name], 1)
 			require.Subset(t, partitions, append(oldPartitions[name], domainPartitions[name]...), name)
 		}
+	})
+}
+
+func TestReferrerCountKeepsItsPartitionAcrossUpgrade(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		f.enableRankingViews()
+		f.startBothStages()
+		listPartitionsOfNewReferrer := func(url string) any {
+			since := f.waitForAllViews()
+			f.writeDomainLinks(url, 1, referredDomainCount)
+			return f.listEventPartitions(since, f.waitForAllViews(), ReferrerCountChanges)
+		}
+		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.ReferrerPartitionKey) })
+		expected := listPartitionsOfNewReferrer("https://a.com/")
+		f.enableRankingViews()
+		actual := listPartitionsOfNewReferrer("https://b.com/")
+		knownbug.ExpectFailure(t, "referring-domains-change-partition-at-finalize", func(t require.TestingT) { require.Equal(t, expected, actual) })
 	})
 }
 
