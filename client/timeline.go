@@ -84,7 +84,9 @@ func (c *Client) recordStableTimestamps(ctx context.Context) {
 	_, _ = joinPoll(ctx, &c.polls, "allocated "+timeline.state.ID.String(), func(ctx context.Context) (greatest uint64, _ error) {
 		progressContext, cancel := context.WithTimeout(ctx, allocationCheckTimeout)
 		defer cancel()
-		_ = c.visitProgress(progressContext, nil, rowcodec.MaxRow, &pb.ProgressRequest{}, func(shard *pb.ProgressResponse) { greatest = max(greatest, shard.StableTimestamp) })
+		_ = c.visitProgress(progressContext, nil, rowcodec.MaxRow, &pb.ProgressRequest{}, func(shard *pb.ProgressResponse) {
+			greatest = max(greatest, shard.StableTimestamp, shard.LastTimestamp)
+		})
 		if current, err := c.ConfirmTimeline(ctx); err == nil && current == timeline {
 			timeline.state.LastTimestamp.Raise(greatest)
 		}

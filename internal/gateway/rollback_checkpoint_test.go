@@ -37,6 +37,21 @@ func TestQueryWithTokenNeedsNoCoordinator(t *testing.T) {
 	})
 }
 
+// No stable timestamp reaches a snapshot that was allocated just before the outage.
+func TestQueryWithTokenOfLastReadNeedsNoCoordinator(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		queried := f.service
+		f.restartService()
+		// The store allocates a timestamp in this time, and none at its end.
+		time.Sleep(time.Second + time.Nanosecond)
+		token := findToken(t, f.requireAccepted(countRequest+"&fresh=true"), "snapshot")
+		f.cluster.CoordinatorNodes[0].Stop()
+		f.service = queried
+		require.Equal(t, token, findToken(t, f.requireAccepted(countRequest+"&snapshot=%s", token), "snapshot"))
+	})
+}
+
 // One coordinator runs at all times, so no rollback of all directories is possible.
 func TestRollingRebootKeepsTimeline(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {

@@ -3636,7 +3636,9 @@ type ProgressResponse struct {
 	// Rows that existed at registration are unprocessed. processed_timestamp is zero.
 	IsBackfilling bool `protobuf:"varint,13,opt,name=is_backfilling,json=isBackfilling,proto3" json:"is_backfilling,omitempty"`
 	// There are notifications on disk, which the counts omit.
-	IsSpilled     bool `protobuf:"varint,30,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
+	IsSpilled bool `protobuf:"varint,30,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
+	// The greatest timestamp that the store knows to be allocated, such as that of a recent read.
+	LastTimestamp uint64 `protobuf:"varint,31,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3739,6 +3741,13 @@ func (x *ProgressResponse) GetIsSpilled() bool {
 		return x.IsSpilled
 	}
 	return false
+}
+
+func (x *ProgressResponse) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
 }
 
 // InspectRequest lists a part of the leader's memory.
@@ -5040,7 +5049,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\"Y\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
-	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\"\xc5\x03\n" +
+	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\"\xec\x03\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +
@@ -5052,7 +5061,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11quarantined_count\x18\x0f \x01(\x04R\x10quarantinedCount\x12%\n" +
 	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\x12\x1d\n" +
 	"\n" +
-	"is_spilled\x18\x1e \x01(\bR\tisSpilled\"\xed\x01\n" +
+	"is_spilled\x18\x1e \x01(\bR\tisSpilled\x12%\n" +
+	"\x0elast_timestamp\x18\x1f \x01(\x04R\rlastTimestamp\"\xed\x01\n" +
 	"\x0eInspectRequest\x12:\n" +
 	"\asubject\x18\x01 \x01(\x0e2 .cutwater.InspectRequest.SubjectR\asubject\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +

@@ -1299,6 +1299,7 @@ func (m *ProgressResponse) CloneVT() *ProgressResponse {
 	r.QuarantinedCount = m.QuarantinedCount
 	r.IsBackfilling = m.IsBackfilling
 	r.IsSpilled = m.IsSpilled
+	r.LastTimestamp = m.LastTimestamp
 	if rhs := m.BlockedRows; rhs != nil {
 		tmpContainer := make([]*BlockedRow, len(rhs))
 		for k, v := range rhs {
@@ -3988,6 +3989,9 @@ func (this *ProgressResponse) EqualVT(that *ProgressResponse) bool {
 		return false
 	}
 	if this.IsSpilled != that.IsSpilled {
+		return false
+	}
+	if this.LastTimestamp != that.LastTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7780,6 +7784,13 @@ func (m *ProgressResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.IsSpilled {
 		i--
 		if m.IsSpilled {
@@ -10175,6 +10186,9 @@ func (m *ProgressResponse) SizeVT() (n int) {
 	}
 	if m.IsSpilled {
 		n += 3
+	}
+	if m.LastTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18453,6 +18467,25 @@ func (m *ProgressResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSpilled = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTimestamp", wireType)
+			}
+			m.LastTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28439,6 +28472,25 @@ func (m *ProgressResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSpilled = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastTimestamp", wireType)
+			}
+			m.LastTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,7 +60,9 @@ var handlers = map[reflect.Type]handler{
 		return c.server.CheckLeadershipOffer(c.GetHandOverClaims().ShardStart, c.GetHandOverClaims().CommitIndex)
 	}},
 	reflect.TypeFor[*pb.Request_Progress](): {scopeShard, func(c call, response *pb.Response) (err error) {
-		response.Progress, err = dispatch.GetProgress(c.leader, c.Call, c.GetProgress())
+		if response.Progress, err = dispatch.GetProgress(c.leader, c.Call, c.GetProgress()); err == nil {
+			response.Progress.LastTimestamp = c.server.Router.GetLastTimestamp()
+		}
 		return err
 	}},
 
