@@ -12,14 +12,19 @@ import (
 // recoveries keep those rows, so they list the ancestors of the index.
 const indexIDRowPrefix = "index_id/"
 
+// NewIDRecord returns the cell by which an index knows indexID as its own or that of an ancestor.
+func NewIDRecord(indexID client.Timestamp) client.Cell {
+	return client.Cell{Key: client.Key{Table: MetadataTable, Row: indexIDRowPrefix + indexID.String(), Column: schema.ValueColumn}, Value: []byte{1}, Exists: true}
+}
+
 // RecordID stores GetCreationTimestamp for the ListIDs of this index and its descendants. Every
 // gateway calls it when it starts, and in each new history.
 func (x *Index) RecordID(ctx context.Context) error {
 	_, err := x.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
-		key := client.Key{Table: MetadataTable, Row: indexIDRowPrefix + x.GetCreationTimestamp().String(), Column: schema.ValueColumn}
-		cell, err := transaction.Get(ctx, key)
+		record := NewIDRecord(x.GetCreationTimestamp())
+		cell, err := transaction.Get(ctx, record.Key)
 		if err == nil && !cell.Exists {
-			transaction.Set(key, []byte{1})
+			transaction.Set(record.Key, record.Value)
 		}
 		return err
 	})

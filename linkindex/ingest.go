@@ -125,12 +125,14 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 	}
 	result := WriteResult{IsWritten: make([]bool, len(versions))}
 	commitTimestamp, err := x.cluster.UpdateWithOptions(ctx, options, func(transaction client.ReadWriter) error {
+		clear(result.IsWritten)
 		cells, err := readComparableCells(ctx, transaction, keys, func(keyIndex int) []byte { return versions[winners[keyIndex]].value })
 		if err != nil {
 			return err
 		}
 		for keyIndex, cell := range cells {
-			version, order := versions[winners[keyIndex]], 1
+			versionIndex := winners[keyIndex]
+			version, order := versions[versionIndex], 1
 			if cell.Exists {
 				if order, err = schema.CompareEncodedPages(version.url, version.value, cell.Value); err != nil {
 					return fmt.Errorf("source version of page %s: %w", version.url, err)
@@ -138,18 +140,18 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 				if order > 0 && schema.OmitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
 					order = 0
 				}
-				if order < 0 {
-					if inherited, err := schema.InheritBlockedRevocation(version.url, version.value, cell.Value); err != nil {
+				if order < 0 && schema.MayBeRevokingBlockTombstone(cell.Value) {
+					if erasedIndex, inherited, err := findErasedVersion(ctx, transaction, versions, cell); err != nil {
 						return fmt.Errorf("source version of page %s: %w", version.url, err)
 					} else if inherited != nil {
-						version.value, order = inherited, 1
+						versionIndex, version.value, order = erasedIndex, inherited, 1
 					}
 				}
 				result.Timestamp = max(result.Timestamp, x.getReadableTimestamp(cell.Timestamp))
 			} else if replacesOnly {
 				return errPageNotStored
 			}
-			result.IsWritten[winners[keyIndex]] = order > 0
+			result.IsWritten[versionIndex] = order > 0
 			if order > 0 {
 				transaction.Set(keys[keyIndex], version.value)
 			}
@@ -163,6 +165,19 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 	}
 	result.Timestamp = max(result.Timestamp, commitTimestamp)
 	return result, nil
+}
+
+// findErasedVersion returns the index of the version that replaces the block tombstone in cell, and its
+// value with the revocation of that, or nil. It may have lost to a revoked one among versions.
+func findErasedVersion(ctx context.Context, reader client.Reader, versions []Version, cell client.Cell) (index int, inherited []byte, _ error) {
+	for index, version := range versions {
+		if version.row == cell.Row && version.getColumn() == cell.Column {
+			if inherited, err := schema.InheritBlockedRevocation(ctx, reader, version.url, version.value, cell.Value); err != nil || inherited != nil {
+				return index, inherited, err
+			}
+		}
+	}
+	return 0, nil, nil
 }
 
 // readComparableCells returns enough of each stored version to order it against the

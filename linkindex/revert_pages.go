@@ -33,6 +33,8 @@ type replacement struct {
 	value     []byte
 	// header is the version without its links.
 	header *crawl.Change
+	// erasedValue is the earlier version, if value is its tombstone under a block.
+	erasedValue []byte
 }
 
 // buildReplacement returns nil if the page needs no change.
@@ -54,8 +56,9 @@ func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
 	} else {
 		earlier, action = newTombstone(revoked, crawl.DeletionReverted), RevertRemoved
 	}
+	var erasedValue []byte
 	if c.isBlocked && earlier.Kind != crawl.KindDeleted {
-		earlier, action = newTombstone(earlier, crawl.DeletionBlocked), RevertBlocked
+		earlier, action, erasedValue = newTombstone(earlier, crawl.DeletionBlocked), RevertBlocked, c.earlierValue
 	}
 	if revoked != nil {
 		if isSameFetch(earlier, revoked) {
@@ -68,7 +71,7 @@ func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
 		return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
 	}
 	earlier.Links = nil
-	return &replacement{c, action, value, earlier}, nil
+	return &replacement{c, action, value, earlier, erasedValue}, nil
 }
 
 func newTombstone(page *crawl.Change, reason crawl.DeletionReason) *crawl.Change {
@@ -191,6 +194,11 @@ func (s *revertStep) writeReplacements(ctx context.Context, replacements []*repl
 				}
 			case !s.IsDryRun:
 				transaction.Set(keys[index], page.value)
+				if page.erasedValue != nil {
+					if err := schema.RecordErasedVersion(transaction, page.header.URL, page.erasedValue, page.value); err != nil {
+						return err
+					}
+				}
 			}
 		}
 		return err

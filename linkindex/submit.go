@@ -82,6 +82,7 @@ type pageSubmission struct {
 type submittedPage struct {
 	winner       Version
 	winnerIndex  int
+	losers       []Version
 	loserIndexes []int
 }
 
@@ -100,7 +101,7 @@ func groupVersions(versions []Version, winners []int) []submittedPage {
 	}
 	for index, version := range versions {
 		if page := pageByRow[version.row]; page.winnerIndex != index {
-			page.loserIndexes = append(page.loserIndexes, index)
+			page.losers, page.loserIndexes = append(page.losers, version), append(page.loserIndexes, index)
 		}
 	}
 	return pages
@@ -122,10 +123,15 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 		page := &s.pages[result.Index]
 		// A deletion may use the disk reserve only in a transaction, which finds whether its page is stored.
 		isRefusedDeletion := page.winner.IsDeletion() && errors.Is(result.Err, client.ErrDiskFull)
+		if isRefusedDeletion {
+			page.losers = nil
+		}
+		// A loser may be the version that a block has erased after a revert of this deletion.
+		mayHideErasedVersion := result.Err == nil && result.Outcome == client.SetSuperseded && page.winner.IsDeletion() && len(page.losers) > 0
 		// A page is safe to write twice, since its tombstone keeps a fetch time.
 		if result.Outcome == client.SetUnordered || isRefusedDeletion || errors.Is(result.Err, client.ErrSnapshotTooOld) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
-		} else if page.mayReplaceBlockTombstone(result) {
+		} else if page.mayReplaceBlockTombstone(result) || mayHideErasedVersion {
 			superseded = append(superseded, result)
 		} else {
 			results = page.appendResults(results, PageResult{Timestamp: s.index.getReadableTimestamp(result.Timestamp), IsWritten: result.Outcome == client.SetWritten, Err: result.Err})
@@ -142,6 +148,11 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 func (s *pageSubmission) writeInTransaction(ctx context.Context, page *submittedPage) {
 	s.tieSlots <- struct{}{}
 	defer func() { <-s.tieSlots }()
-	result, err := s.index.writeVersions(ctx, s.options, []Version{page.winner})
-	s.report(page.appendResults(nil, PageResult{Timestamp: result.Timestamp, IsWritten: err == nil && result.IsWritten[0], Err: err}))
+	versions := append([]Version{page.winner}, page.losers...)
+	result, err := s.index.writeVersions(ctx, s.options, versions)
+	results := page.appendResults(nil, PageResult{Timestamp: result.Timestamp, IsWritten: err == nil && result.IsWritten[0], Err: err})
+	for index := range len(versions) - 1 {
+		results[index].IsWritten = err == nil && result.IsWritten[index+1]
+	}
+	s.report(results)
 }

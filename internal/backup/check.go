@@ -79,6 +79,7 @@ func (r *Reader) checkFile(ctx context.Context, file File, rows *linkindex.Range
 			return err
 		}
 		countChunk(chunk, rows)
+		r.findIDRecord(chunk)
 	}
 	return nil
 }

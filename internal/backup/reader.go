@@ -29,6 +29,8 @@ type Reader struct {
 	divisionID  string
 	// otherFiles is the rest of that backup, in partition 1 only.
 	otherFiles []File
+	// hasIDRecord is set once CheckContent has met the record of Manifest.IndexID.
+	hasIDRecord atomic.Bool
 }
 
 // ReadManifest returns the manifest of a complete backup.

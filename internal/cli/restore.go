@@ -107,6 +107,9 @@ func (r *restoreRun) restorePartition(ctx context.Context, progress *api.Restore
 	if err == nil {
 		err = r.notifyPendingPages(ctx, summary.PendingPageRows)
 	}
+	if chunk := r.reader.BuildIDChunk(); err == nil && chunk != nil {
+		err = r.importChunk(ctx, chunk, false)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/test/knownbug"
 )
@@ -25,6 +27,20 @@ func TestRevertRefusesBackupOfUnrelatedIndexAfterRestore(t *testing.T) {
 	directory, _ := source.writeBackup(t)
 	restored.requireSuccess(t, "restore", "--input-dir", directory)
 	require.Contains(t, restored.runCommand(t, "revert", "--from-backup", unrelatedDirectory).requireExitCode(t, exitUsage).stderr, "does not descend")
+	restored.requireRevert(t, [4]int64{}, "--from-backup", directory)
+}
+
+func TestRevertAcceptsRestoredBackupWithoutIDRecord(t *testing.T) {
+	t.Parallel()
+	source, restored := startIndex(t), startIndex(t)
+	source.indexLines(t, goodCrawl...)
+	original, _ := source.writeBackup(t)
+	reader, err := backup.Open(t.Context(), location.Local(original))
+	require.NoError(t, err)
+	// As in a backup of v0.4.0, no row has the ID in the manifest.
+	reader.IndexID--
+	directory := copyBackup(t, reader, backup.File{}, nil)
+	restored.requireSuccess(t, "restore", "--input-dir", directory)
 	restored.requireRevert(t, [4]int64{}, "--from-backup", directory)
 }
 

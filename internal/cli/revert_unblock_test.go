@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // revertAndUnblock reverts a version of day badDay to one of day 1, and then blocks and unblocks the page.
@@ -31,24 +31,34 @@ func TestRevertedPageReturnsAfterUnblockFromBatchWithBothVersions(t *testing.T) 
 	// Timing decides which records of a request share a batch, so the test submits the batch itself.
 	index, err := linkindex.Open(t.Context(), gateway.client)
 	require.NoError(t, err)
-	writeBatch := func(lines ...string) {
-		var versions []linkindex.Version
-		require.NoError(t, input.ReadRecords(t.Context(), strings.NewReader(strings.Join(lines, "\n")), input.Options{}, func(record input.Record) error {
-			version, err := linkindex.NewVersion(record.Change)
-			versions = append(versions, version)
-			return err
-		}))
-		require.Len(t, versions, len(lines))
-		_, err := index.WritePages(t.Context(), versions)
-		require.NoError(t, err)
+	var versions []linkindex.Version
+	lines := formatDatedLine(revertedURL, 1, goodFields) + "\n" + formatDatedLine(revertedURL, 2, badFields)
+	require.NoError(t, input.ReadRecords(t.Context(), strings.NewReader(lines), input.Options{}, func(record input.Record) error {
+		version, err := linkindex.NewVersion(record.Change)
+		versions = append(versions, version)
+		return err
+	}))
+	require.Len(t, versions, 2)
+	requireRestored := func(isWritten []bool) {
+		require.Equal(t, []bool{true, false}, isWritten)
 		gateway.requireSuccess(t, "wait")
+		require.Zero(t, gateway.getCount(t, spamTarget))
+		require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
 	}
-	writeBatch(formatDatedLine(revertedURL, 1, goodFields), formatDatedLine(revertedURL, 2, badFields))
-	require.Zero(t, gateway.getCount(t, spamTarget))
-	linkCount := gateway.getCount(t, goodTarget)
-	writeBatch(formatDatedLine(revertedURL, 1, goodFields))
-	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
-	knownbug.ExpectFailure(t, "revoked-version-hides-unblocked-page", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
+	result, err := index.WritePages(t.Context(), versions)
+	require.NoError(t, err)
+	requireRestored(result.IsWritten)
+
+	gateway.requireSuccess(t, "block", revertedURL)
+	gateway.requireSuccess(t, "unblock", revertedURL)
+	isWritten := make([]bool, len(versions))
+	index.SubmitPages(t.Context(), versions, func(results []linkindex.PageResult) {
+		for _, result := range results {
+			assert.NoError(t, result.Err)
+			isWritten[result.Index] = result.IsWritten
+		}
+	})
+	requireRestored(isWritten)
 }
 
 func TestRevertedPageReturnsAfterUnblockIfVersionsHaveSameFetchTime(t *testing.T) {
@@ -56,6 +66,31 @@ func TestRevertedPageReturnsAfterUnblockIfVersionsHaveSameFetchTime(t *testing.T
 	gateway := startIndex(t)
 	revertAndUnblock(t, gateway, 1)
 	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
-	linkCount := gateway.getCount(t, goodTarget)
-	knownbug.ExpectFailure(t, "unblocked-page-ties-with-revoked-version", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
+	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+}
+
+func TestRevokedParseDoesNotReturnAfterUnblock(t *testing.T) {
+	t.Parallel()
+	for name, blocksFirst := range map[string]bool{"block after revert": false, "block before revert": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			gateway := startIndex(t)
+			gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
+			target := gateway.getSnapshot(t)
+			gateway.indexLines(t, formatDatedLine(revertedURL, 1, badFields))
+			gateway.indexLines(t, formatDatedLine(revertedURL, 2, badFields))
+			if blocksFirst {
+				gateway.requireSuccess(t, "block", revertedURL)
+			}
+			gateway.requireSuccess(t, "revert", "--to", target)
+			gateway.requireSuccess(t, "block", revertedURL)
+			gateway.requireSuccess(t, "unblock", revertedURL)
+			for _, fields := range []string{badFields, goodFields} {
+				gateway.indexLines(t, formatDatedLine(revertedURL, 1, fields))
+				require.Zero(t, gateway.getCount(t, spamTarget))
+			}
+			require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+			gateway.requireSuccess(t, "verify")
+		})
+	}
 }

@@ -6,7 +6,7 @@
 
 **Cause:** the tombstone is dated 1 ns after the page, and those keep microseconds.
 
-**Fix:** Parquet exports round the time of a deletion up. JSON exports have the exact time, and a tool that cuts it still loses the order. That stays open as `truncated-expiry-time-revives-page`.
+**Fix:** Parquet exports round the time of a deletion in that form up. JSON exports have the exact time, and a tool that cuts it still loses the order. That stays open as `truncated-expiry-time-revives-page`.
 
 **Test:** `TestExpiryOfEarlierReleaseFollowsItsPageInParquet`; for the open case, `TestEarlierExpirySurvivesTruncationToMicroseconds`.
 

@@ -175,8 +175,9 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
 		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(),
 	}
-	if record.Deleted && page.Revocation.IsZero() {
-		// It is rounded up, since earlier releases dated an expiry 1 ns after its page, which wins a tie.
+	if record.Deleted && page.DeletionReason == crawl.DeletionGone && page.Revision == 0 && page.Revocation.IsZero() {
+		// Earlier releases wrote an expiry in this form, 1 ns after its page, which wins a tie. Any other
+		// tombstone may have the time of a page that must replace it.
 		record.FetchedAt = page.FetchedAt.Add(time.Microsecond - 1).UnixMicro()
 	}
 	if !page.LastSeenAt.IsZero() {

@@ -38,6 +38,9 @@ func (c *Cache) ApplyBlocks(ctx context.Context, transaction client.ReadWriter, 
 			if err := schema.CheckBatchWriteBytes(len(cells)/2, writtenBytes); err != nil {
 				return 0, err
 			}
+			if err := schema.RecordErasedVersion(transaction, schema.GetRowURL(source.Row), source.Value, value); err != nil {
+				return 0, fmt.Errorf("index page %s: %w", schema.GetRowURL(source.Row), err)
+			}
 			pair[0] = client.Cell{Key: source.Key, Value: value, Exists: true}
 			transaction.Set(source.Key, value)
 		}

@@ -1,0 +1,13 @@
+# After `unblock`, a replay brings a revoked version back
+
+**Who found it:** a model testing the fixes of reverts.
+
+**How it showed:** a revoked parse with the fetch time and revision of the restored version replaced the tombstone. If it was the greatest revoked version, neither returned.
+
+**Cause:** the tombstone identified the erased version only by those two fields.
+
+**Fix:** the transaction that erases a reverted page stores a digest of it in the metadata table, and only that version inherits the revocation. A digest in the tombstone would have changed the format of pages and exports.
+
+**Test:** `TestRevokedParseDoesNotReturnAfterUnblock`, `TestRevertedPageReturnsAfterUnblockIfVersionsHaveSameFetchTime`.
+
+**Cost:** one permanent cell for each page that is both reverted and blocked. A tombstone from an export, from v0.4.0 or from the target of a revert has no digest, so the two fields still decide there.
