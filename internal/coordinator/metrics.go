@@ -69,9 +69,7 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 	coordinatorCounts := map[string]int{"leader": 0, "follower": 0, "learner": 0, "down": 0}
 	for _, coordinator := range cluster.Coordinators {
 		coordinatorCounts[coordinator.State]++
-		if coordinator.StallCause != "" {
-			stalledNodes[coordinator.GetName()] = true
-		}
+		stalledNodes[coordinator.GetName()] = coordinator.StallCause != ""
 	}
 	for state, count := range coordinatorCounts {
 		scrape.AddGauge("cluster_coordinators", "Coordinators by state.", float64(count), "state", state)
@@ -79,16 +77,14 @@ func readNodeMetrics(scrape monitor.Scrape, cluster *pb.ClusterStatus) {
 	storeCounts := map[string]int{"live": 0, "draining": 0, "drained": 0, "suspect": 0, "dead": 0, "lost": 0}
 	lowDiskCount := 0
 	for _, store := range cluster.Stores {
-		if store.DescribeStall() != "" {
-			stalledNodes[store.Store.Name] = true
-		}
+		stalledNodes[store.Store.Name] = stalledNodes[store.Store.Name] || store.DescribeStall() != ""
 		storeCounts[store.State]++
 		if store.Disk.GetLevel() != pb.DiskStatus_OK {
 			lowDiskCount++
 		}
 	}
-	for name := range stalledNodes {
-		scrape.AddFlag("cluster_node_stalled", "Present while the store or coordinator runs, and has a replica that cannot commit.", true, "node", name)
+	for name, isStalled := range stalledNodes {
+		scrape.AddFlag("cluster_node_stalled", "1 while the store or coordinator runs, and has a replica that cannot commit.", isStalled, "node", name)
 	}
 	scrape.AddGauge("cluster_low_disks", "Stores whose disk is low or full.", float64(lowDiskCount))
 	for state, count := range storeCounts {

@@ -1,10 +1,12 @@
 package launcher
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	storednode "github.com/cutwater/cutwater/internal/node"
@@ -58,7 +60,7 @@ func (d *dataDirectory) prepareRebuild(nodes []*node, coordinators []string) err
 	if err := os.MkdirAll(d.getRebuildPath(), 0o700); err != nil {
 		return err
 	}
-	storeCount := 0
+	storeCount, clusterID := 0, uint64(0)
 	for _, supervised := range nodes {
 		if supervised.process.Role != RoleStore {
 			continue
@@ -67,11 +69,17 @@ func (d *dataDirectory) prepareRebuild(nodes []*node, coordinators []string) err
 			return err
 		} else if hasJoined {
 			storeCount++
+			// A store whose identity cannot be read reports that itself.
+			identity, _ := storednode.ReadIdentity(supervised.process.DataDirectory)
+			clusterID = cmp.Or(clusterID, identity.GetClusterId())
 		}
 	}
 	for _, supervised := range nodes[:coordinatorCount] {
 		supervised.arguments = appendFlag(append(supervised.arguments, "--accept-data-loss"), "rebuild-from", strings.Join(coordinators, ","))
 		supervised.arguments = appendFlag(supervised.arguments, "rebuild-store-count", storeCount)
+		if clusterID != 0 {
+			supervised.arguments = appendFlag(supervised.arguments, "rebuild-cluster-id", strconv.FormatUint(clusterID, 16))
+		}
 		path, formerPath := supervised.process.DataDirectory, filepath.Join(d.getRebuildPath(), supervised.process.Name)
 		if isPresent(formerPath) {
 			continue

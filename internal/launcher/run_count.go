@@ -33,8 +33,8 @@ type runCount struct {
 // takes the node ID of a store, so that its copies get the same. A new one gets a random ID.
 func (d *dataDirectory) chooseID() uint64 {
 	// The first store is the only one that every layout has.
-	if nodeID, err := storednode.ReadNodeID(filepath.Join(d.path, fmt.Sprintf("%s-1", RoleStore))); err == nil {
-		return nodeID
+	if identity, err := storednode.ReadIdentity(filepath.Join(d.path, fmt.Sprintf("%s-1", RoleStore))); err == nil {
+		return identity.NodeId
 	}
 	return nonce.New()
 }

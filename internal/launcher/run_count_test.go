@@ -1,33 +1,60 @@
 package launcher_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/launcher"
+	"github.com/cutwater/cutwater/internal/node"
 )
 
 func TestClusterStartsNewHistoryOnCopyOfEarlierRun(t *testing.T) {
-	requireRebuildOnCopy(t, func(string) {})
+	requireRebuildOnCopy(t, func(launcher.Config) {})
 }
 
 func TestClusterStartsNewHistoryOnCopyOfEarlierRelease(t *testing.T) {
-	requireRebuildOnCopy(t, func(dataDirectory string) {
-		require.NoError(t, os.Remove(filepath.Join(dataDirectory, "runs.json")))
+	requireRebuildOnCopy(t, func(config launcher.Config) {
+		require.NoError(t, os.Remove(filepath.Join(config.DataDirectory, "runs.json")))
+	})
+}
+
+// The stores remember the foreign cluster, so a rebuild must be told which one to take over.
+func TestClusterStartsOnCopyAfterForeignStoreHasCalled(t *testing.T) {
+	foreign := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1})
+	foreignCluster := startCluster(t, foreign)
+	foreignStore := findProcess(foreignCluster.ListProcesses(), "store-1")
+	require.NoError(t, foreignCluster.Stop())
+	identity, err := node.ReadIdentity(foreignStore.DataDirectory)
+	require.NoError(t, err)
+	requireRebuildOnCopy(t, func(config launcher.Config) {
+		cluster := startCluster(t, config)
+		output, _ := exec.CommandContext(t.Context(), os.Args[0], "store", "--name=foreign", "--listen="+foreignStore.Address,
+			"--coordinators="+strings.Join(cluster.ListCoordinators(), ","), "--data-dir="+foreignStore.DataDirectory).CombinedOutput()
+		require.Contains(t, string(output), "belongs to cluster")
+		require.Eventually(t, func() bool {
+			barriers, _ := os.ReadFile(filepath.Join(config.DataDirectory, "store-1", "BARRIERS"))
+			return bytes.Contains(barriers, binary.LittleEndian.AppendUint64(nil, identity.ClusterId))
+		}, 20*time.Second, 50*time.Millisecond)
+		require.NoError(t, cluster.Stop())
 	})
 }
 
 // requireRebuildOnCopy calls prepareDirectory after the first run, before it copies the directory.
-func requireRebuildOnCopy(t *testing.T, prepareDirectory func(dataDirectory string)) {
+func requireRebuildOnCopy(t *testing.T, prepareDirectory func(launcher.Config)) {
 	config, copyDirectory := newConfig(t, launcher.Config{StoreCount: 1, WorkerCount: 1}), filepath.Join(t.TempDir(), "copy")
 	formerPath := filepath.Join(config.DataDirectory, "former-coordinators")
 	require.NoError(t, startCluster(t, config).Stop())
-	prepareDirectory(config.DataDirectory)
+	prepareDirectory(config)
 	ballastPaths, err := filepath.Glob(filepath.Join(config.DataDirectory, "*", "BALLAST"))
 	require.NoError(t, err)
 	for _, path := range ballastPaths {

@@ -114,14 +114,13 @@ func CheckFormats(parentDirectory string) error {
 	return nil
 }
 
-// ReadNodeID returns the ID of the node that owns dataDirectory. It writes nothing.
-func ReadNodeID(dataDirectory string) (uint64, error) {
+// ReadIdentity returns the identity of the node that owns dataDirectory. It writes nothing.
+func ReadIdentity(dataDirectory string) (*pb.NodeIdentity, error) {
 	data, err := os.ReadFile(filepath.Join(dataDirectory, identityFileName))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	identity, err := decodeIdentity(dataDirectory, data)
-	return identity.GetNodeId(), err
+	return decodeIdentity(dataDirectory, data)
 }
 
 func computeIdentityChecksum(identity *pb.NodeIdentity) uint32 {
