@@ -158,7 +158,7 @@ func (s *splitter) splitInput(ctx context.Context, reader io.Reader) error {
 	defer releaseReadBuffer(stream)
 	var input source = fileSource{file: file, beforeRead: ctx.Err, onRelease: s.onProgress}
 	if file == nil {
-		spooled := &spool{stream: stream}
+		spooled := &spool{stream: stream, isInflated: len(s.entryNames) > 0}
 		defer spooled.closeFile()
 		input = spooled
 	}

@@ -19,7 +19,14 @@ type spool struct {
 	// memory is empty while file is set.
 	memory []byte
 	file   *os.File
+	// isInflated is set for a compressed ZIP entry, which can be far larger than the input. Its
+	// file is limited to maxFileBytes.
+	isInflated   bool
+	maxFileBytes int64
 }
+
+// getMaxInflatedBytes is replaced in tests.
+var getMaxInflatedBytes = tempfile.GetMaxFileBytes
 
 // Read reads and retains the next bytes of the stream.
 func (s *spool) Read(buffer []byte) (int, error) {
@@ -32,14 +39,23 @@ func (s *spool) Read(buffer []byte) (int, error) {
 }
 
 func (s *spool) retainBytes(data []byte) (err error) {
+	fileBytes := s.endOffset - s.startOffset + int64(len(data))
 	if s.file == nil {
 		if s.memory = append(s.memory, data...); len(s.memory) <= maxBufferedBytes {
 			return nil
+		}
+		if s.isInflated {
+			if s.maxFileBytes, err = getMaxInflatedBytes(); err != nil {
+				return err
+			}
 		}
 		if s.file, err = tempfile.Create(); err != nil {
 			return err
 		}
 		data, s.memory = s.memory, nil
+	}
+	if s.isInflated && fileBytes > s.maxFileBytes {
+		return fmt.Errorf("a compressed ZIP entry exceeds %d bytes, half of the free space; extract it", s.maxFileBytes)
 	}
 	_, err = s.file.Write(data)
 	return err

@@ -144,3 +144,24 @@ func TestZIPDirectoryIsLimitedButItsEntriesAreNot(t *testing.T) {
 	records := readAll(t, writeZIP(t, zip.Deflate, map[string][]byte{"crawl.wacz": padded}))
 	require.Equal(t, listChanges(readAll(t, record)), listChanges(records))
 }
+
+func TestNestedArchiveIsInflatedOnlyUpToTheLimit(t *testing.T) {
+	archive := writeZIP(t, zip.Store, map[string][]byte{
+		"archive/a.warc": []byte(formatWARCRecord(0)), "datapackage.json": make([]byte, 2*maxBufferedBytes),
+	})
+	collection := writeZIP(t, zip.Deflate, map[string][]byte{"crawl.wacz": archive})
+	original, limitBytes := getMaxInflatedBytes, int64(len(archive))
+	t.Cleanup(func() { getMaxInflatedBytes = original })
+	getMaxInflatedBytes = func() (int64, error) { return limitBytes, nil }
+	require.Len(t, listChanges(readAll(t, collection)), 1)
+
+	limitBytes--
+	_, err := readStream(bytes.NewReader(collection))
+	require.ErrorIs(t, err, ErrTemporaryFile)
+	require.ErrorContains(t, err, "half of the free space")
+
+	// The size of a pipe's archive is that of the input.
+	records, err := readStream(newPipeReader(archive))
+	require.NoError(t, err)
+	require.Len(t, listChanges(records), 1)
+}

@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/s2"
 )
 
@@ -60,15 +59,14 @@ func (s *Spool) flushBuffer() (err error) {
 	return err
 }
 
-func (s *Spool) createFile() error {
-	usage, err := vfs.Default.GetDiskUsage(os.TempDir())
-	if err != nil {
-		return fmt.Errorf("%s: %w", os.TempDir(), err)
+func (s *Spool) createFile() (err error) {
+	if s.maxFileBytes, err = GetMaxFileBytes(); err != nil {
+		return err
 	}
 	if s.file, err = Create(); err != nil {
 		return err
 	}
-	s.compressor, s.maxFileBytes = s2.NewWriter(s.file, s2.WriterConcurrency(1), s2.WriterFlushOnWrite()), int64(usage.AvailBytes/2)
+	s.compressor = s2.NewWriter(s.file, s2.WriterConcurrency(1), s2.WriterFlushOnWrite())
 	return nil
 }
 

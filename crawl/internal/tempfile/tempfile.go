@@ -3,7 +3,10 @@ package tempfile
 
 import (
 	"errors"
+	"fmt"
 	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrStorage marks a failure of a temporary file.
@@ -19,4 +22,14 @@ func Create() (*os.File, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// GetMaxFileBytes returns half of the free space of os.TempDir, the limit for a new file whose
+// size the input does not bound.
+func GetMaxFileBytes() (int64, error) {
+	usage, err := vfs.Default.GetDiskUsage(os.TempDir())
+	if err != nil {
+		return 0, fmt.Errorf("%s: %w", os.TempDir(), err)
+	}
+	return int64(usage.AvailBytes / 2), nil
 }
