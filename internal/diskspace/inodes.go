@@ -1,6 +1,8 @@
 package diskspace
 
 import (
+	"context"
+	"fmt"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +15,8 @@ const (
 	minSpareInodeCount, filesPerSpareInode = 128, 8
 	// unallocatedInodeCount is the number of free inodes that new spare files leave to other processes.
 	unallocatedInodeCount = 32
+	// Run files leave runFileFloorInodeCount inodes to the log and to the small files that are replaced.
+	runFileFloorInodeCount = 16
 )
 
 // inodeCounter returns the number of free inodes under directory, unless its file system has no such limit.
@@ -95,4 +99,33 @@ func (b *Budget) refillInode() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.inodes.addFiles(1)
+}
+
+// HasFewInodes reports whether the disk is full for lack of inodes. It does no I/O.
+func (b *Budget) HasFewInodes() bool {
+	return b != nil && shortage(b.shortages.Load())&fewInodes != 0
+}
+
+// CheckInode returns an error that wraps ErrNoSpace unless a run file may be created.
+func (b *Budget) CheckInode() error {
+	if !b.HasFewInodes() {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	freeCount, isLimited := b.countFreeInodes(b.fs, b.directory)
+	if availableCount := freeCount + b.inodes.fileCount; isLimited && availableCount <= runFileFloorInodeCount {
+		return fmt.Errorf("%w: %d inodes are available, and %d are reserved for the log", ErrNoSpace, availableCount, runFileFloorInodeCount)
+	}
+	return nil
+}
+
+// WaitForInode returns nil once CheckInode does, and context.Canceled if ctx or Run ends first.
+func (b *Budget) WaitForInode(ctx context.Context) error {
+	for b.CheckInode() != nil {
+		if !b.waitForPoll(ctx.Done()) {
+			return context.Canceled
+		}
+	}
+	return nil
 }

@@ -38,8 +38,9 @@ func (w *RunWriter) EndRun(lower, upper []byte) {
 }
 
 // RotateFile follows EndRun. It starts a new file if the runs of the open one have minBytes before compression.
+// On a disk with few inodes it never does, so that a flush or a compaction needs only one.
 func (w *RunWriter) RotateFile(minBytes int64) error {
-	if w.Ended.Total.ByteCount < minBytes {
+	if w.Ended.Total.ByteCount < minBytes || w.directory.Options.Disk.HasFewInodes() {
 		return nil
 	}
 	finished, err := w.FinishRuns()

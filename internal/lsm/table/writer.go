@@ -142,7 +142,7 @@ func (w *Writer) writeBytes(data []byte) {
 		w.err = cmp.Or(w.ctx.Err(), w.requestSpace(int64(len(data))))
 	}
 	if w.err == nil && w.output == nil {
-		w.output, w.err = w.directory.Options.FS.Create(w.directory.GetPath(w.number), vfs.WriteCategoryUnspecified)
+		w.output, w.err = w.createOutput()
 	}
 	if w.err == nil {
 		w.setCountedBytes(w.countedBytes + int64(len(data)))
@@ -152,6 +152,18 @@ func (w *Writer) writeBytes(data []byte) {
 	if w.unsyncedBytes += len(data); w.err == nil && w.unsyncedBytes >= maxUnsyncedBytes {
 		w.unsyncedBytes, w.err = 0, w.syncOutput()
 	}
+}
+
+func (w *Writer) createOutput() (vfs.File, error) {
+	options := &w.directory.Options
+	err := options.Disk.CheckInode()
+	if err != nil && w.policy.WaitsForSpace {
+		err = options.Disk.WaitForInode(w.ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return options.FS.Create(w.directory.GetPath(w.number), vfs.WriteCategoryUnspecified)
 }
 
 func (w *Writer) setCountedBytes(byteCount int64) {
