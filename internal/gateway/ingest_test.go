@@ -167,25 +167,49 @@ func TestExactlyTheLargeRecordsOfEachFormatNeedSlot(t *testing.T) {
 		return "{\n" + strings.Repeat("  \"a\": 1,\n", lineCount) + "  \"b\": 1\n}\n"
 	}
 	const warcRecord = "WARC/1.0\r\nWARC-Type: warcinfo\r\nContent-Length: 0\r\n\r\n\r\n\r\n"
-	for name, test := range map[string]struct {
-		body    string
-		isLarge bool
-	}{
-		"lines at the limit":      {strings.Repeat(formatRecord(largeRecordBytes), 3), false},
-		"line above the limit":    {formatRecord(10) + formatRecord(largeRecordBytes+1), true},
-		"line above the buffer":   {formatRecord(300 << 10), true},
-		"small indented objects":  {strings.Repeat(formatIndented(50), 10), false},
-		"large indented object":   {formatIndented(200), true},
-		"WARC after a blank line": {"\r\n" + warcRecord, true},
-		"ZIP":                     {"PK\x03\x04", true},
-	} {
+	type testCase struct {
+		body string
+		// recordCount is zero if the body has a large record.
+		recordCount int
+	}
+	tests := map[string]testCase{
+		"lines at the limit":                {strings.Repeat(formatRecord(largeRecordBytes), 3), 3},
+		"line above the limit":              {formatRecord(30) + formatRecord(largeRecordBytes+1), 0},
+		"unterminated line at the limit":    {formatRecord(30) + strings.TrimSuffix(formatRecord(largeRecordBytes), "\n"), 2},
+		"unterminated line above the limit": {formatRecord(30) + strings.TrimSuffix(formatRecord(largeRecordBytes+1), "\n"), 0},
+		"line above the buffer":             {formatRecord(300 << 10), 0},
+		"small indented objects":            {strings.Repeat(formatIndented(50), 10), 10},
+		"large indented object":             {formatIndented(200), 0},
+		"WARC after a blank line":           {"\r\n" + warcRecord, 0},
+		"ZIP":                               {"PK\x03\x04", 0},
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for index := range 30 {
+		var lines []string
+		var maxLineBytes int
+		for range 1 + random.IntN(6) {
+			lineBytes := []int{200 + random.IntN(largeRecordBytes-200), largeRecordBytes - 3 + random.IntN(6)}[random.IntN(2)]
+			lines, maxLineBytes = append(lines, formatRecord(lineBytes)), max(maxLineBytes, lineBytes)
+		}
+		test := testCase{body: strings.TrimSuffix(strings.Join(lines, ""), "\n")}
+		if maxLineBytes <= largeRecordBytes {
+			test.recordCount = len(lines)
+		}
+		tests[fmt.Sprint("random lines ", index)] = test
+	}
+	for name, test := range tests {
 		// A body without a length has another parser.
-		for _, body := range []io.Reader{strings.NewReader(test.body), iotest.HalfReader(strings.NewReader(test.body))} {
-			if _, err := gateway.Ingest(t.Context(), body); test.isLarge {
+		for _, body := range []io.Reader{strings.NewReader(test.body), iotest.HalfReader(strings.NewReader(test.body)), iotest.OneByteReader(strings.NewReader(test.body))} {
+			response, err := gateway.Ingest(t.Context(), body)
+			if test.recordCount == 0 {
 				require.ErrorContains(t, err, "have a record over 1000 bytes", name)
-			} else {
-				require.NoError(t, err, name)
+				requireErrorCode(t, api.CodeOverloaded, err)
+				continue
 			}
+			require.NoError(t, err, name)
+			// Only a complete JSON object gets this reason.
+			require.EqualValues(t, test.recordCount, response.RejectedByReason[crawl.ReasonMissingField], name)
+			require.EqualValues(t, test.recordCount, response.Rejected, name)
 		}
 	}
 }
