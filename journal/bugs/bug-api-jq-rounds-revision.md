@@ -6,6 +6,8 @@
 
 **Cause.** jq 1.6 prints a rounded double as plain digits.
 
-**Fix.** The rounded line has the bytes of a valid one, such as a time in whole seconds, so no reader can reject it. The manual lists jq 1.7 among the precautions.
+**Open.** The rounded line has the bytes of a valid one, such as a time in whole seconds, so no reader can reject it. The manual lists jq 1.7 among the precautions.
 
-**Tests.** None is possible in the reader.
+Requiring a string above 2^53 would detect it, but would reject files that v0.4.0 accepts and exports.
+
+**Test.** `TestRevisionsThatJQHasRoundedAreRejectedOrKeepTheirOrder`, marked as expected to fail.
