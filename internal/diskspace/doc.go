@@ -11,5 +11,6 @@
 // drops appends, and counts as unavailable.
 //
 // The empty files in SPARE_INODES are the same for inodes. A disk with few free inodes, an exceeded
-// quota or an unreadable free space rejects clients' writes as a full one does.
+// quota or an unreadable free space rejects clients' writes as a full one does. With few inodes,
+// each flush or compaction writes a single file, and leaves the last inodes to the log.
 package diskspace
