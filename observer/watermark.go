@@ -118,10 +118,12 @@ func waitForColumn(ctx context.Context, c *client.Client, observer Observer, thr
 	var progress client.Progress
 	var blockedRows []client.BlockedRow
 	err := pollUntil(ctx, func() (bool, error) {
-		var err error
-		if progress, err = c.PollProgress(ctx, observer.getSubscription()); err != nil {
+		// A poll that ctx interrupts keeps the last progress, from which the error names the cause.
+		polled, err := c.PollProgress(ctx, observer.getSubscription())
+		if err != nil {
 			return false, err
 		}
+		progress = polled
 		// A row that a backfill has notified may have changed at any earlier time.
 		blockedRows = slices.DeleteFunc(slices.Clone(progress.BlockedRows), func(row client.BlockedRow) bool { return row.Timestamp > through && !progress.IsBackfilling })
 		// Below a stable timestamp of through, a version that lifts the quarantine
