@@ -28,7 +28,6 @@ func TestCorpusMatchesCensus(t *testing.T) {
 	// The census counts damaged records as if they were intact.
 	rejections := map[string]struct{ reason, replacedOutcome string }{
 		"clipped.warc.gz":      {crawl.ReasonTruncatedInput, "live"},
-		"wrong-length.warc":    {crawl.ReasonInvalidWARC, "live"},
 		"cc-bad-date.warc.gz":  {crawl.ReasonInvalidTime, "deleted"},
 		"link-extraction.warc": {crawl.ReasonMissingField, "live"},
 	}

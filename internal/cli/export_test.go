@@ -103,7 +103,8 @@ func TestConcurrentExportToOneDirectoryIsRefused(t *testing.T) {
 		secondResult <- gateway.runCommand(t, "export", "--output-dir", directory)
 		forward.ServeHTTP(response, request)
 	})
-	proxy.requireSuccess(t, "export", "--output-dir", directory)
+	// An older snapshot may precede the ranking views of the new index, and so lack their files.
+	proxy.requireSuccess(t, "export", "--output-dir", directory, "--fresh")
 	require.Contains(t, (<-secondResult).requireExitCode(t, exitFailure).stderr, "another export is writing to this directory")
 	require.Len(t, readExportedFiles(t, directory), len(api.ListExportFiles()))
 }

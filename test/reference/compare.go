@@ -104,6 +104,9 @@ func (f exportFile) compareRows(exportDirectory string) (FileComparison, error) 
 		if err := json.Unmarshal(line, actual); err != nil {
 			return err
 		}
+		if domain, isDomain := actual.(*domainRow); isDomain && domain.hasOnlyReferrers() {
+			return nil
+		}
 		difference := Difference{Key: actual.formatKey(), Actual: actual.formatValue()}
 		mutex.Lock()
 		expected := unmatchedRows[difference.Key]

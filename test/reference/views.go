@@ -55,6 +55,13 @@ type domainRow struct {
 	Outlinks        int    `json:"outlinks"`
 	Inlinks         int    `json:"inlinks"`
 	ExternalInlinks int    `json:"external_inlinks"`
+	// ReferringDomains belongs to the ranking views, which follow the others.
+	ReferringDomains int `json:"referring_domains,omitempty"`
+}
+
+// hasOnlyReferrers reports whether the row exists only because of the ranking views.
+func (r *domainRow) hasOnlyReferrers() bool {
+	return r.ReferringDomains > 0 && *r == domainRow{Domain: r.Domain, ReferringDomains: r.ReferringDomains}
 }
 
 func (r *domainRow) formatKey() string { return r.Domain }
