@@ -83,10 +83,10 @@ func (r *Replica) receiveSnapshotRequest(message *pb.RaftMessage) {
 }
 
 // forgetStalledLeader precedes Raft's step of message. Raft ignores a candidate while it hears a leader.
-func (r *Replica) forgetStalledLeader(message *pb.RaftMessage) {
+func (d *droppedAppends) forgetStalledLeader(node *raft.RawNode, message *pb.RaftMessage) {
 	isVoteRequest := message.Type == int32(raftpb.MsgPreVote) || message.Type == int32(raftpb.MsgVote)
-	if isVoteRequest && r.droppedAppends.isTermStalled(r.node.BasicStatus().GetTerm()) {
+	if isVoteRequest && d.isTermStalled(node.BasicStatus().GetTerm()) {
 		// The error is for a replica that is not a follower.
-		_ = r.node.ForgetLeader()
+		_ = node.ForgetLeader()
 	}
 }

@@ -196,7 +196,7 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 		r.restartElection(message.Term + 1)
 	}
 	r.receiveRounds(message)
-	r.forgetStalledLeader(message)
+	r.droppedAppends.forgetStalledLeader(r.node, message)
 	r.receiveSnapshotRequest(message)
 	r.election.postponeCampaign(message)
 	r.catchUp.leaderCommitIndex = max(r.catchUp.leaderCommitIndex, message.Commit)
