@@ -40,6 +40,15 @@ func runShippingTest(t *testing.T, test func(*testing.T, *shippingFixture)) {
 	})
 }
 
+// waitForFollowers returns once each follower has the leader's log, which a transfer requires. A cluster
+// starts with a quorum, and a replica that joins by a snapshot builds its first flush itself.
+func (f *shippingFixture) waitForFollowers() {
+	for _, follower := range f.followers {
+		f.TransferLeader(fixture.LeftRow, follower)
+	}
+	f.TransferLeader(fixture.LeftRow, f.leader)
+}
+
 // writeRows gives the first rowCount rows with prefix new incompressible values.
 func (f *shippingFixture) writeRows(prefix string, rowCount int) {
 	for index := range rowCount {

@@ -1,0 +1,11 @@
+# Two shipping tests start before the third replica exists
+
+**Who found it:** CI.
+
+**How it showed:** `TestFollowersInstallFlushesAndCollectionsOfEachLeader` failed in 7 of 268 runs, because a follower built one flush. `TestSplitAndMergeKeepFilesIdentical` failed in 1 of 51, because a snapshot was installed.
+
+**Cause:** the tests were wrong. A test cluster starts once a quorum serves, and the third store can learn of its replica a heartbeat later. By then the test's writes had truncated the short log. The replica joined by a snapshot and built its first flush itself, as designed.
+
+**Fix:** both tests first wait until each follower has the leader's log. Their assertions and workloads are unchanged.
+
+**Cost:** none.
