@@ -35,12 +35,12 @@ func runShippingTest(t *testing.T, test func(*testing.T, *shippingFixture)) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		base := fixture.Start(t, clustertest.Options{CoordinatorCount: 1, LogRetentionBytes: fixture.SmallLogRetentionBytes})
 		f := &shippingFixture{base, base.StoreNodes[0], slices.Clone(base.StoreNodes[1:]), map[string]string{}, rand.NewChaCha8([32]byte{})}
-		f.TransferLeader(fixture.LeftRow, f.leader)
+		f.waitForFollowers()
 		test(t, f)
 	})
 }
 
-// waitForFollowers returns once each follower has the leader's log, which a transfer requires. A cluster
+// waitForFollowers makes f.leader lead once each follower has the log, which a transfer requires. A cluster
 // starts with a quorum, and a replica that joins by a snapshot builds its first flush itself.
 func (f *shippingFixture) waitForFollowers() {
 	for _, follower := range f.followers {

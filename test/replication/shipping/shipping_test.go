@@ -14,7 +14,6 @@ import (
 
 func TestFollowersInstallFlushesAndCollectionsOfEachLeader(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
-		f.waitForFollowers()
 		f.overwriteRows(fixture.LeftRow, 8)
 		require.Greater(t, f.countStoreEvents(f.leader, "built_flush_bytes"), 20*valueBytes)
 		require.Zero(t, f.countStoreEvents(f.followers[0], "built_flush_bytes"))
@@ -141,7 +140,6 @@ func TestFollowersRejectFilesThatLackEntries(t *testing.T) {
 
 func TestSplitAndMergeKeepFilesIdentical(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
-		f.waitForFollowers()
 		for _, changeRange := range []func(){func() { f.SplitShard(fixture.BoundaryRow) }, func() { f.MergeShards(fixture.LeftRow, fixture.RightRow) }} {
 			f.writeRows(fixture.LeftRow, 4)
 			f.writeRows(fixture.RightRow, 4)
