@@ -31,7 +31,7 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 		case isNamed && !store.IsLost:
 			return status.Errorf(codes.FailedPrecondition, "the stores %016x at %s and %016x at %s are both named %q; give the ID instead",
 				target.NodeId, target.Address, store.NodeId, store.Address, request.Name)
-		case m.stores.GetStoreState(store) == placement.StoreLive:
+		case m.stores.getPlacementState(store) == placement.StoreLive:
 			otherLiveCount++
 		}
 	}

@@ -102,6 +102,32 @@ func TestMaintenanceCountsOnlyReplicasThatCanCommit(t *testing.T) {
 	}
 }
 
+func TestDrainDoesNotCountStoreWithStalledDisk(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{StoreCount: 4})
+		var voters []*clustertest.Node
+		for _, node := range f.StoreNodes {
+			if f.GetShard(fixture.LeftRow).Membership.FindNode(f.GetStoreID(node)) != nil {
+				voters = append(voters, node)
+			}
+		}
+		requestDrain := func() error {
+			_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: voters[0].Name})
+			return err
+		}
+		fault := f.AttachDiskFault(voters[1])
+		time.Sleep(5 * time.Second)
+		_, unblock := fault.BlockOperations(fixture.IsSync)
+		f.Workload.CommitTransactions(3)
+		time.Sleep(time.Minute)
+		err := requestDrain()
+		unblock()
+		require.ErrorContains(t, err, "would leave 2 live stores")
+		time.Sleep(5 * time.Second)
+		require.NoError(t, requestDrain())
+	})
+}
+
 func TestRepeatedMaintenanceChecksTheQuorum(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
