@@ -147,8 +147,8 @@ func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, e
 		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
 		defer cancel()
 		response, err := c.router.CallRow(ctx, cluster.Shards[index].Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{}}})
-		target := &status.Shards[index]
-		target.Available = err == nil && !health.HasStalledQuorum(cluster.Shards[index].Report.Shard)
+		target, shard := &status.Shards[index], cluster.Shards[index]
+		target.Available = err == nil && !health.HasStalledQuorum(shard.Report.Shard) && (cluster.IsLeaderNew || !health.HasSilentLeader(shard))
 		target.LockCount = int(response.GetProgress().GetLockedRowCount())
 		target.StableTimestamp = client.Timestamp(response.GetProgress().GetStableTimestamp())
 	})

@@ -27,7 +27,11 @@ func NewReplicaHealth(cluster *ClusterStatus) ReplicaHealth {
 
 // CanCommit reports whether the replica of shardID on the store nodeID would acknowledge a new entry promptly.
 func (h ReplicaHealth) CanCommit(shardID, nodeID uint64) bool {
-	return h[nodeID] != nil && h[nodeID].IsRunning() && !h.isStalled(shardID, nodeID)
+	return h.isRunning(nodeID) && !h.isStalled(shardID, nodeID)
+}
+
+func (h ReplicaHealth) isRunning(nodeID uint64) bool {
+	return h[nodeID] != nil && h[nodeID].IsRunning()
 }
 
 func (h ReplicaHealth) isStalled(shardID, nodeID uint64) bool {
@@ -40,4 +44,11 @@ func (h ReplicaHealth) isStalled(shardID, nodeID uint64) bool {
 func (h ReplicaHealth) HasStalledQuorum(shard *ShardDescriptor) bool {
 	return slices.ContainsFunc(shard.Membership.Members, func(member *Member) bool { return !member.IsLearner && h.isStalled(shard.Id, member.NodeId) }) &&
 		!shard.Membership.HasQuorum(func(nodeID uint64) bool { return h.CanCommit(shard.Id, nodeID) })
+}
+
+// HasSilentLeader reports whether no running store is known to lead shard, and too few voters run to
+// elect one. A leader that still responds then does not reach the coordinators, and cannot register commits.
+// The result is meaningless while ClusterStatus.IsLeaderNew.
+func (h ReplicaHealth) HasSilentLeader(shard *ShardStatus) bool {
+	return !h.isRunning(shard.LeaderNodeId) && !shard.Report.Shard.Membership.HasQuorum(h.isRunning)
 }
