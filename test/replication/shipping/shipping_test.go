@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
@@ -140,6 +141,9 @@ func TestFollowersRejectFilesThatLackEntries(t *testing.T) {
 
 func TestSplitAndMergeKeepFilesIdentical(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		// A replica may have joined by a snapshot, which its store's next heartbeat reports.
+		time.Sleep(2 * timing.StoreHeartbeatInterval)
+		initialSnapshotCount := f.CountEvents("snapshots_installed")
 		for _, changeRange := range []func(){func() { f.SplitShard(fixture.BoundaryRow) }, func() { f.MergeShards(fixture.LeftRow, fixture.RightRow) }} {
 			f.writeRows(fixture.LeftRow, 4)
 			f.writeRows(fixture.RightRow, 4)
@@ -147,7 +151,7 @@ func TestSplitAndMergeKeepFilesIdentical(t *testing.T) {
 			f.overwriteRows(fixture.RightRow, 4)
 			f.requireIdenticalFiles()
 		}
-		require.Zero(t, f.CountEvents("snapshots_installed"))
+		require.Equal(t, initialSnapshotCount, f.CountEvents("snapshots_installed"))
 		f.requireRowsOn(f.followers[0])
 	})
 }
