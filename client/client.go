@@ -129,7 +129,7 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 	// contendedKey is the cell on which the previous attempt lost.
 	var contendedKey Key
 	reservation := cellReservation{client: c}
-	defer reservation.stopRenewal()
+	defer reservation.releaseCells(ctx)
 	for firstStart := Timestamp(0); ; {
 		startTime := time.Now()
 		transaction, err := c.Begin(ctx)

@@ -25,6 +25,9 @@ type cellReservation struct {
 	client    *Client
 	keys      []Key
 	lossCount int
+	// reservedKeys is the value of keys at the last reservation.
+	reservedKeys []Key
+	firstStart   Timestamp
 	// stopped is nil unless renewal runs.
 	stopped chan struct{}
 	renewal sync.WaitGroup
@@ -40,7 +43,8 @@ func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Ti
 	if r.lossCount++; r.lossCount < maxLossCount {
 		return false
 	}
-	r.reserveCells(ctx, firstStart)
+	r.reservedKeys, r.firstStart = slices.Clone(r.keys), firstStart
+	r.sendRequests(ctx, false)
 	r.stopped = make(chan struct{})
 	r.renewal.Go(func() {
 		for {
@@ -50,20 +54,27 @@ func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Ti
 			case <-ctx.Done():
 				return
 			case <-time.After(reservationRenewalInterval):
-				r.reserveCells(ctx, firstStart)
+				r.sendRequests(ctx, false)
 			}
 		}
 	})
 	return true
 }
 
-func (r *cellReservation) reserveCells(ctx context.Context, firstStart Timestamp) {
+// releaseCells ends the reservations, also of cells that the last attempt has not locked.
+func (r *cellReservation) releaseCells(ctx context.Context) {
+	if r.stopRenewal(); len(r.reservedKeys) > 0 && ctx.Err() == nil {
+		r.sendRequests(ctx, true)
+	}
+}
+
+func (r *cellReservation) sendRequests(ctx context.Context, endsReservation bool) {
 	ctx, cancel := context.WithTimeout(ctx, reservationRenewalInterval)
 	defer cancel()
 	var requests sync.WaitGroup
-	for _, key := range r.keys {
+	for _, key := range r.reservedKeys {
 		requests.Go(func() {
-			_ = r.client.awaitRetry(ctx, key, &pb.AwaitRetryRequest{FirstStartTimestamp: uint64(firstStart), ExcludesWriters: true})
+			_ = r.client.awaitRetry(ctx, key, &pb.AwaitRetryRequest{FirstStartTimestamp: uint64(r.firstStart), ExcludesWriters: true, EndsReservation: endsReservation})
 		})
 	}
 	requests.Wait()

@@ -74,13 +74,12 @@ func TestThrottlingQueueIsSpilledOnceItsOwnWritesExceedItsMemoryLimit(t *testing
 }
 
 // Writers that kept the queue above its reload threshold would starve the spilled rows.
-func TestThrottlingQueueWithSpilledRowsAdmitsWritersOnlyBelowItsReloadThreshold(t *testing.T) {
+func TestThrottlingQueueWithSpilledRowsIsFull(t *testing.T) {
 	column := &pb.ObservedColumn{Observer: "observer", ThrottlesWrites: true}
 	spills := &pb.SpillState{ByObserver: map[string]*pb.Spill{column.Observer: {CurrentPass: &pb.SpillSpan{}}}}
 	queues := notification.NewQueues(&pb.ShardState{ObservedColumns: []*pb.ObservedColumn{column}, Spills: spills}, 80, func(string) func() { return func() {} })
-	for index := 0; !queues.IsFull(column.Observer); index++ {
-		queues.Add([]mvcc.Notification{{Observer: column.Observer, Row: fmt.Append(nil, index), Timestamp: 1}}, time.Now())
-	}
+	queues.Add([]mvcc.Notification{{Observer: column.Observer, Row: []byte("row"), Timestamp: 1}}, time.Now())
+	require.True(t, queues.IsFull(column.Observer))
 	steps := queues.PlanSpills()
 	require.Len(t, steps, 1)
 	require.Positive(t, steps[0].ReloadRowCount)

@@ -6,6 +6,6 @@
 
 **Cause.** The backlog counted only rows in memory, and the writers kept it above the threshold of a reload.
 
-**Fix.** While rows are spilled, writers stop at half of that threshold. A spilled row that always fails therefore lowers the backlog limit, but stops no writer.
+**Fix.** While rows are spilled, writers are rejected. If the queue has failing rows, which may stay spilled for good, they stop only at half of that threshold. That threshold alone was the first attempt, and still admitted writers beside 104,000 older rows.
 
-**Tests.** `TestThrottlingQueueWithSpilledRowsAdmitsWritersOnlyBelowItsReloadThreshold`.
+**Tests.** `TestThrottlingQueueWithSpilledRowsIsFull`.

@@ -6,6 +6,10 @@
 
 **Cause.** The fix for accidental clusters took every displacement for an accident. A deliberate replacement leaves the same evidence.
 
-**Fix.** If the displacing cluster also has the expected number of stores, the rebuild waits for `--rebuild-cluster-id`. It still adopts the former cluster if exactly that one has the expected number running, so some current stores must be down. The manual has the operator start all stores.
+**Fix.** A rebuild never chooses between clusters. It waits for `--rebuild-cluster-id`, and lists each cluster with its stores.
 
-**Tests.** `TestRebuildChoosesNeitherOfTwoClustersWithExpectedStoreCount`. It replaces the case with two empty stores of `TestRebuildTakesOverClusterThatAnotherHasDisplaced`, which asserted the unsafe choice.
+The first attempt waited only if both clusters had the expected number of stores. A model testing it stopped one current store, and the former cluster was adopted again (`second-rebuild-adopts-replaced-cluster-while-store-is-down`).
+
+**Tests.** `TestRebuildChoosesNeitherOfTwoClusters`. `TestRebuildTakesOverClusterThatAnotherHasDisplaced` asserted the unsafe choice, and now passes the flag.
+
+**Cost.** After an accidental cluster, the rebuild always needs the flag, as the manual says.

@@ -4,13 +4,14 @@
 
 **Cause.** The group bound itself to the cluster of the first store that reported. Only the accidental cluster's stores were still running.
 
-**Fix.** A store names its cluster to every coordinator before it exits. A group that was never rebuilt passes those IDs to its own stores, which keep them in `BARRIERS`. A rebuild listens for 2 s, and adopts no cluster that has displaced another. If several report, it adopts the one that all others have displaced, once only that one has the expected number of stores. Otherwise it waits, lists the clusters, and names `--rebuild-cluster-id`. A store of the accidental cluster that has a former store's name marks that one as lost, as it would have in the right cluster.
+**Fix.** A store names its cluster to every coordinator before it exits. A group that was never rebuilt passes those IDs to its own stores, which keep them in `BARRIERS`. A rebuild listens for 2 s, and adopts no cluster that has displaced another. If such a cluster or several report, it waits, lists the clusters, and names `--rebuild-cluster-id`. A store of the accidental cluster that has a former store's name marks that one as lost, as it would have in the right cluster.
 
 If no former store ever reached the accidental coordinators, and none reports in those 2 s, the rebuild sees exactly what it would see for a real cluster. No rule can tell them apart, so the manual has the operator pass the flag. The former stores then exit with their directories intact. That case stays open, with `TestRebuildAdoptsNoAccidentalClusterWithoutEvidence`.
 
 | Option | Why not |
 |---|---|
 | Require the flag | Every rebuild by the manual of v0.4.0 would fail, and so would that of `up`. |
+| Adopt the cluster that all others have displaced | Built and removed: [it adopted a cluster that had been replaced on purpose](bug-quorum-rebuild-adopts-replaced-cluster.md). |
 | Prefer the cluster with data | A gateway writes its schema into the accidental cluster, and ingest may continue there. |
 | Refuse more stores than `--rebuild-store-count` | Built and removed. The count is a lower bound, on which at least three tests of rebuilds rely, and the counts can be equal. |
 | Count gateways and workers as evidence | They also outlive a deliberate replacement. |

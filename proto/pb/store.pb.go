@@ -3496,6 +3496,8 @@ type AwaitRetryRequest struct {
 	// It has lost so often that younger writes yield to it too. Such a request only renews that
 	// reservation for a lock's TTL, and does not wait.
 	ExcludesWriters bool `protobuf:"varint,400,opt,name=excludes_writers,json=excludesWriters,proto3" json:"excludes_writers,omitempty"`
+	// With excludes_writers: the request ends that reservation instead.
+	EndsReservation bool `protobuf:"varint,401,opt,name=ends_reservation,json=endsReservation,proto3" json:"ends_reservation,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -3561,6 +3563,13 @@ func (x *AwaitRetryRequest) GetReservesCell() bool {
 func (x *AwaitRetryRequest) GetExcludesWriters() bool {
 	if x != nil {
 		return x.ExcludesWriters
+	}
+	return false
+}
+
+func (x *AwaitRetryRequest) GetEndsReservation() bool {
+	if x != nil {
+		return x.EndsReservation
 	}
 	return false
 }
@@ -5040,13 +5049,14 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\vshard_start\x18( \x01(\fR\n" +
 	"shardStart\x124\n" +
 	"\x06claims\x18\x01 \x03(\v2\x1c.cutwater.FinishClaimRequestR\x06claims\x12!\n" +
-	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\xe3\x01\n" +
+	"\fcommit_index\x18) \x01(\x04R\vcommitIndex\"\x8f\x02\n" +
 	"\x11AwaitRetryRequest\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\fR\x06column\x122\n" +
 	"\x15first_start_timestamp\x18\x02 \x01(\x04R\x13firstStartTimestamp\x121\n" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
 	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\x12*\n" +
-	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\"Y\n" +
+	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\x12*\n" +
+	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\"Y\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
 	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\"\xec\x03\n" +

@@ -1251,6 +1251,7 @@ func (m *AwaitRetryRequest) CloneVT() *AwaitRetryRequest {
 	r.AttemptMicroseconds = m.AttemptMicroseconds
 	r.ReservesCell = m.ReservesCell
 	r.ExcludesWriters = m.ExcludesWriters
+	r.EndsReservation = m.EndsReservation
 	if rhs := m.Column; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3907,6 +3908,9 @@ func (this *AwaitRetryRequest) EqualVT(that *AwaitRetryRequest) bool {
 		return false
 	}
 	if this.ExcludesWriters != that.ExcludesWriters {
+		return false
+	}
+	if this.EndsReservation != that.EndsReservation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7660,6 +7664,18 @@ func (m *AwaitRetryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndsReservation {
+		i--
+		if m.EndsReservation {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ExcludesWriters {
 		i--
 		if m.ExcludesWriters {
@@ -10125,6 +10141,9 @@ func (m *AwaitRetryRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ExcludesWriters {
+		n += 3
+	}
+	if m.EndsReservation {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -18106,6 +18125,26 @@ func (m *AwaitRetryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExcludesWriters = bool(v != 0)
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsReservation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsReservation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28107,6 +28146,26 @@ func (m *AwaitRetryRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExcludesWriters = bool(v != 0)
+		case 401:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsReservation", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsReservation = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,6 +79,24 @@ func TestReservationOfAbandonedUpdateEndsLikeALock(t *testing.T) {
 	})
 }
 
+func TestReservationEndsWhenUpdateReturnsWithoutWriting(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, attemptCount := startFixture(t, clustertest.Options{}), 0
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			if attemptCount++; attemptCount > 4 {
+				return context.Canceled
+			}
+			transaction.Set(parseKey("t:a"), nil)
+			f.setCells("x", "t:a")
+			return nil
+		})
+		require.ErrorIs(t, err, context.Canceled)
+		startTime := time.Now()
+		require.NoError(t, f.appendToCells(f.ctx, func() {}, "t:a"))
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
 // Each reader takes its lock before the previous one releases its own.
 func TestSetIfNewerWritesCellWithOverlappingReadLocks(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {

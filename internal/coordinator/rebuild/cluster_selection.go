@@ -51,8 +51,7 @@ func (r *Rebuilder) groupCandidates() map[uint64]reportedCluster {
 	return clusters
 }
 
-// selectCluster returns the cluster to take over, or zero. The remedy is set if only an operator or
-// further stores can decide.
+// selectCluster returns the cluster to take over, or zero. The remedy is set if only an operator can decide.
 func (r *Rebuilder) selectCluster() (clusterID uint64, remedy string) {
 	clusters, selectedID := r.groupCandidates(), r.config.GetClusterID()
 	switch _, hasReported := clusters[selectedID]; {
@@ -64,26 +63,13 @@ func (r *Rebuilder) selectCluster() (clusterID uint64, remedy string) {
 	case selectedID != 0:
 		return 0, fmt.Sprintf("start the stores of --rebuild-cluster-id %x; %s", selectedID, describeClusters(clusters))
 	}
-	if clusterID := findOriginalCluster(clusters, r.config.GetStoreCount()); clusterID != 0 {
-		return clusterID, ""
-	}
-	return 0, fmt.Sprintf("start all stores: %s; if the wait continues, restart the coordinators with --rebuild-cluster-id ID, for the cluster that has the data", describeClusters(clusters))
-}
-
-// findOriginalCluster returns the only one of clusters that has displaced none, or zero. If others
-// have reported, each must have displaced it, and only it may have the storeCount stores that the operator
-// expects: a cluster that has replaced it on purpose has displaced it too.
-func findOriginalCluster(clusters map[uint64]reportedCluster, storeCount int) uint64 {
+	// A cluster that has displaced another by accident leaves the same evidence as one that has replaced it on purpose.
 	for clusterID, cluster := range clusters {
-		isOriginal := len(cluster.rejectedClusterIDs) == 0 && (len(clusters) == 1 || len(cluster.storeNames) == storeCount)
-		for otherID, other := range clusters {
-			isOriginal = isOriginal && (otherID == clusterID || slices.Contains(other.rejectedClusterIDs, clusterID) && len(other.storeNames) != storeCount)
-		}
-		if isOriginal {
-			return clusterID
+		if len(clusters) == 1 && len(cluster.rejectedClusterIDs) == 0 {
+			return clusterID, ""
 		}
 	}
-	return 0
+	return 0, fmt.Sprintf("restart the coordinators with --rebuild-cluster-id ID, for the cluster that has the data: %s", describeClusters(clusters))
 }
 
 func describeClusters(clusters map[uint64]reportedCluster) string {

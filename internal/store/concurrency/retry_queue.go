@@ -67,7 +67,11 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 		q = &retryQueue{deadline: now.Add(maxAdmissionTimeout)}
 		m.retryQueues[cell] = q
 	}
-	if (request.ReservesCell || request.ExcludesWriters) && !m.isReserved(cell, request.FirstStartTimestamp) {
+	if request.EndsReservation {
+		if q.reservedBy == request.FirstStartTimestamp {
+			q.reservedUntil = time.Time{}
+		}
+	} else if (request.ReservesCell || request.ExcludesWriters) && !m.isReserved(cell, request.FirstStartTimestamp) {
 		duration := min(2*time.Duration(request.AttemptMicroseconds)*time.Microsecond+reservationMargin, maxReservation)
 		if request.ExcludesWriters {
 			duration = timing.LockTTL

@@ -92,10 +92,10 @@ func (s *Queues) IsFull(observer string) bool {
 		q.blockedKeyBytes-q.blockedBackfilledKeyBytes >= blockedBacklogFactor*s.getKeyBytesLimit())
 }
 
-// mustYieldToReload reports whether new rows would keep q from reloading its spilled ones. Writers
-// stop at half of the count up to which hasReloadCapacity holds.
+// mustYieldToReload reports whether new rows would overtake the spilled ones of q. Rows that fail may
+// stay spilled for good, so beside those, writers stop only at half of the count up to which hasReloadCapacity holds.
 func (s *Queues) mustYieldToReload(observer string, q *queue) bool {
-	return s.Spills.GetByObserver()[observer] != nil && len(q.rows)-len(q.blocked)-q.backfilledCount > s.maxBacklog/reloadDivisor/2
+	return s.Spills.GetByObserver()[observer] != nil && (len(q.blocked) == 0 || len(q.rows)-len(q.blocked)-q.backfilledCount > s.maxBacklog/reloadDivisor/2)
 }
 
 // HasFailedRow reports whether observer has failed on the latest version of row. A write of that

@@ -58,10 +58,11 @@ func rebuildBeforeSurvivorsStart(f *fixture.Fixture, survivors []*clustertest.No
 // Failure: the rebuild takes over the empty cluster, and the stores that have the data exit.
 func TestRebuildTakesOverClusterThatAnotherHasDisplaced(t *testing.T) {
 	t.Parallel()
-	for _, emptyStoreCount := range []int{1, 3} {
+	for _, emptyStoreCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint("emptyStoreCount=", emptyStoreCount), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+				f.RebuildClusterID = f.GetStatus().History.ClusterId
 				survivors := startAccidentalCluster(f, emptyStoreCount, true)
 				rebuildBeforeSurvivorsStart(f, survivors, "--rebuild-cluster-id")
 				require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
@@ -71,17 +72,22 @@ func TestRebuildTakesOverClusterThatAnotherHasDisplaced(t *testing.T) {
 }
 
 // A cluster that has replaced another on purpose leaves the same evidence as an accidental one.
-func TestRebuildChoosesNeitherOfTwoClustersWithExpectedStoreCount(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
-		formerStores := startAccidentalCluster(f, 2, true)
-		f.RebuildStoreCount = len(formerStores)
-		f.RebuildCoordinators()
-		fixture.StartNodes(formerStores)
-		f.AdvanceTime(3 * fixture.ElectionDuration)
-		f.ConnectClients()
-		f.RequireRebuildWait("--rebuild-cluster-id")
-	})
+func TestRebuildChoosesNeitherOfTwoClusters(t *testing.T) {
+	t.Parallel()
+	for _, laterStoreCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint("laterStoreCount=", laterStoreCount), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+				formerStores := startAccidentalCluster(f, laterStoreCount, true)
+				f.RebuildStoreCount = len(formerStores)
+				f.RebuildCoordinators()
+				fixture.StartNodes(formerStores)
+				f.AdvanceTime(3 * fixture.ElectionDuration)
+				f.ConnectClients()
+				f.RequireRebuildWait("--rebuild-cluster-id")
+			})
+		})
+	}
 }
 
 func TestRebuildTakesOverSelectedCluster(t *testing.T) {
