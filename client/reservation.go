@@ -17,6 +17,8 @@ const (
 	maxReservedKeyCount = 64
 	// A reservation ends with the transaction's lock, or timing.LockTTL after its last renewal.
 	reservationRenewalInterval = timing.RenewalInterval
+	// maxRenewalDuration bounds what an attempt that blocks costs the other writers.
+	maxRenewalDuration = time.Minute
 )
 
 // cellReservation makes younger transactions yield on the cells on which an Update keeps losing.
@@ -47,7 +49,7 @@ func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Ti
 	r.sendRequests(ctx, false)
 	r.stopped = make(chan struct{})
 	r.renewal.Go(func() {
-		for {
+		for startTime := time.Now(); time.Since(startTime) < maxRenewalDuration; {
 			select {
 			case <-r.stopped:
 				return

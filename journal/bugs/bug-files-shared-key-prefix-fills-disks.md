@@ -13,3 +13,5 @@
 **Cost:** a point read among keys of over 8 KiB decodes up to twice as much. Admission walks the rows of a write once more.
 
 **Not built:** prefix-coded separators would halve the space again, but need a new file format.
+
+**Still open.** On an overloaded machine, one run of the reproduction left the stores 78 MiB of a reserve of 352 MiB, and only 100,000 of 192,000 rows could be deleted. The cause was not traced. The README lists it without a test.

@@ -6,6 +6,6 @@
 
 **Cause.** Only a lock or the TTL ended a reservation.
 
-**Fix.** `Update` releases its reservations when it returns. If its context has ended, they last for the TTL, like those of a dead client.
+**Fix.** `Update` releases its reservations when it returns. If its context has ended, they last for the TTL, like those of a dead client. An attempt that blocks renews them for at most a minute.
 
-**Tests.** `TestReservationEndsWhenUpdateReturnsWithoutWriting`.
+**Tests.** `TestReservationEndsWhenUpdateReturnsWithoutWriting`, `TestReservationOfBlockedUpdateEnds`.

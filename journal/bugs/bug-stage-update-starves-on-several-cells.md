@@ -9,3 +9,5 @@
 **Fix.** From its fourth loss on, it reserves up to 64 cells on which it has lost, those with read locks too, before each attempt.
 
 **Tests.** `TestSlowUpdateCommitsBesideFasterWriters`, with four cells.
+
+**Cost.** Not isolated. In single runs on a loaded machine, 96 contended writers committed 557 to 845 times in 30 s while stores were killed, and 1,011 times on v0.4.0 without kills.

@@ -97,6 +97,21 @@ func TestReservationEndsWhenUpdateReturnsWithoutWriting(t *testing.T) {
 	})
 }
 
+func TestReservationOfBlockedUpdateEnds(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, attemptCount := startFixture(t, clustertest.Options{}), 0
+		require.NoError(t, f.appendToCells(t.Context(), func() {
+			if attemptCount++; attemptCount <= 4 {
+				f.setCells("x", "t:a")
+			} else if attemptCount == 5 {
+				ctx, cancel := context.WithTimeout(t.Context(), 70*time.Second)
+				defer cancel()
+				require.NoError(t, f.appendToCells(ctx, func() { time.Sleep(time.Second) }, "t:a"))
+			}
+		}, "t:a"))
+	})
+}
+
 // Each reader takes its lock before the previous one releases its own.
 func TestSetIfNewerWritesCellWithOverlappingReadLocks(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
