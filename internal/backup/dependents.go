@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 
@@ -34,6 +35,8 @@ type dependentRecord struct {
 	ID string `json:"id,omitempty"`
 	// IsInherited is set in a merged copy. It counts only once that has the location of its source.
 	IsInherited bool `json:"inherited,omitempty"`
+	// SourceName is the last path element of that source. A copy with this name may have replaced it.
+	SourceName string `json:"source_name,omitempty"`
 }
 
 // AttachBase makes the backup an increment of that in baseDirectory, and protects that from
@@ -94,7 +97,7 @@ func (w *Writer) InheritDependents(ctx context.Context, source *Reader) error {
 		if err != nil {
 			continue // It was deleted meanwhile, or names no location.
 		}
-		record = dependentRecord{Location: record.Location, IsInherited: true}
+		record.IsInherited, record.SourceName = true, path.Base(sourceDirectory.String())
 		content, err := fileio.MarshalRecord(record)
 		if err != nil {
 			return err
@@ -159,6 +162,10 @@ func (d *PruneDecision) checkDependent(ctx context.Context, name string) (locati
 		if dependent != nil && dependent.BaseID == d.ID && dependent.refersToBase(d) {
 			return directory, nil
 		}
+		isFound := dependent != nil && (dependent.ID == record.ID || dependent.removedManifest != nil && dependent.removedManifest.ID == record.ID)
+		if record.ID != "" && !isFound && record.SourceName == path.Base(d.member.directory.String()) {
+			return nil, fmt.Errorf("%s no longer has the increment %s", directory, record.ID)
+		}
 		return nil, nil
 	case dependent != nil && dependent.removedManifest != nil && dependent.removedManifest.ID == record.ID:
 		return nil, nil
@@ -207,7 +214,7 @@ func (d *PruneDecision) ownsRecord(ctx context.Context, baseDirectory location.D
 	own, err := newDependentRecord(d.member.directory, baseDirectory, d.ID)
 	if err != nil {
 		return false
-	} else if slices.ContainsFunc([]dependentRecord{own, {Location: own.Location}, {Location: own.Location, IsInherited: true}},
+	} else if slices.ContainsFunc([]dependentRecord{own, {Location: own.Location}, {Location: own.Location, IsInherited: true}, {Location: own.Location, ID: own.ID, IsInherited: true}},
 		func(record dependentRecord) bool { return record.getFileName() == name }) {
 		return true
 	} else if !strings.HasSuffix(name, own.getFileSuffix()) {
@@ -222,6 +229,8 @@ func (d *PruneDecision) detachFromBases(ctx context.Context) {
 	if manifest := d.removedManifest; manifest != nil && manifest.IsIncrement() {
 		if baseDirectory, err := location.OpenReference(ctx, d.member.directory, manifest.Base.Location); err == nil {
 			if record, err := newDependentRecord(d.member.directory, baseDirectory, manifest.ID); err == nil {
+				_ = baseDirectory.RemoveFile(ctx, record.getFileName())
+				record.IsInherited = true
 				_ = baseDirectory.RemoveFile(ctx, record.getFileName())
 			}
 		}
@@ -250,11 +259,12 @@ func (r dependentRecord) getFileName() string {
 	return fmt.Sprintf("%s%.8x%s", dependentFilePrefix, sha256.Sum256([]byte(r.Location)), r.getFileSuffix())
 }
 
-func (r dependentRecord) getFileSuffix() string {
+func (r dependentRecord) getFileSuffix() (suffix string) {
 	if r.IsInherited {
-		return "_merged"
-	} else if r.ID == "" {
-		return ""
+		suffix = "_merged"
 	}
-	return fmt.Sprintf("_%.8x", sha256.Sum256([]byte(r.ID)))
+	if r.ID == "" {
+		return suffix
+	}
+	return fmt.Sprintf("%s_%.8x", suffix, sha256.Sum256([]byte(r.ID)))
 }

@@ -251,6 +251,37 @@ func TestPruneKeepsMergedCopyOnceItReplacesBase(t *testing.T) {
 	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
 }
 
+func TestPruneKeepsMergedBaseOfMovedIncrement(t *testing.T) {
+	t.Parallel()
+	source := startGateway(t)
+	for _, movesFirst := range []bool{false, true} {
+		root, otherRoot := t.TempDir(), t.TempDir()
+		base, merged := filepath.Join(root, "base"), filepath.Join(root, "merged")
+		current, previous := filepath.Join(otherRoot, "current"), filepath.Join(otherRoot, "previous")
+		source.writeBackupTo(t, base, "--retain-changes", "1h")
+		source.writeBackupTo(t, current, "--base", base)
+		source.writeBackupTo(t, filepath.Join(root, "newer"))
+		if movesFirst {
+			require.NoError(t, os.Rename(current, previous))
+		}
+		for _, directory := range []string{merged, filepath.Join(root, "unused")} {
+			runCommand(t, "backup", "merge", "--input-dir", base, "--output-dir", directory).requireExitCode(t, exitSuccess)
+		}
+		require.NoError(t, errors.Join(os.RemoveAll(base), os.Rename(merged, base)))
+		if !movesFirst {
+			require.NoError(t, os.Rename(current, previous))
+		}
+		require.Equal(t, map[string]string{"base": backup.ActionKeepBase, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+		requireReadableChain(t, previous)
+
+		// A prune that removes the increment releases the merged copy.
+		require.NoError(t, os.Rename(previous, current))
+		source.writeBackupTo(t, filepath.Join(otherRoot, "newest"))
+		pruneToNewest(t, otherRoot)
+		require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
+	}
+}
+
 func TestBackupReusesDirectoryThatEarlierReleaseHasPruned(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // revertAndUnblock reverts a version of day badDay to one of day 1, and then blocks and unblocks the page.
@@ -93,4 +94,41 @@ func TestRevokedParseDoesNotReturnAfterUnblock(t *testing.T) {
 			gateway.requireSuccess(t, "verify")
 		})
 	}
+}
+
+func TestExportWithHiddenLinksRestoresRevertedPageAfterUnblock(t *testing.T) {
+	t.Parallel()
+	const hiddenTarget = "https://hidden.example/"
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, strings.Replace(goodFields, "[", `[{"url":"`+hiddenTarget+`"},`, 1)))
+	gateway.requireSuccess(t, "block", hiddenTarget)
+	target := gateway.getSnapshot(t)
+	directory := t.TempDir()
+	gateway.requireSuccess(t, "export", "--output-dir", directory, "--files", "pages")
+	exported := readExportedFiles(t, directory)["pages.jsonl"]
+	require.Contains(t, exported, "omits_links")
+	gateway.indexLines(t, formatDatedLine(revertedURL, 2, badFields))
+	gateway.requireSuccess(t, "revert", "--to", target)
+	gateway.requireSuccess(t, "block", revertedURL)
+	gateway.requireSuccess(t, "unblock", revertedURL)
+	gateway.indexLines(t, strings.TrimSpace(exported))
+	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+}
+
+func TestRevertUnderBlockRevokesParseOfSameFetch(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
+	target := gateway.getSnapshot(t)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, badFields))
+	require.EqualValues(t, 1, gateway.getCount(t, spamTarget))
+	gateway.requireSuccess(t, "block", revertedURL)
+	gateway.requireSuccess(t, "revert", "--to", target)
+	gateway.requireSuccess(t, "unblock", revertedURL)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, badFields))
+	spamCount := gateway.getCount(t, spamTarget)
+	knownbug.ExpectFailure(t, "revert-under-block-revokes-no-parse", func(t require.TestingT) {
+		require.Zero(t, spamCount)
+	})
 }

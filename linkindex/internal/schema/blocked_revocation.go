@@ -19,7 +19,8 @@ func MayBeRevokingBlockTombstone(header []byte) bool {
 }
 
 // erasedVersionRowPrefix and the hash of a revoking block tombstone form a row of MetadataTable. Its
-// value is the digest of the version that the block has erased.
+// value is the digest of the version that the block has erased, followed by that of its exported form
+// if it had hidden links.
 const erasedVersionRowPrefix = "erased_version/"
 
 func getErasedVersionKey(url string, tombstone []byte) client.Key {
@@ -44,7 +45,14 @@ func RecordErasedVersion(transaction client.ReadWriter, url string, erased, tomb
 	if err := cmp.Or(erasedErr, tombstoneErr); err != nil || page.Kind == crawl.KindDeleted || replacement.Revocation.IsZero() {
 		return err
 	}
-	transaction.Set(getErasedVersionKey(url, tombstone), computeVersionDigest(*page))
+	digests := computeVersionDigest(*page)
+	var decoder PageDecoder
+	if visible, err := decoder.ReadPage(url, erased); err != nil {
+		return err
+	} else if visible.OmitsLinks {
+		digests = append(digests, computeVersionDigest(*visible)...)
+	}
+	transaction.Set(getErasedVersionKey(url, tombstone), digests)
 	return nil
 }
 
@@ -65,7 +73,8 @@ func InheritBlockedRevocation(ctx context.Context, reader client.Reader, url str
 	if err != nil {
 		return nil, err
 	}
-	isErased := bytes.Equal(digest.Value, computeVersionDigest(*page))
+	incomingDigest := computeVersionDigest(*page)
+	isErased := bytes.HasPrefix(digest.Value, incomingDigest) || bytes.HasSuffix(digest.Value, incomingDigest)
 	if !digest.Exists {
 		// The tombstone is from an export or an earlier release. If the revoked version had this fetch
 		// time and revision too, incoming may be that version.
