@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,10 @@ func TestUpgradeMaintenanceAndEventsCommands(t *testing.T) {
 	require.Regexp(t, `store\s+store-3\s+running`, system.requireSuccess(t, "upgrade", "status").stdout)
 	require.EqualValues(t, migration.MaxClusterVersion, decodeResult[admin.UpgradeStatus](t, system.requireSuccess(t, "upgrade", "finalize", "--json")).ClusterVersion)
 
+	// A new cluster serves before its third replica has joined, and until then it cannot spare a store.
+	require.Eventually(t, func() bool {
+		return !strings.Contains(system.runCommand(t, "maintenance", "--failure-domain", "store-2", "--duration", "1h").stderr, "has no quorum")
+	}, conditionTimeout, pollInterval)
 	for _, arguments := range [][]string{{"maintenance", "--failure-domain", "store-2", "--duration", "1h"}, {"maintenance"}, {"status"}} {
 		require.Regexp(t, `LEADERS\nstore-2\s+\S+Z\s+1\s`, system.requireSuccess(t, arguments...).stdout)
 	}
