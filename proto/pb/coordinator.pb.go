@@ -3526,12 +3526,12 @@ type CollectorState struct {
 	Feeds []*CollectorState_Feed `protobuf:"bytes,7,rep,name=feeds,proto3" json:"feeds,omitempty"`
 	// The greatest FeedRequest.call_timestamp of a DELETE.
 	LastDeleteTimestamp uint64 `protobuf:"fixed64,410,opt,name=last_delete_timestamp,json=lastDeleteTimestamp,proto3" json:"last_delete_timestamp,omitempty"`
-	// The oldest timestamp of the pins with a ttl_ns, and an elapsed_ns after the last has expired.
-	Leases *CollectorState_Sample `protobuf:"bytes,411,opt,name=leases,proto3" json:"leases,omitempty"`
 	// A filling disk needs the space that the timestamps below this hold. A feed yields only later, perhaps under another leader.
-	YieldedBelow  uint64 `protobuf:"varint,412,opt,name=yielded_below,json=yieldedBelow,proto3" json:"yielded_below,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	YieldedBelow uint64 `protobuf:"varint,412,opt,name=yielded_below,json=yieldedBelow,proto3" json:"yielded_below,omitempty"`
+	// The leases that end last, with the ttl_ns that remains at elapsed_ns. One with pin_id 0 stands for all others.
+	InheritedLeases []*PinRequest `protobuf:"bytes,413,rep,name=inherited_leases,json=inheritedLeases,proto3" json:"inherited_leases,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectorState) Reset() {
@@ -3620,18 +3620,18 @@ func (x *CollectorState) GetLastDeleteTimestamp() uint64 {
 	return 0
 }
 
-func (x *CollectorState) GetLeases() *CollectorState_Sample {
-	if x != nil {
-		return x.Leases
-	}
-	return nil
-}
-
 func (x *CollectorState) GetYieldedBelow() uint64 {
 	if x != nil {
 		return x.YieldedBelow
 	}
 	return 0
+}
+
+func (x *CollectorState) GetInheritedLeases() []*PinRequest {
+	if x != nil {
+		return x.InheritedLeases
+	}
+	return nil
 }
 
 // Rebuild describes a group that replaces one that lost its quorum. It is stored on disk.
@@ -4653,7 +4653,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutages\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xb5\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xbd\x06\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -4664,9 +4664,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"safe_point\x18\x05 \x01(\x04R\tsafePoint\x12#\n" +
 	"\rflushed_bytes\x18\x06 \x01(\x03R\fflushedBytes\x123\n" +
 	"\x05feeds\x18\a \x03(\v2\x1d.cutwater.CollectorState.FeedR\x05feeds\x123\n" +
-	"\x15last_delete_timestamp\x18\x9a\x03 \x01(\x06R\x13lastDeleteTimestamp\x128\n" +
-	"\x06leases\x18\x9b\x03 \x01(\v2\x1f.cutwater.CollectorState.SampleR\x06leases\x12$\n" +
-	"\ryielded_below\x18\x9c\x03 \x01(\x04R\fyieldedBelow\x1aj\n" +
+	"\x15last_delete_timestamp\x18\x9a\x03 \x01(\x06R\x13lastDeleteTimestamp\x12$\n" +
+	"\ryielded_below\x18\x9c\x03 \x01(\x04R\fyieldedBelow\x12@\n" +
+	"\x10inherited_leases\x18\x9d\x03 \x03(\v2\x14.cutwater.PinRequestR\x0finheritedLeases\x1aj\n" +
 	"\x06Sample\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12\x1c\n" +
@@ -4935,7 +4935,7 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	44,  // 72: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
 	53,  // 73: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
 	54,  // 74: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	53,  // 75: cutwater.CollectorState.leases:type_name -> cutwater.CollectorState.Sample
+	19,  // 75: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
 	4,   // 76: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
 	61,  // 77: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
 	61,  // 78: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor

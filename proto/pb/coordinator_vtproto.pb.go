@@ -1182,7 +1182,6 @@ func (m *CollectorState) CloneVT() *CollectorState {
 	r.SafePoint = m.SafePoint
 	r.FlushedBytes = m.FlushedBytes
 	r.LastDeleteTimestamp = m.LastDeleteTimestamp
-	r.Leases = m.Leases.CloneVT()
 	r.YieldedBelow = m.YieldedBelow
 	if rhs := m.Samples; rhs != nil {
 		tmpContainer := make([]*CollectorState_Sample, len(rhs))
@@ -1197,6 +1196,13 @@ func (m *CollectorState) CloneVT() *CollectorState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Feeds = tmpContainer
+	}
+	if rhs := m.InheritedLeases; rhs != nil {
+		tmpContainer := make([]*PinRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.InheritedLeases = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3349,11 +3355,25 @@ func (this *CollectorState) EqualVT(that *CollectorState) bool {
 	if this.LastDeleteTimestamp != that.LastDeleteTimestamp {
 		return false
 	}
-	if !this.Leases.EqualVT(that.Leases) {
-		return false
-	}
 	if this.YieldedBelow != that.YieldedBelow {
 		return false
+	}
+	if len(this.InheritedLeases) != len(that.InheritedLeases) {
+		return false
+	}
+	for i, vx := range this.InheritedLeases {
+		vy := that.InheritedLeases[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &PinRequest{}
+			}
+			if q == nil {
+				q = &PinRequest{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -7175,24 +7195,26 @@ func (m *CollectorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.InheritedLeases) > 0 {
+		for iNdEx := len(m.InheritedLeases) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.InheritedLeases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x19
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.YieldedBelow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.YieldedBelow))
 		i--
 		dAtA[i] = 0x19
 		i--
 		dAtA[i] = 0xe0
-	}
-	if m.Leases != nil {
-		size, err := m.Leases.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x19
-		i--
-		dAtA[i] = 0xda
 	}
 	if m.LastDeleteTimestamp != 0 {
 		i -= 8
@@ -9175,12 +9197,14 @@ func (m *CollectorState) SizeVT() (n int) {
 	if m.LastDeleteTimestamp != 0 {
 		n += 10
 	}
-	if m.Leases != nil {
-		l = m.Leases.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	if m.YieldedBelow != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.YieldedBelow))
+	}
+	if len(m.InheritedLeases) > 0 {
+		for _, e := range m.InheritedLeases {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18862,9 +18886,28 @@ func (m *CollectorState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastDeleteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 411:
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldedBelow", wireType)
+			}
+			m.YieldedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YieldedBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 413:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leases", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedLeases", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -18891,32 +18934,11 @@ func (m *CollectorState) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Leases == nil {
-				m.Leases = &CollectorState_Sample{}
-			}
-			if err := m.Leases.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.InheritedLeases = append(m.InheritedLeases, &PinRequest{})
+			if err := m.InheritedLeases[len(m.InheritedLeases)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 412:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YieldedBelow", wireType)
-			}
-			m.YieldedBelow = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.YieldedBelow |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29847,9 +29869,28 @@ func (m *CollectorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastDeleteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 411:
+		case 412:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field YieldedBelow", wireType)
+			}
+			m.YieldedBelow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.YieldedBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 413:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Leases", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedLeases", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -29876,32 +29917,11 @@ func (m *CollectorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Leases == nil {
-				m.Leases = &CollectorState_Sample{}
-			}
-			if err := m.Leases.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			m.InheritedLeases = append(m.InheritedLeases, &PinRequest{})
+			if err := m.InheritedLeases[len(m.InheritedLeases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
-		case 412:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YieldedBelow", wireType)
-			}
-			m.YieldedBelow = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.YieldedBelow |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

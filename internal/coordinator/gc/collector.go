@@ -4,6 +4,7 @@ package gc
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -109,15 +110,10 @@ func (c *Collector) updateState(change func(now *sample) error) error {
 	if c.state == nil {
 		c.state = cmp.Or(c.term.State.GetCollectorState().CloneVT(), &pb.CollectorState{})
 		c.earlierTermsNs = c.state.ElapsedNs
-		if leases := c.state.Leases; leases != nil {
-			c.pins.inheritLeases(leases.Timestamp, c.term.StartTime.Add(time.Duration(leases.ElapsedNs-c.earlierTermsNs)))
-		}
+		c.pins.inheritLeases(c.state.InheritedLeases, c.term.StartTime)
 	}
 	c.state.ElapsedNs = c.earlierTermsNs + time.Since(c.term.StartTime).Nanoseconds()
-	c.state.Leases = nil
-	if timestamp, expiry := c.pins.summarizeLeases(time.Now()); timestamp != 0 {
-		c.state.Leases = &sample{Timestamp: timestamp, ElapsedNs: c.state.ElapsedNs + time.Until(expiry).Nanoseconds()}
-	}
+	c.state.InheritedLeases = c.pins.listLeases(time.Now())
 	c.state.FlushedBytes += c.flushes.takeIncrease()
 	if err := change(&sample{ElapsedNs: c.state.ElapsedNs, Timestamp: timestamp, FlushedBytes: c.state.FlushedBytes}); err != nil {
 		return err
@@ -168,9 +164,10 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	// A lease may outlive its holder, so the next leader needs it. The stored time is up to a tick old.
-	stored := c.term.State.GetCollectorState()
-	if leases := stored.GetLeases(); isLease(request) &&
-		(leases == nil || request.Timestamp < leases.Timestamp || stored.ElapsedNs+maxTickInterval.Nanoseconds()+request.TtlNs > leases.ElapsedNs) {
+	coversRequest := func(stored *pb.PinRequest) bool {
+		return stored.Timestamp <= request.Timestamp && stored.TtlNs >= maxTickInterval.Nanoseconds()+request.TtlNs
+	}
+	if isLease(request) && !slices.ContainsFunc(c.term.State.GetCollectorState().GetInheritedLeases(), coversRequest) {
 		return c.updateState(func(*sample) error { return nil })
 	}
 	// The successor of a deposed leader may have raised the fence.

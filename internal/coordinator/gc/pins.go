@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -81,32 +82,59 @@ const leaseSlack = 2 * maxTickInterval
 // isLease reports whether request asks for a pin that outlasts its renewals.
 func isLease(request *pb.PinRequest) bool { return request.Timestamp != 0 && request.TtlNs > 0 }
 
-// summarizeLeases returns the oldest timestamp of the leases, or zero, and a time after the last has expired.
-func (t *pinTable) summarizeLeases(now time.Time) (timestamp uint64, expiry time.Time) {
+// maxListedLeases bounds the leases that the next leader inherits under their own IDs.
+const maxListedLeases = 32
+
+// summaryPinID is that of the lease which stands for those that are not listed. Clients choose random IDs.
+const summaryPinID = 0
+
+// listLeases returns leases that cover all of the table's, each with its remaining TTL. Those that end
+// last keep their IDs, so that their holders can release them: a summary would hold the oldest timestamp
+// until the latest expiry.
+func (t *pinTable) listLeases(now time.Time) (leases []*pb.PinRequest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	summary := &pb.PinRequest{PinId: summaryPinID, Timestamp: math.MaxUint64}
+	addToSummary := func(lease *pb.PinRequest) {
+		summary.Timestamp, summary.TtlNs = min(summary.Timestamp, lease.Timestamp), max(summary.TtlNs, lease.TtlNs)
+	}
 	for pinID, p := range t.pins {
-		if !isLease(p.PinRequest) || now.After(p.expiry) {
+		if !isLease(p.PinRequest) || !now.Before(p.expiry) {
 			continue
 		}
-		if timestamp = min(cmp.Or(timestamp, p.Timestamp), p.Timestamp); pinID != inheritedPinID {
-			p.expiry = p.expiry.Add(leaseSlack)
+		lease := &pb.PinRequest{PinId: pinID, Timestamp: p.Timestamp, TtlNs: p.expiry.Sub(now).Nanoseconds()}
+		if p.Holder != inheritedHolder {
+			lease.TtlNs += leaseSlack.Nanoseconds()
 		}
-		if p.expiry.After(expiry) {
-			expiry = p.expiry
+		if pinID == summaryPinID {
+			addToSummary(lease)
+		} else {
+			leases = append(leases, lease)
 		}
 	}
-	return timestamp, expiry
+	slices.SortFunc(leases, func(first, second *pb.PinRequest) int {
+		return cmp.Or(cmp.Compare(second.TtlNs, first.TtlNs), cmp.Compare(first.PinId, second.PinId))
+	})
+	for ; len(leases) > maxListedLeases; leases = leases[:len(leases)-1] {
+		addToSummary(leases[len(leases)-1])
+	}
+	if summary.TtlNs > 0 {
+		leases = append(leases, summary)
+	}
+	return leases
 }
 
-// inheritedPinID is that of the summary of an earlier leader's leases. Clients choose random IDs.
-const inheritedPinID = 0
+const inheritedHolder = "a cursor of an earlier leader of the coordinators"
 
-// inheritLeases adds a result of summarizeLeases from an earlier term.
-func (t *pinTable) inheritLeases(timestamp uint64, expiry time.Time) {
+// inheritLeases adds a result of listLeases from an earlier term, apart from the leases that have been renewed since.
+func (t *pinTable) inheritLeases(leases []*pb.PinRequest, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.pins[inheritedPinID] = pin{&pb.PinRequest{Timestamp: timestamp, Holder: "the cursors of an earlier leader of the coordinators", TtlNs: 1}, expiry}
+	for _, lease := range leases {
+		if _, isRenewed := t.pins[lease.PinId]; !isRenewed {
+			t.pins[lease.PinId] = pin{&pb.PinRequest{PinId: lease.PinId, Timestamp: lease.Timestamp, Holder: inheritedHolder, TtlNs: lease.TtlNs}, now.Add(time.Duration(lease.TtlNs))}
+		}
+	}
 }
 
 // raiseFloor ends and refuses the pins below floor, which could keep no snapshot readable.

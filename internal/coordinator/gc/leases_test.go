@@ -1,0 +1,30 @@
+package gc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+func TestInheritedLeaseEndsWithItsRelease(t *testing.T) {
+	t.Parallel()
+	now, earlier, later := time.Now(), newPinTable(), newPinTable()
+	require.NoError(t, earlier.update(&pb.PinRequest{PinId: 1, Timestamp: 10, TtlNs: time.Hour.Nanoseconds()}, now))
+	// The lease with the least timestamp among these is not listed under its own ID.
+	for index := range int64(2 * maxListedLeases) {
+		require.NoError(t, earlier.update(&pb.PinRequest{PinId: uint64(2 + index), Timestamp: uint64(20 + index), TtlNs: time.Minute.Nanoseconds() + index}, now))
+	}
+	later.inheritLeases(earlier.listLeases(now), now)
+	requireFence := func(expected uint64, delay time.Duration) {
+		t.Helper()
+		fence, _ := later.raiseFence(1000, now.Add(delay))
+		require.Equal(t, expected, fence)
+	}
+	requireFence(10, time.Minute)
+	require.NoError(t, later.update(&pb.PinRequest{PinId: 1}, now))
+	requireFence(20, time.Minute)
+	requireFence(1000, 2*time.Minute)
+}

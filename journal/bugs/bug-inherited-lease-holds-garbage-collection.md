@@ -1,0 +1,13 @@
+# A lease from an earlier leader held garbage collection after its release
+
+**Found by** `TestShortFaultRun`, in one of three runs.
+
+**Symptom.** A minute after the last fault, the safe point was still at the start of the run. The only old pin was the one that the coordinators' leader had inherited.
+
+**Cause.** A leader inherited one summary of all leases, with their oldest timestamp and their latest expiry. No holder could release it, and each further change of leader extended it to the expiry of the newer leases.
+
+**Fix.** The 32 leases that end last are inherited under their own IDs, so a renewal or release replaces them. The summary covers only the others.
+
+**Tests.** `TestShortFaultRun`, unchanged, and `TestInheritedLeaseEndsWithItsRelease`, which tests the new functions.
+
+**Cost.** Up to 1 KB in each entry of the collector's state.
