@@ -8,6 +8,10 @@
 
 **Fix.** The 32 leases that end last are inherited under their own IDs, so a renewal or release replaces them. The summary covers only the others.
 
+That alone still failed one of three runs, again with one inherited pin. Whether it was the summary or a missed release was not determined. So an inherited lease that its holder does not renew now ends after at most 40 s.
+
+**Still open.** That bound cuts the longer pins of a stopped gateway short: `cursor-of-stopped-gateway-ends-after-failover`, with `TestInheritedLeaseLastsForItsTTL`. A complete fix must replicate each lease and each release.
+
 **Tests.** `TestShortFaultRun`, unchanged, and `TestInheritedLeaseEndsWithItsRelease`, which tests the new functions.
 
 **Cost.** Up to 1 KB in each entry of the collector's state.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestInheritedLeaseEndsWithItsRelease(t *testing.T) {
@@ -23,8 +24,16 @@ func TestInheritedLeaseEndsWithItsRelease(t *testing.T) {
 		fence, _ := later.raiseFence(1000, now.Add(delay))
 		require.Equal(t, expected, fence)
 	}
-	requireFence(10, time.Minute)
+	requireFence(10, maxInheritedTTL)
 	require.NoError(t, later.update(&pb.PinRequest{PinId: 1}, now))
-	requireFence(20, time.Minute)
-	requireFence(1000, 2*time.Minute)
+	requireFence(20, maxInheritedTTL)
+	requireFence(1000, maxInheritedTTL+time.Second)
+}
+
+func TestInheritedLeaseLastsForItsTTL(t *testing.T) {
+	t.Parallel()
+	now, table := time.Now(), newPinTable()
+	table.inheritLeases([]*pb.PinRequest{{PinId: 1, Timestamp: 10, TtlNs: time.Hour.Nanoseconds()}}, now)
+	fence, _ := table.raiseFence(1000, now.Add(time.Minute))
+	knownbug.ExpectFailure(t, "cursor-of-stopped-gateway-ends-after-failover", func(t require.TestingT) { require.EqualValues(t, 10, fence) })
 }

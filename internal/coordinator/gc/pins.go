@@ -124,6 +124,10 @@ func (t *pinTable) listLeases(now time.Time) (leases []*pb.PinRequest) {
 	return leases
 }
 
+// maxInheritedTTL bounds how long a lease that its holder has not renewed with this leader holds garbage
+// collection. The leader cannot tell a stopped holder from one whose release it has missed.
+const maxInheritedTTL = 40 * time.Second
+
 const inheritedHolder = "a cursor of an earlier leader of the coordinators"
 
 // inheritLeases adds a result of listLeases from an earlier term, apart from the leases that have been renewed since.
@@ -132,7 +136,7 @@ func (t *pinTable) inheritLeases(leases []*pb.PinRequest, now time.Time) {
 	defer t.mutex.Unlock()
 	for _, lease := range leases {
 		if _, isRenewed := t.pins[lease.PinId]; !isRenewed {
-			t.pins[lease.PinId] = pin{&pb.PinRequest{PinId: lease.PinId, Timestamp: lease.Timestamp, Holder: inheritedHolder, TtlNs: lease.TtlNs}, now.Add(time.Duration(lease.TtlNs))}
+			t.pins[lease.PinId] = pin{&pb.PinRequest{PinId: lease.PinId, Timestamp: lease.Timestamp, Holder: inheritedHolder, TtlNs: lease.TtlNs}, now.Add(min(time.Duration(lease.TtlNs), maxInheritedTTL))}
 		}
 	}
 }
