@@ -16,4 +16,4 @@ That alone still failed one of three runs, again with one inherited pin. Whether
 
 **Cost.** Up to 1 KB in each entry of the collector's state.
 
-**The test was wrong too.** With the bound, two of five runs on a loaded machine still failed, now on a live gateway's own cursor pin, 10 s older than the end of the faults. A cursor stays pinned for a minute after its last use, and the test allowed garbage collection that same minute. The time of that last use was not recorded, and v0.4.0 was not run for comparison. The test's minute now starts once such pins have ended, which it awaits for at most their documented minute. The two earlier failures may have had this cause as well.
+**The test was wrong too.** With the bound, two of five runs on a loaded machine still failed, now on a live gateway's own cursor pin, 10 s older than the end of the faults. A cursor stays pinned for a minute after its last use, and the test allowed garbage collection that same minute. The time of that last use was not recorded, and v0.4.0 was not run for comparison. The step now has 20 s more if such a pin lasts through its minute, and is otherwise unchanged. It would miss a pin that is up to 20 s too long. A model that reviewed a first version, with a whole further minute, found that one too loose. The two earlier failures may have had this cause as well.
