@@ -22,6 +22,7 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/node"
+	"github.com/cutwater/cutwater/internal/sealed"
 	"github.com/cutwater/cutwater/internal/store"
 	"github.com/cutwater/cutwater/internal/tunnel"
 )
@@ -71,17 +72,20 @@ type Cluster struct {
 	// RebuildStoreCount is the --rebuild-store-count of the coordinators that start from now on. Zero
 	// selects the number of stores that ran at RebuildCoordinators, or 1. A negative value omits the flag.
 	RebuildStoreCount int
-	// RebuildClusterID, unless zero, is the --rebuild-cluster-id of the coordinators that start from now on.
-	RebuildClusterID uint64
+	// RebuildClusterID is the --rebuild-cluster-id of the coordinators that start from now on. Zero selects
+	// the cluster of Start or ReplaceAllNodes. OmitsRebuildClusterID omits the flag.
+	RebuildClusterID      uint64
+	OmitsRebuildClusterID bool
 	// LostCoordinators has the addresses that a coordinator gets as --declare-lost, with --accept-data-loss, at its start.
 	LostCoordinators []string
 
 	t       testing.TB
 	options Options
 	client  *client.Client
-	// formerCoordinators and defaultRebuildStoreCount are set by RebuildCoordinators.
+	// The next three fields are set by RebuildCoordinators.
 	formerCoordinators       []string
 	defaultRebuildStoreCount int
+	defaultRebuildClusterID  uint64
 	// nodeCount includes replaced nodes, and makes in-memory addresses unique.
 	nodeCount int
 }
@@ -108,14 +112,21 @@ func Start(t testing.TB, options Options) *Cluster {
 	for range options.StoreCount {
 		c.AddStore()
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	c.client = c.NewClient()
+	c.waitUntilServing()
+	return c
+}
+
+func (c *Cluster) waitUntilServing() {
+	c.t.Helper()
+	ctx, cancel := context.WithTimeout(c.t.Context(), waitTimeout)
 	defer cancel()
-	for c.client = c.NewClient(); ; {
+	for {
 		// On a busy machine the first election can outlast the client's timeout.
 		if _, err := c.client.GetStableTimestamp(ctx); err == nil {
-			return c
+			return
 		} else if !errors.Is(err, client.ErrUnavailable) {
-			t.Fatalf("cluster did not start: %v", err)
+			c.t.Fatalf("cluster did not start: %v", err)
 		}
 	}
 }
@@ -152,6 +163,11 @@ func (c *Cluster) ReplaceCoordinator(index int) *Node {
 // RebuildCoordinators replaces the disks of all coordinators by empty ones, and starts
 // them as a group that takes over the stores.
 func (c *Cluster) RebuildCoordinators() {
+	router := sealed.GetContent(c.client).GetRouter()
+	if router.GetClusterID() == 0 {
+		c.waitUntilServing()
+	}
+	c.defaultRebuildClusterID = router.GetClusterID()
 	for _, n := range c.CoordinatorNodes {
 		n.Stop()
 		n.Disk = vfs.NewCrashableMem()
@@ -209,12 +225,19 @@ func (c *Cluster) newLogger(nodeName string) *slog.Logger {
 	return c.options.Logger.With("node", nodeName)
 }
 
+func (c *Cluster) getRebuildClusterID() uint64 {
+	if c.OmitsRebuildClusterID {
+		return 0
+	}
+	return cmp.Or(c.RebuildClusterID, c.defaultRebuildClusterID)
+}
+
 func (c *Cluster) runCoordinator(ctx context.Context, config node.Config) error {
 	return coordinator.Run(ctx, coordinator.Config{
 		Node: config, Peers: c.Coordinators(), LostPeers: c.LostCoordinators, RebuildFrom: c.formerCoordinators, ReplicaCount: c.options.ReplicaCount,
 		Retention: c.options.Retention, DeadStoreTimeout: c.options.DeadStoreTimeout, Clock: c.options.Clock, AcceptsDataLoss: len(c.LostCoordinators)+len(c.formerCoordinators) > 0,
 		SplitLoad: c.options.SplitLoad, MergeDelay: c.options.MergeDelay, RebuildStoreCount: max(cmp.Or(c.RebuildStoreCount, c.defaultRebuildStoreCount), 0),
-		FailureDomain: c.options.FailureDomains[config.Name], RebuildClusterID: c.RebuildClusterID,
+		FailureDomain: c.options.FailureDomains[config.Name], RebuildClusterID: c.getRebuildClusterID(),
 	})
 }
 

@@ -91,7 +91,7 @@ it is the only coordinator.`,
 	command.Flags().StringSliceVar(&config.RebuildFrom, "rebuild-from", nil, "`addresses` of the former coordinators, which lost their majority; bootstrap a group that takes over their stores")
 	command.Flags().BoolVar(&config.AcceptsDataLoss, "accept-data-loss", false, "allow --rebuild-from and --declare-lost, which can drop commits, and start a new timeline")
 	addIntegerFlag(command, &config.RebuildStoreCount, 1, "rebuild-store-count", "stores that still have their data, running or not; a rebuild requires it, and waits for that many")
-	command.Flags().Func("rebuild-cluster-id", "hexadecimal `ID` of the cluster that a rebuild takes over, if the stores belong to several", func(value string) (err error) {
+	command.Flags().Func("rebuild-cluster-id", "hexadecimal `ID` of the cluster that a rebuild takes over; without it, the rebuild waits and logs the IDs of the running stores", func(value string) (err error) {
 		if config.RebuildClusterID, err = strconv.ParseUint(value, 16, 64); err != nil || config.RebuildClusterID == 0 {
 			return errors.New("expected 1 to 16 hexadecimal digits, as in the message `belongs to cluster`")
 		}

@@ -39,7 +39,8 @@ type Config struct {
 	// RebuildStoreCount is how many stores with data a rebuild waits for. No rebuild ends while it
 	// is zero on every coordinator.
 	RebuildStoreCount int
-	// RebuildClusterID, unless zero, is the only cluster whose stores a rebuild takes over.
+	// RebuildClusterID is the cluster whose stores a rebuild takes over. No rebuild admits a store
+	// while it is zero on every coordinator.
 	RebuildClusterID uint64
 	// AcceptsDataLoss allows RebuildFrom and LostPeers, and lets a restarted coordinator recover
 	// without the voters for which Peers has no address left. Each starts a new timeline.

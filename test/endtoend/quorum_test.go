@@ -3,6 +3,7 @@
 package endtoend
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/node"
 )
 
 // quorumChangeCount is the length of the crawl before a failure, and again after it.
@@ -58,6 +60,12 @@ func (d *deployment) waitForReplication() {
 		return !slices.ContainsFunc(status.Stores, func(store admin.StoreStatus) bool { return store.State != "live" }) &&
 			!slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return !shard.Available || len(shard.Replicas) != 3 })
 	})
+}
+
+func (d *deployment) formatRebuildClusterFlag() string {
+	identity, err := node.ReadIdentity(d.stores[0].getDataDirectory())
+	require.NoError(d.t, err)
+	return fmt.Sprintf("--rebuild-cluster-id=%x", identity.ClusterId)
 }
 
 func (p *process) deleteData() {
@@ -141,7 +149,7 @@ func TestRebuildOfCoordinatorsAfterLossOfMajority(t *testing.T) {
 	t.Parallel()
 	d := startDeployment(t, 3, "--split-bytes=4MiB")
 	d.ingestCrawl(quorumChangeCount)
-	rebuildFlag := "--rebuild-from=" + d.joinCoordinatorAddresses()
+	rebuildFlag, clusterFlag := "--rebuild-from="+d.joinCoordinatorAddresses(), d.formatRebuildClusterFlag()
 	first, survivor := d.coordinators[0], d.coordinators[2]
 	first.deleteData()
 	first.start("--accept-data-loss", rebuildFlag)
@@ -153,7 +161,7 @@ func TestRebuildOfCoordinatorsAfterLossOfMajority(t *testing.T) {
 	survivor.requireFailure("a rebuild needs an empty data directory")
 	require.NoError(t, os.Rename(survivor.getDataDirectory(), survivor.getDataDirectory()+".former"))
 	for _, coordinator := range d.coordinators {
-		coordinator.start("--accept-data-loss", rebuildFlag, "--rebuild-store-count=3")
+		coordinator.start("--accept-data-loss", rebuildFlag, clusterFlag, "--rebuild-store-count=3")
 	}
 	// No other process restarts.
 	waitUntilReady(d.coordinators...)
@@ -183,7 +191,7 @@ func TestRebuildOfCoordinatorsAtNewAddressesStopsFormerGroup(t *testing.T) {
 		p.stop(syscall.SIGKILL)
 	}
 	// One member with the flag is enough.
-	d.coordinators[0].start("--accept-data-loss", "--rebuild-from", formerAddresses, "--rebuild-store-count=3")
+	d.coordinators[0].start("--accept-data-loss", "--rebuild-from", formerAddresses, d.formatRebuildClusterFlag(), "--rebuild-store-count=3")
 	startProcesses(d.listProcesses()[1:]...)
 	waitUntilReady(d.listProcesses()...)
 	d.requireGeneratedCrawl(t, *seedFlag, quorumChangeCount)

@@ -12,8 +12,9 @@ import (
 )
 
 // Coordinators that restart empty create a new cluster, which empty stores join, while the stores
-// with the data exit. The stores of that accidental cluster are then the first to report to a
-// rebuild. So each store remembers the clusters whose stores its coordinators have rejected.
+// with the data exit. If those were down, that accidental cluster has no trace of them, and neither
+// has a cluster of its replacement. So no report shows which cluster is meant, and the operator names it.
+// To help with that, each store remembers the clusters whose stores its coordinators have rejected.
 
 // candidate is the last report of a store to a group that has no cluster yet.
 type candidate struct {
@@ -63,13 +64,7 @@ func (r *Rebuilder) selectCluster() (clusterID uint64, remedy string) {
 	case selectedID != 0:
 		return 0, fmt.Sprintf("start the stores of --rebuild-cluster-id %x; %s", selectedID, describeClusters(clusters))
 	}
-	// A cluster that has displaced another by accident leaves the same evidence as one that has replaced it on purpose.
-	for clusterID, cluster := range clusters {
-		if len(clusters) == 1 && len(cluster.rejectedClusterIDs) == 0 {
-			return clusterID, ""
-		}
-	}
-	return 0, fmt.Sprintf("restart the coordinators with --rebuild-cluster-id ID, for the cluster that has the data: %s", describeClusters(clusters))
+	return 0, fmt.Sprintf("start all stores, and restart the coordinators with --rebuild-cluster-id ID, for the cluster whose stores have the data: %s", describeClusters(clusters))
 }
 
 func describeClusters(clusters map[uint64]reportedCluster) string {

@@ -1,6 +1,6 @@
 // Package rebuild replaces a coordinator group that has lost its quorum.
 //
-// The new group starts empty, and takes the cluster ID of the first store that reports to it. The
+// The new group starts empty, and takes the cluster ID that the operator gives. The
 // stores' heartbeats then fill the directory and the shard map as usual. It allocates no timestamp
 // until it has surveyed the stores, and a leader has reported, and registered its last commit, for
 // every row.

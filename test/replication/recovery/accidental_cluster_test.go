@@ -9,13 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/timing"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
-
-// clusterSelectionDelay is how long a rebuild listens before it admits its first store.
-const clusterSelectionDelay = timing.StoreSuspectTimeout
 
 // startAccidentalCluster commits a row, and restarts the coordinators, the third store and further
 // stores with empty disks. It returns the stores that have the row, which have stopped.
@@ -79,7 +74,7 @@ func TestRebuildChoosesNeitherOfTwoClusters(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
 				formerStores := startAccidentalCluster(f, laterStoreCount, true)
-				f.RebuildStoreCount = len(formerStores)
+				f.RebuildStoreCount, f.OmitsRebuildClusterID = len(formerStores), true
 				f.RebuildCoordinators()
 				fixture.StartNodes(formerStores)
 				f.AdvanceTime(3 * fixture.ElectionDuration)
@@ -106,9 +101,41 @@ func TestRebuildAdoptsNoAccidentalClusterWithoutEvidence(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
 		f.RebuildStoreCount = len(startAccidentalCluster(f, 3, false))
-		f.RebuildCoordinators()
-		f.ConnectClients()
-		_, err := f.Router.AllocateTimestamp(f.NewDeadline(3 * fixture.ElectionDuration))
-		knownbug.ExpectFailure(t, "rebuild-without-cluster-id-adopts-accidental-cluster", func(t require.TestingT) { require.Error(t, err) })
+		requireRebuildWithoutClusterIDWaits(f)
+	})
+}
+
+// The stores of the replaced cluster have never reached the coordinators of the current one.
+func TestRebuildAdoptsNoReplacedClusterWithoutEvidence(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		replacedStores := startAccidentalCluster(f, 3, false)
+		fixture.StopNodes(f.CoordinatorNodes)
+		fixture.StopNodes(f.StoreNodes)
+		fixture.StartNodes(replacedStores)
+		requireRebuildWithoutClusterIDWaits(f)
+	})
+}
+
+func requireRebuildWithoutClusterIDWaits(f *fixture.Fixture) {
+	f.OmitsRebuildClusterID = true
+	f.RebuildCoordinators()
+	f.ConnectClients()
+	_, err := f.Router.AllocateTimestamp(f.NewDeadline(3 * fixture.ElectionDuration))
+	require.Error(f.T, err)
+	f.RequireRebuildWait("--rebuild-cluster-id")
+}
+
+func TestRebuildWithoutClusterIDNamesIDAndContinuesWithIt(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		f.SetCell(fixture.LeftRow, "committed")
+		clusterID := f.GetStatus().History.ClusterId
+		requireRebuildWithoutClusterIDWaits(f)
+		f.RequireRebuildWait(fmt.Sprintf("cluster %x has the stores store-1,store-2,store-3", clusterID))
+		fixture.StopNodes(f.CoordinatorNodes)
+		f.OmitsRebuildClusterID = false
+		fixture.StartNodes(f.CoordinatorNodes)
+		require.Equal(t, "committed", f.GetCell(fixture.LeftRow))
 	})
 }

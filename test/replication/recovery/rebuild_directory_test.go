@@ -28,7 +28,7 @@ func TestRebuildKeepsDrainOfRunningStore(t *testing.T) {
 		f.AdvanceTime(time.Second)
 		reconnect := f.AddFilter(func(m fixture.Message) bool { return m.From == f.StoreNodes[0].Name })
 		f.RebuildCoordinators()
-		f.AdvanceTime(clusterSelectionDelay + 3*time.Second)
+		f.AdvanceTime(3 * time.Second)
 		reconnect()
 		f.AllocateTimestamp()
 		f.EnableBalancer()

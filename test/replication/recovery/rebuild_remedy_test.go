@@ -154,7 +154,7 @@ func TestCopyThatReportsFirstTakesNoFormerShardForNew(t *testing.T) {
 		rolledBack.Stop()
 		f.RebuildCoordinators()
 		fixture.RestartWithDisk(rolledBack, disk)
-		f.AdvanceTime(clusterSelectionDelay + time.Second)
+		f.AdvanceTime(time.Second)
 		reconnectCoordinator()
 		reconnectLagging()
 		f.WaitUntil("a snapshot has created the replica", func() bool { return f.GetLocalShard(rolledBack, fixture.RightRow).GetId() == right.Id })
