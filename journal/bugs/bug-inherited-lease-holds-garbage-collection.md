@@ -2,18 +2,18 @@
 
 **Found by** `TestShortFaultRun`, in one of three runs.
 
-**Symptom.** A minute after the last fault, the safe point was still at the start of the run. The only old pin was the one that the coordinators' leader had inherited.
+**Symptom.** A minute after the last fault, the safe point was still at the start of the run.
 
-**Cause.** A leader inherited one summary of all leases, with their oldest timestamp and their latest expiry. No holder could release it, and each further change of leader extended it to the expiry of the newer leases.
+**Causes.** A log of every long pin showed that the run's own backup held it. The harness stops the backup's gateway to end that pin, but [a lease outlives its gateway](bug-clients-gateway-restart-ends-cursor-pin.md). The backup ended 4 s before the faults, so its 62 s used nearly all of the step's minute, and a change of leader added 10 s. Three defects of the product made it worse:
 
-**Fix.** The 32 leases that end last are inherited under their own IDs, so a renewal or release replaces them. The summary covers only the others.
+- A leader inherited one summary of the leases, with their oldest timestamp and their latest expiry. Each further change of leader merged it with newer leases, so frequent changes held the safe point without limit.
+- A release was acknowledged before it was stored, so the next leader could inherit the lease.
+- A release that reached a new leader before its first tick was undone by the inheritance.
 
-That alone still failed one of three runs, again with one inherited pin. Whether it was the summary or a missed release was not determined. So an inherited lease that its holder does not renew now ends after at most 40 s.
+**Fix.** The 32 leases of a term that end last are inherited under their own IDs, and a summary covers the others. An inherited lease never enters a summary. The release of a long lease is stored before it is acknowledged, and a leader inherits before it handles any pin. The harness releases the leases of the backup's gateway, and its step has the original minute.
 
-**Still open.** That bound cuts the longer pins of a stopped gateway short: `cursor-of-stopped-gateway-ends-after-failover`, with `TestInheritedLeaseLastsForItsTTL`. A complete fix must replicate each lease and each release.
+**What failed.** Ending inherited leases after 40 s cut the pins of a stopped gateway short (`cursor-of-stopped-gateway-ends-after-failover`), and did not touch the cause. Giving the step 20 s more made the test less strict. Both are undone.
 
-**Tests.** `TestShortFaultRun`, unchanged, and `TestInheritedLeaseEndsWithItsRelease`, which tests the new functions.
+**Tests.** `TestChangesOfLeaderDoNotExtendSummary`, `TestReleaseOfLeaseOutlivesCoordinatorLeader`, `TestInheritedLeaseLastsForItsTTL` and `TestInheritedLeaseEndsWithItsRelease`. In three fault runs, the safe point passed the end of the faults after 11 to 12 s, and before the fix after 59 s or more.
 
-**Cost.** Up to 1 KB in each entry of the collector's state.
-
-**The test was wrong too.** With the bound, two of five runs on a loaded machine still failed, now on a live gateway's own cursor pin, 10 s older than the end of the faults. A cursor stays pinned for a minute after its last use, and the test allowed garbage collection that same minute. The time of that last use was not recorded, and v0.4.0 was not run for comparison. The step now has 20 s more if such a pin lasts through its minute, and is otherwise unchanged. It would miss a pin that is up to 20 s too long. A model that reviewed a first version, with a whole further minute, found that one too loose. The two earlier failures may have had this cause as well.
+**Cost.** About 1 KB in each entry of the collector's state for each recent leader, and one log entry for the release of a long lease.

@@ -3528,7 +3528,7 @@ type CollectorState struct {
 	LastDeleteTimestamp uint64 `protobuf:"fixed64,410,opt,name=last_delete_timestamp,json=lastDeleteTimestamp,proto3" json:"last_delete_timestamp,omitempty"`
 	// A filling disk needs the space that the timestamps below this hold. A feed yields only later, perhaps under another leader.
 	YieldedBelow uint64 `protobuf:"varint,412,opt,name=yielded_below,json=yieldedBelow,proto3" json:"yielded_below,omitempty"`
-	// The leases that end last, with the ttl_ns that remains at elapsed_ns. One with pin_id 0 stands for all others.
+	// Leases that cover all snapshot leases, with the ttl_ns that remains at elapsed_ns.
 	InheritedLeases []*PinRequest `protobuf:"bytes,413,rep,name=inherited_leases,json=inheritedLeases,proto3" json:"inherited_leases,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/cli"
@@ -73,7 +75,7 @@ func (r *run) checkBackup() error {
 }
 
 // takeBackup runs a gateway of its own, to which the network faults of the other apply.
-// A gateway that went on running would hold garbage collection back for a minute.
+// The leases of that gateway would hold garbage collection back for a minute, so it releases them.
 func (r *run) takeBackup(ctx context.Context, outputDirectory string) error {
 	// An earlier attempt can have timed out after it completed the backup.
 	if err := os.RemoveAll(outputDirectory); err != nil {
@@ -83,14 +85,18 @@ func (r *run) takeBackup(ctx context.Context, outputDirectory string) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	result := make(chan error, 1)
+	gatewayContext, cancel := context.WithCancel(ctx)
+	result, leases := make(chan error, 1), &leaseRecorder{}
 	go func() {
-		result <- gateway.Run(ctx, gateway.Config{Listener: listener, Coordinators: r.cluster.coordinators, Logger: r.logger, ShutdownTimeout: time.Second})
+		result <- gateway.Run(gatewayContext, gateway.Config{
+			Listener: listener, Coordinators: r.cluster.coordinators, DialOptions: []grpc.DialOption{leases.getDialOption()},
+			Logger: r.logger, ShutdownTimeout: time.Second,
+		})
 	}()
 	err = runCommand(ctx, "http://"+listener.Addr().String(), "backup", "--output-dir", outputDirectory)
 	cancel()
-	return errors.Join(err, <-result)
+	err = errors.Join(err, <-result)
+	return errors.Join(err, r.waitForProgress("release the leases of the backup", func(ctx context.Context) error { return leases.releaseLeases(ctx, r.router) }))
 }
 
 // runCommand runs a command of the cutwater binary.

@@ -187,7 +187,7 @@ func (r *run) injectFaultsUnderLoad() error {
 		err = r.waitForProgress("repair the stores", r.CheckStoresRepaired)
 	}
 	if err == nil {
-		err = r.waitForCollection(healedTimestamp)
+		err = r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.CheckCollected(ctx, uint64(healedTimestamp)) })
 	}
 	if err == nil && len(plan.coordinatorDiskFaults) > 0 {
 		name := plan.coordinatorDiskFaults[0].Targets[0]

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -51,20 +50,5 @@ func TestLateFeedRequestChangesNothing(t *testing.T) {
 		requireRepetitionChangesNothing(feeds.AcknowledgeFeed(f.ctx, "feed", f.openSnapshot(f.allocateTimestamp()).Token()))
 		requireRepetitionChangesNothing(feeds.DeleteFeed(f.ctx, "feed"))
 		requireRepetitionChangesNothing(feeds.CreateFeedAt(f.ctx, "feed", 0, early))
-	})
-}
-
-func TestSnapshotLeaseOutlivesCoordinatorLeader(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startFixture(t, clustertest.Options{Retention: 2 * time.Second})
-		const ttl = 25 * time.Second
-		timestamp := client.Timestamp(f.allocateTimestamp())
-		require.NoError(t, f.client.NewSnapshotLease(timestamp).Renew(f.ctx, ttl))
-		f.cluster.CoordinatorNodes[0].Stop()
-		f.cluster.CoordinatorNodes[0].Start()
-		time.Sleep(ttl - time.Second)
-		require.NoError(t, f.client.PinSnapshotWithTTL(f.ctx, timestamp))
-		time.Sleep(ttl)
-		require.ErrorIs(t, f.client.PinSnapshotWithTTL(f.ctx, timestamp), client.ErrSnapshotTooOld)
 	})
 }

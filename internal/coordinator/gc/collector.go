@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,11 +40,12 @@ const (
 // pins, unlike the feeds and a summary of the leases, are soft. It measures time with monotonic clocks, so that a step of the wall clock
 // neither shortens nor extends the retention.
 type Collector struct {
-	term      *leadership.Term
-	oracle    *oracle.Oracle
-	retention time.Duration
-	flushes   flushMeter
-	pins      *pinTable
+	term        *leadership.Term
+	oracle      *oracle.Oracle
+	retention   time.Duration
+	flushes     flushMeter
+	pins        *pinTable
+	inheritance sync.Once
 
 	// lowDiskTime is that of the last heartbeat with a disk that is low on space, or nil.
 	lowDiskTime atomic.Pointer[time.Time]
@@ -110,8 +112,8 @@ func (c *Collector) updateState(change func(now *sample) error) error {
 	if c.state == nil {
 		c.state = cmp.Or(c.term.State.GetCollectorState().CloneVT(), &pb.CollectorState{})
 		c.earlierTermsNs = c.state.ElapsedNs
-		c.pins.inheritLeases(c.state.InheritedLeases, c.term.StartTime)
 	}
+	c.inheritLeases()
 	c.state.ElapsedNs = c.earlierTermsNs + time.Since(c.term.StartTime).Nanoseconds()
 	c.state.InheritedLeases = c.pins.listLeases(time.Now())
 	c.state.FlushedBytes += c.flushes.takeIncrease()
@@ -119,6 +121,11 @@ func (c *Collector) updateState(change func(now *sample) error) error {
 		return err
 	}
 	return c.saveState()
+}
+
+// inheritLeases precedes the first use of c.pins for a lease, which it would otherwise undo.
+func (c *Collector) inheritLeases() {
+	c.inheritance.Do(func() { c.pins.inheritLeases(c.term.State.GetCollectorState().GetInheritedLeases(), c.term.StartTime) })
 }
 
 func (c *Collector) saveState() error {
@@ -159,6 +166,7 @@ func (c *Collector) checkReadable(timestamp uint64) error {
 
 // PinSnapshot takes, renews or releases a pin.
 func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
+	c.inheritLeases()
 	c.pins.raiseFloor(max(c.term.State.GetCollectorState().GetFence(), c.term.State.GetHistory().StartTimestamp))
 	if err := c.pins.update(request, time.Now()); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
@@ -167,7 +175,12 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 	coversRequest := func(stored *pb.PinRequest) bool {
 		return stored.Timestamp <= request.Timestamp && stored.TtlNs >= maxTickInterval.Nanoseconds()+request.TtlNs
 	}
-	if isLease(request) && !slices.ContainsFunc(c.term.State.GetCollectorState().GetInheritedLeases(), coversRequest) {
+	// It needs the release too, unless the stored lease is about to end.
+	isReleased := func(stored *pb.PinRequest) bool {
+		return request.Timestamp == 0 && stored.PinId == request.PinId && stored.TtlNs > (timing.PinTTL+leaseSlack).Nanoseconds()
+	}
+	storedLeases := c.term.State.GetCollectorState().GetInheritedLeases()
+	if isLease(request) && !slices.ContainsFunc(storedLeases, coversRequest) || slices.ContainsFunc(storedLeases, isReleased) {
 		return c.updateState(func(*sample) error { return nil })
 	}
 	// The successor of a deposed leader may have raised the fence.

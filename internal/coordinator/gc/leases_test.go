@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestInheritedLeaseEndsWithItsRelease(t *testing.T) {
@@ -24,16 +23,36 @@ func TestInheritedLeaseEndsWithItsRelease(t *testing.T) {
 		fence, _ := later.raiseFence(1000, now.Add(delay))
 		require.Equal(t, expected, fence)
 	}
-	requireFence(10, maxInheritedTTL)
+	requireFence(10, time.Minute)
 	require.NoError(t, later.update(&pb.PinRequest{PinId: 1}, now))
-	requireFence(20, maxInheritedTTL)
-	requireFence(1000, maxInheritedTTL+time.Second)
+	requireFence(20, time.Minute)
+	requireFence(1000, 2*time.Minute)
 }
 
 func TestInheritedLeaseLastsForItsTTL(t *testing.T) {
 	t.Parallel()
 	now, table := time.Now(), newPinTable()
 	table.inheritLeases([]*pb.PinRequest{{PinId: 1, Timestamp: 10, TtlNs: time.Hour.Nanoseconds()}}, now)
-	fence, _ := table.raiseFence(1000, now.Add(time.Minute))
-	knownbug.ExpectFailure(t, "cursor-of-stopped-gateway-ends-after-failover", func(t require.TestingT) { require.EqualValues(t, 10, fence) })
+	fence, _ := table.raiseFence(1000, now.Add(time.Hour))
+	require.EqualValues(t, 10, fence)
+	fence, _ = table.raiseFence(1000, now.Add(time.Hour+time.Second))
+	require.EqualValues(t, 1000, fence)
+}
+
+func TestChangesOfLeaderDoNotExtendSummary(t *testing.T) {
+	t.Parallel()
+	const termDuration = 10 * time.Second
+	now, table, pinID := time.Now(), newPinTable(), uint64(0)
+	for termIndex := range uint64(20) {
+		for range 2 * maxListedLeases {
+			pinID++
+			require.NoError(t, table.update(&pb.PinRequest{PinId: pinID, Timestamp: 1 + termIndex, TtlNs: time.Minute.Nanoseconds()}, now))
+		}
+		leases := table.listLeases(now)
+		table = newPinTable()
+		table.inheritLeases(leases, now)
+		now = now.Add(termDuration)
+	}
+	fence, _ := table.raiseFence(1000, now)
+	require.EqualValues(t, 21-(time.Minute+leaseSlack)/termDuration, fence)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ type pinTable struct {
 	yieldedBelow uint64
 	// marks has, for each store that is low on space, the start of its present loss of space.
 	marks map[uint64]diskMark
+	// summaryPinID is that of the summary in listLeases. It is random, as those of clients are.
+	summaryPinID uint64
 }
 
 type pin struct {
@@ -58,7 +61,7 @@ func (m diskMark) measureLoss(disk *pb.DiskStatus) int64 {
 }
 
 func newPinTable() *pinTable {
-	return &pinTable{pins: map[uint64]pin{}, marks: map[uint64]diskMark{}}
+	return &pinTable{pins: map[uint64]pin{}, marks: map[uint64]diskMark{}, summaryPinID: rand.Uint64()}
 }
 
 // update takes, renews or releases a pin.
@@ -82,62 +85,50 @@ const leaseSlack = 2 * maxTickInterval
 // isLease reports whether request asks for a pin that outlasts its renewals.
 func isLease(request *pb.PinRequest) bool { return request.Timestamp != 0 && request.TtlNs > 0 }
 
-// maxListedLeases bounds the leases that the next leader inherits under their own IDs.
+// maxListedLeases bounds the leases of one term that the next leader inherits under their own IDs.
 const maxListedLeases = 32
 
-// summaryPinID is that of the lease which stands for those that are not listed. Clients choose random IDs.
-const summaryPinID = 0
-
-// listLeases returns leases that cover all of the table's, each with its remaining TTL. Those that end
-// last keep their IDs, so that their holders can release them: a summary would hold the oldest timestamp
-// until the latest expiry.
+// listLeases returns leases that cover all of the table's, each with its remaining TTL. Those that end last
+// keep their IDs, so that their holders can release them. One summary holds the oldest timestamp of the others
+// until their latest expiry. No inherited lease enters it, since each change of leader would then extend that one.
 func (t *pinTable) listLeases(now time.Time) (leases []*pb.PinRequest) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	summary := &pb.PinRequest{PinId: summaryPinID, Timestamp: math.MaxUint64}
-	addToSummary := func(lease *pb.PinRequest) {
-		summary.Timestamp, summary.TtlNs = min(summary.Timestamp, lease.Timestamp), max(summary.TtlNs, lease.TtlNs)
-	}
+	var inherited []*pb.PinRequest
 	for pinID, p := range t.pins {
 		if !isLease(p.PinRequest) || !now.Before(p.expiry) {
 			continue
 		}
 		lease := &pb.PinRequest{PinId: pinID, Timestamp: p.Timestamp, TtlNs: p.expiry.Sub(now).Nanoseconds()}
-		if p.Holder != inheritedHolder {
-			lease.TtlNs += leaseSlack.Nanoseconds()
-		}
-		if pinID == summaryPinID {
-			addToSummary(lease)
+		if p.Holder == inheritedHolder {
+			inherited = append(inherited, lease)
 		} else {
+			lease.TtlNs += leaseSlack.Nanoseconds()
 			leases = append(leases, lease)
 		}
 	}
-	slices.SortFunc(leases, func(first, second *pb.PinRequest) int {
-		return cmp.Or(cmp.Compare(second.TtlNs, first.TtlNs), cmp.Compare(first.PinId, second.PinId))
-	})
-	for ; len(leases) > maxListedLeases; leases = leases[:len(leases)-1] {
-		addToSummary(leases[len(leases)-1])
+	if len(leases) > maxListedLeases {
+		slices.SortFunc(leases, func(first, second *pb.PinRequest) int {
+			return cmp.Or(cmp.Compare(second.TtlNs, first.TtlNs), cmp.Compare(first.PinId, second.PinId))
+		})
+		summary := &pb.PinRequest{PinId: t.summaryPinID, Timestamp: math.MaxUint64, TtlNs: leases[maxListedLeases].TtlNs}
+		for _, lease := range leases[maxListedLeases:] {
+			summary.Timestamp = min(summary.Timestamp, lease.Timestamp)
+		}
+		leases = append(leases[:maxListedLeases], summary)
 	}
-	if summary.TtlNs > 0 {
-		leases = append(leases, summary)
-	}
-	return leases
+	slices.SortFunc(inherited, func(first, second *pb.PinRequest) int { return cmp.Compare(first.PinId, second.PinId) })
+	return append(leases, inherited...)
 }
-
-// maxInheritedTTL bounds how long a lease that its holder has not renewed with this leader holds garbage
-// collection. The leader cannot tell a stopped holder from one whose release it has missed.
-const maxInheritedTTL = 40 * time.Second
 
 const inheritedHolder = "a cursor of an earlier leader of the coordinators"
 
-// inheritLeases adds a result of listLeases from an earlier term, apart from the leases that have been renewed since.
+// inheritLeases adds a result of listLeases from an earlier term.
 func (t *pinTable) inheritLeases(leases []*pb.PinRequest, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, lease := range leases {
-		if _, isRenewed := t.pins[lease.PinId]; !isRenewed {
-			t.pins[lease.PinId] = pin{&pb.PinRequest{PinId: lease.PinId, Timestamp: lease.Timestamp, Holder: inheritedHolder, TtlNs: lease.TtlNs}, now.Add(min(time.Duration(lease.TtlNs), maxInheritedTTL))}
-		}
+		t.pins[lease.PinId] = pin{&pb.PinRequest{PinId: lease.PinId, Timestamp: lease.Timestamp, Holder: inheritedHolder, TtlNs: lease.TtlNs}, now.Add(time.Duration(lease.TtlNs))}
 	}
 }
 
