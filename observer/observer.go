@@ -53,9 +53,8 @@ type Observer struct {
 	// Backfill makes the observer run also for each cell that exists when it is first
 	// registered. The shards notify those rows at the pace of the workers, and keep
 	// their position through any failure. Until all are processed the watermark is zero.
-	// A repeated Register does not restart it. Failing rows stop it only with ThrottlesWrites,
-	// once a shard has nine times --max-backlog of them. After Unregister, a new backfill
-	// does not cover the cells that were deleted in between.
+	// A repeated Register does not restart it. Failing rows do not stop it. After Unregister,
+	// a new backfill does not cover the cells that were deleted in between.
 	Backfill bool
 	// BackfillColumn is the column whose cells select the rows of the backfill. The default
 	// is Column, which has no cells if it is only notified. A transaction that sets such a

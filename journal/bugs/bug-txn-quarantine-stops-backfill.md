@@ -10,6 +10,4 @@
 
 **Test.** `TestBackfillContinuesPastQuarantinedRows`.
 
-**Cost.** With `ThrottlesWrites`, a backfill still pauses at nine backlog limits of failing rows in a shard, since ten would refuse writes.
-
-**Still open.** That cost is `quarantined-rows-stop-throttling-backfill` (the reproduction `listed-quarantined-rows-stop-throttling-backfill`): a model testing the documented limits saw no valid row processed in 150 s. The case `throttled at the limit` of the test shows it with 600 rows. `measureBackfillCapacity` adds no rows there, because such a queue does not spill its failing rows. Spilling them is the likely fix, and was not tried.
+**Cost.** With `ThrottlesWrites`, a backfill [still paused](bug-listed-quarantined-rows-stop-throttling-backfill.md) at nine backlog limits of failing rows in a shard.

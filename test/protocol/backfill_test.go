@@ -3,9 +3,10 @@ package protocol_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/workerclient"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // The cell commits after the round's snapshot and before the registration, whose backfill
@@ -76,19 +76,25 @@ func TestBackfillContinuesPastQuarantinedRows(t *testing.T) {
 				f.waitForAllStable()
 				counter := newBackfilledCounter()
 				counter.ThrottlesWrites = options.throttlesWrites
+				var isCorrected atomic.Bool
 				counter.Observe = func(ctx context.Context, transaction client.ReadWriter, rows []string) error {
-					if strings.HasPrefix(rows[0], "invalid") {
+					if strings.HasPrefix(rows[0], "invalid") && !isCorrected.Load() {
 						return errors.New("injected failure")
 					}
 					return newRunCounter().Observe(ctx, transaction, rows)
 				}
 				f.startWorker(f.client, counter)
-				if options.throttlesWrites && options.rowCount == 600 {
-					time.Sleep(testTimeout / 2) // The backfill reaches the limit of its queue in this virtual time.
-					runCount := f.getSum("runs:valid")
-					knownbug.ExpectFailure(t, "quarantined-rows-stop-throttling-backfill", func(t require.TestingT) { require.EqualValues(t, 1, runCount) })
-				}
 				f.waitUntil("the valid row is processed", func() bool { return f.getSum("runs:valid") == 1 })
+				f.setCells("y", "t:valid")
+				f.waitUntil("the next write is processed", func() bool { return f.getSum("runs:valid") == 2 })
+				isCorrected.Store(true)
+				f.waitUntil("the failing rows are processed", func() bool {
+					_, err := observer.Wait(f.ctx, f.client, counter, client.Timestamp(f.allocateTimestamp()))
+					return err == nil
+				})
+				for index := range options.rowCount {
+					require.EqualValues(t, 1, f.getSum(fmt.Sprintf("runs:invalid%05d", index)))
+				}
 			})
 		})
 	}

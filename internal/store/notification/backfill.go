@@ -48,12 +48,7 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 	if q == nil {
 		return targetCount
 	}
-	weight := q.weight
-	if q.backfillStep.isComplete() {
-		weight = q.measureBlocked().weight + q.backfilledKeyBytes + q.backfilledCount*notificationOverhead
-	}
-	// This queue never spills and IsFull ignores the rows of a backfill, so only this limit bounds them.
-	if column.ThrottlesWrites && (len(q.rows)+targetCount > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || weight > s.maxWeight/2) {
+	if column.ThrottlesWrites && s.isBackfillAtLimit(q) {
 		return 0
 	}
 	// These rows are blocked by the cluster, and those of a further step would be too.
@@ -76,6 +71,22 @@ func (s *Queues) measureBackfillCapacity(column *pb.ObservedColumn, targetCount 
 		return 0
 	}
 	return targetCount - queuedCount
+}
+
+// isBackfillAtLimit bounds the backfill of an observer that throttles writes. The ready rows of its
+// queue are not spilled, and IsFull ignores the rows of a backfill.
+func (s *Queues) isBackfillAtLimit(q *queue) bool {
+	weight := q.weight
+	if q.backfillStep.isComplete() {
+		weight = q.measureBlocked().weight + q.backfilledKeyBytes + q.backfilledCount*notificationOverhead
+	}
+	return len(q.rows)+s.getBackfillStepRows() > (blockedBacklogFactor-1)*s.maxBacklog || q.keyBytes > blockedBacklogFactor/2*s.getKeyBytesLimit() || weight > s.maxWeight/2
+}
+
+// isBackfillStoppedByFailures reports whether only a spill of the blocked rows of q lets the backfill of
+// column, which throttles writes, continue.
+func (s *Queues) isBackfillStoppedByFailures(column *pb.ObservedColumn, q *queue) bool {
+	return len(column.BackfillRow) > 0 && 2*q.blockedBackfilledCount > len(q.rows) && s.isBackfillAtLimit(q)
 }
 
 // ApplyBackfill stores the notifications of command, and returns the next columns and the

@@ -17,7 +17,8 @@ import (
 // An observer that does not throttle writes can lag without limit. Beyond the backlog limit,
 // its notifications are spilled: they leave the memory of every replica, and become one
 // record in each row. A pass over the spilled rows reloads them at the pace of the workers.
-// One that throttles writes spills only what its own writes add beyond its memory limit.
+// One that throttles writes spills only what its own writes add beyond its memory limit, and the
+// failing rows that would stop its backfill.
 //
 // Invariant: each record that is not discarded is in a span of its observer's pb.Spill whose
 // OldestTimestamp and FirstVersion are at most its own.
@@ -46,12 +47,14 @@ type SpillStep struct {
 func (s *Queues) PlanSpills() (steps []SpillStep) {
 	limit := max(s.maxBacklog, reloadDivisor)
 	for observer, q := range s.byObserver {
-		readyLimit := queueSize{limit, s.getReadyWeightLimit()}
-		if registration.FindColumn(s.Columns, observer).GetThrottlesWrites() {
+		readyLimit, blockedLimit := queueSize{limit, s.getReadyWeightLimit()}, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}
+		if column := registration.FindColumn(s.Columns, observer); column.GetThrottlesWrites() {
 			if !s.IsFull(observer) {
 				delete(s.isLimitBypassed, observer)
 			}
-			if s.Spills.GetByObserver()[observer] == nil && (!s.isLimitBypassed[observer] || q.weight <= s.getThrottlingWeightLimit()) {
+			if s.isBackfillStoppedByFailures(column, q) {
+				blockedLimit = q.measureBlocked().getHalf()
+			} else if s.Spills.GetByObserver()[observer] == nil && (!s.isLimitBypassed[observer] || q.weight <= s.getThrottlingWeightLimit()) {
 				continue
 			}
 			// Refused writes do not bound the reloads of an earlier spill, so the rows that fail spill again.
@@ -59,7 +62,7 @@ func (s *Queues) PlanSpills() (steps []SpillStep) {
 				readyLimit.weight = s.getThrottlingWeightLimit()
 			}
 		}
-		if rows := s.selectExcess(observer, q, readyLimit, queueSize{limit * blockedBacklogFactor, s.getBlockedWeightLimit()}); len(rows) > 0 {
+		if rows := s.selectExcess(observer, q, readyLimit, blockedLimit); len(rows) > 0 {
 			steps = append(steps, SpillStep{Observer: observer, Rows: rows})
 		}
 	}
