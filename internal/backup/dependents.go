@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"path"
 	"slices"
 	"strings"
 
@@ -26,17 +25,13 @@ import (
 const dependentFilePrefix = "NEEDED-BY-"
 
 // ErrBaseUnprotected reports that an increment could not write its record into its base.
-var ErrBaseUnprotected = errors.New("the base is not writable, so only a prune of a directory that has both backups keeps it")
+var ErrBaseUnprotected = errors.New("the increment cannot record itself in its base, so 'backup prune' of a directory without the increment could remove the base")
 
 type dependentRecord struct {
 	// Location is a result of location.FormatReference.
 	Location string `json:"location"`
 	// ID is empty while the increment is running.
 	ID string `json:"id,omitempty"`
-	// IsInherited is set in a merged copy. It counts only once that has the location of its source.
-	IsInherited bool `json:"inherited,omitempty"`
-	// SourceName is the last path element of that source. A copy with this name may have replaced it.
-	SourceName string `json:"source_name,omitempty"`
 }
 
 // AttachBase makes the backup an increment of that in baseDirectory, and protects that from
@@ -68,11 +63,7 @@ func (w *Writer) writeDependentRecord(ctx context.Context, backupID string) erro
 	if err != nil {
 		return cmp.Or(w.checkBase(ctx), err)
 	}
-	content, err := fileio.MarshalRecord(record)
-	if err != nil {
-		return err
-	}
-	writeErr := location.WriteBytes(ctx, w.baseDirectory, record.getFileName(), content)
+	writeErr := record.writeFile(ctx, w.baseDirectory, record.getFileName())
 	if location.IsSpaceError(writeErr) {
 		// An empty file needs no data block, and keeps the base too.
 		writeErr = location.WriteBytes(ctx, w.baseDirectory, record.getFileName(), nil)
@@ -83,29 +74,6 @@ func (w *Writer) writeDependentRecord(ctx context.Context, backupID string) erro
 		return fmt.Errorf("%w: %w", ErrBaseUnprotected, writeErr)
 	}
 	return writeErr
-}
-
-// InheritDependents protects the merged copy of source, in case it replaces that. It follows Finish.
-func (w *Writer) InheritDependents(ctx context.Context, source *Reader) error {
-	sourceDirectory := source.chain[len(source.chain)-1].directory
-	names, err := listRecordNames(ctx, sourceDirectory)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		record, err := readDependentRecord(ctx, sourceDirectory, name)
-		if err != nil {
-			continue // It was deleted meanwhile, or names no location.
-		}
-		record.IsInherited, record.SourceName = true, path.Base(sourceDirectory.String())
-		content, err := fileio.MarshalRecord(record)
-		if err != nil {
-			return err
-		} else if err := location.WriteBytes(ctx, w.directory, record.getFileName(), content); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // checkBase fails if the chain of an increment is broken, or is being removed.
@@ -132,7 +100,7 @@ func (w *Writer) checkBase(ctx context.Context) error {
 // findDependent returns why a recorded increment may need d, or "" if none does. The increments in
 // removed do not count.
 func (d *PruneDecision) findDependent(ctx context.Context, removed []*PruneDecision) (reason string, _ error) {
-	names, err := listRecordNames(ctx, d.member.directory)
+	names, err := listRecordNames(ctx, d.member.directory, dependentFilePrefix)
 	if err != nil {
 		return "", err
 	}
@@ -158,15 +126,6 @@ func (d *PruneDecision) checkDependent(ctx context.Context, name string) (locati
 	switch {
 	case err != nil || directory == nil:
 		return nil, err
-	case record.IsInherited:
-		if dependent != nil && dependent.BaseID == d.ID && dependent.refersToBase(d) {
-			return directory, nil
-		}
-		isFound := dependent != nil && (dependent.ID == record.ID || dependent.removedManifest != nil && dependent.removedManifest.ID == record.ID)
-		if record.ID != "" && !isFound && record.SourceName == path.Base(d.member.directory.String()) {
-			return nil, fmt.Errorf("%s no longer has the increment %s", directory, record.ID)
-		}
-		return nil, nil
 	case dependent != nil && dependent.removedManifest != nil && dependent.removedManifest.ID == record.ID:
 		return nil, nil
 	case dependent == nil && (record.ID != "" || !isWithin(d.root, directory)):
@@ -214,8 +173,7 @@ func (d *PruneDecision) ownsRecord(ctx context.Context, baseDirectory location.D
 	own, err := newDependentRecord(d.member.directory, baseDirectory, d.ID)
 	if err != nil {
 		return false
-	} else if slices.ContainsFunc([]dependentRecord{own, {Location: own.Location}, {Location: own.Location, IsInherited: true}, {Location: own.Location, ID: own.ID, IsInherited: true}},
-		func(record dependentRecord) bool { return record.getFileName() == name }) {
+	} else if name == own.getFileName() || name == (dependentRecord{Location: own.Location}).getFileName() {
 		return true
 	} else if !strings.HasSuffix(name, own.getFileSuffix()) {
 		return false
@@ -230,13 +188,11 @@ func (d *PruneDecision) detachFromBases(ctx context.Context) {
 		if baseDirectory, err := location.OpenReference(ctx, d.member.directory, manifest.Base.Location); err == nil {
 			if record, err := newDependentRecord(d.member.directory, baseDirectory, manifest.ID); err == nil {
 				_ = baseDirectory.RemoveFile(ctx, record.getFileName())
-				record.IsInherited = true
-				_ = baseDirectory.RemoveFile(ctx, record.getFileName())
 			}
 		}
 	}
 	for _, base := range d.bases {
-		names, _ := listRecordNames(ctx, base.member.directory)
+		names, _ := listRecordNames(ctx, base.member.directory, dependentFilePrefix)
 		for _, name := range names {
 			if d.ownsRecord(ctx, base.member.directory, name) {
 				_ = base.member.directory.RemoveFile(ctx, name)
@@ -245,9 +201,9 @@ func (d *PruneDecision) detachFromBases(ctx context.Context) {
 	}
 }
 
-func listRecordNames(ctx context.Context, baseDirectory location.Directory) ([]string, error) {
+func listRecordNames(ctx context.Context, baseDirectory location.Directory, namePrefix string) ([]string, error) {
 	sizeByName, err := listFileSizes(ctx, baseDirectory)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(sizeByName)), func(name string) bool { return !strings.HasPrefix(name, dependentFilePrefix) }), err
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(sizeByName)), func(name string) bool { return !strings.HasPrefix(name, namePrefix) }), err
 }
 
 func newDependentRecord(directory, baseDirectory location.Directory, backupID string) (dependentRecord, error) {
@@ -259,12 +215,9 @@ func (r dependentRecord) getFileName() string {
 	return fmt.Sprintf("%s%.8x%s", dependentFilePrefix, sha256.Sum256([]byte(r.Location)), r.getFileSuffix())
 }
 
-func (r dependentRecord) getFileSuffix() (suffix string) {
-	if r.IsInherited {
-		suffix = "_merged"
-	}
+func (r dependentRecord) getFileSuffix() string {
 	if r.ID == "" {
-		return suffix
+		return ""
 	}
-	return fmt.Sprintf("%s_%.8x", suffix, sha256.Sum256([]byte(r.ID)))
+	return fmt.Sprintf("_%.8x", sha256.Sum256([]byte(r.ID)))
 }

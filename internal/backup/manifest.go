@@ -33,6 +33,8 @@ type Manifest struct {
 	// absent before format version 4.
 	IndexID client.Timestamp `json:"index_id,omitzero"`
 	ChainID string           `json:"chain_id,omitempty"`
+	// RecordsIncrements is set if only a release that writes a dependentRecord accepts the backup as a base.
+	RecordsIncrements bool `json:"-"`
 	// Base is set in an increment.
 	Base BaseReference `json:"base,omitzero"`
 	// Range has the rows of the partition, and is the same throughout a chain.
@@ -49,6 +51,23 @@ type Manifest struct {
 	SchemaVersion string         `json:"schema_version"`
 	Observers     []api.Observer `json:"observers"`
 	Files         []File         `json:"files"`
+}
+
+// storedManifest is the content of the manifest file.
+type storedManifest struct {
+	Manifest
+	// RecordedChainID replaces ChainID if RecordsIncrements is set. Release v0.4.0 then restores
+	// the backup, but refuses it as the base of an increment.
+	RecordedChainID string `json:"recorded_chain_id,omitempty"`
+}
+
+func encodeManifest(manifest Manifest) ([]byte, error) {
+	stored := storedManifest{Manifest: manifest}
+	if manifest.RecordsIncrements {
+		stored.ChainID, stored.RecordedChainID = "", manifest.ChainID
+	}
+	encoded, err := json.MarshalIndent(stored, "", "  ")
+	return append(encoded, '\n'), err
 }
 
 // PinCandidate measures the age of a snapshot by the lag of a pin, which no clock step changes.
@@ -111,12 +130,16 @@ func decodeManifest(encoded []byte) (*Manifest, error) {
 	var header struct {
 		FormatVersion int `json:"format_version"`
 	}
-	manifest := &Manifest{}
+	stored := &storedManifest{}
 	if json.Unmarshal(encoded, &header) == nil && (header.FormatVersion < migration.MinBackupVersion || header.FormatVersion > migration.BackupVersion) {
 		return nil, fmt.Errorf("the backup has format version %d; this release reads versions %d to %d", header.FormatVersion, migration.MinBackupVersion, migration.BackupVersion)
 	}
-	if err := json.Unmarshal(encoded, manifest); err != nil {
+	if err := json.Unmarshal(encoded, stored); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)
+	}
+	manifest := &stored.Manifest
+	if stored.RecordedChainID != "" {
+		manifest.ChainID, manifest.RecordsIncrements = stored.RecordedChainID, true
 	}
 	if err := manifest.decodeRanges(); err != nil {
 		return nil, fmt.Errorf("the backup is damaged: %s: %w", manifestFileName, err)

@@ -18,6 +18,8 @@ const (
 	ActionKeep = "keep"
 	// ActionKeepBase is that of a backup which a kept one needs.
 	ActionKeepBase = "keep_base"
+	// ActionKeepUnrecorded is that of a backup which can have increments of which it has no record.
+	ActionKeepUnrecorded = "keep_unrecorded"
 	// ActionKeepUnusable is that of a backup which is unfinished or damaged.
 	ActionKeepUnusable = "keep_unusable"
 	// ActionKeepExternal is that of a backup outside the root, to which a link or an increment leads.
@@ -40,6 +42,8 @@ type PruneDecision struct {
 	// member and root have resolved directories.
 	member member
 	root   location.Directory
+	// acceptsUnrecorded is the argument of PlanPruning.
+	acceptsUnrecorded bool
 	// isPartlyRemoved implies hasRemovalFile, and an empty manifest.
 	isExternal, hasRemovalFile, isPartlyRemoved bool
 	// removedManifest is the file that a partly removed backup still has, or nil.
@@ -54,11 +58,15 @@ type PruneDecision struct {
 
 // PlanPruning decides on all backups under root, newest first. Of each index it keeps the
 // keptCount newest that can be restored, all later ones, and the bases of those. Before it
-// selects any backup for removal, it reads those keptCount.
-func PlanPruning(ctx context.Context, root location.Directory, keptCount int) ([]*PruneDecision, error) {
+// selects any backup for removal, it reads those keptCount. Unless acceptsUnrecorded is set, it
+// also keeps each backup that can have increments of which it has no record.
+func PlanPruning(ctx context.Context, root location.Directory, keptCount int, acceptsUnrecorded bool) ([]*PruneDecision, error) {
 	decisions, err := findBackups(ctx, root)
 	if err != nil {
 		return nil, err
+	}
+	for _, decision := range decisions {
+		decision.acceptsUnrecorded = acceptsUnrecorded
 	}
 	slices.SortStableFunc(decisions, func(first, second *PruneDecision) int {
 		return cmp.Compare(second.Snapshot.Timestamp(), first.Snapshot.Timestamp())
@@ -131,15 +139,24 @@ func (d *PruneDecision) keepBases() {
 	}
 }
 
-// keepIfNeeded cancels the removal of a backup that has the record of an increment outside removed.
+// keepIfNeeded cancels the removal of a backup that may have an increment outside removed.
 func (d *PruneDecision) keepIfNeeded(ctx context.Context, removed []*PruneDecision) (err error) {
 	if d.Action != ActionRemove || d.isPartlyRemoved {
 		return nil
 	}
-	if d.Reason, err = d.findDependent(ctx, removed); d.Reason != "" {
+	switch d.Reason, err = d.findDependent(ctx, removed); {
+	case d.Reason != "":
 		d.Action = ActionKeepBase
-		d.keepBases()
+	case err != nil || d.acceptsUnrecorded:
+		return err
+	case !d.member.RecordsIncrements:
+		d.Action, d.Reason = ActionKeepUnrecorded, "v0.4.0 can have written an increment of it elsewhere"
+	case d.mayReplaceSource(ctx):
+		d.Action, d.Reason = ActionKeepUnrecorded, "it is a merged copy, and the increments of its missing source may need it"
+	default:
+		return nil
 	}
+	d.keepBases()
 	return err
 }
 

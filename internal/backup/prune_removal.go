@@ -24,7 +24,7 @@ func ApplyPruning(ctx context.Context, decisions []*PruneDecision) error {
 	// Increments precede their bases.
 	for _, decision := range decisions {
 		if decision.Action == ActionRemove || (decision.hasRemovalFile && !decision.isExternal && decision.ID != "") {
-			if err := decision.applyAction(ctx); err != nil {
+			if err := decision.applyAction(ctx, decisions); err != nil {
 				return fmt.Errorf("remove %s: %w", decision.Location, err)
 			}
 		}
@@ -34,7 +34,7 @@ func ApplyPruning(ctx context.Context, decisions []*PruneDecision) error {
 
 // applyAction deletes the files of the backup, which is unusable before any is missing. The next
 // PlanPruning includes an interrupted removal.
-func (d *PruneDecision) applyAction(ctx context.Context) error {
+func (d *PruneDecision) applyAction(ctx context.Context, decisions []*PruneDecision) error {
 	directory := d.member.directory
 	ctx, unlock, err := directory.Lock(ctx)
 	if err != nil {
@@ -66,6 +66,7 @@ func (d *PruneDecision) applyAction(ctx context.Context) error {
 		return err
 	}
 	d.detachFromBases(ctx)
+	d.releaseCopies(ctx, decisions)
 	// The manifest identifies the directory as that of a backup.
 	if err := removeInOrder(ctx, directory, names, []string{manifestFileName}, []string{removalFileName}); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +32,8 @@ type Writer struct {
 	// checkpoint is the last saved one, and baseDirectory is set in an increment.
 	checkpoint    Checkpoint
 	baseDirectory location.Directory
+	// isCopy is set by AttachSource.
+	isCopy bool
 	// journal is nil unless checkpoint is planned.
 	journal []byte
 	// unsavedBytes is the size of the files that only journal lists, and the marker file does not.
@@ -55,8 +56,8 @@ func NewWriter(ctx context.Context, directory location.Directory) (*Writer, erro
 		return nil, errors.New("the directory holds a complete backup; use an empty one")
 	}
 	for _, name := range names {
-		// The prune of v0.4.0 leaves the records of increments.
-		if (!isIncomplete && !strings.HasPrefix(name, dependentFilePrefix)) || !isContentFileName(name) {
+		// The prune of v0.4.0 leaves the records of increments and of copies.
+		if (!isIncomplete && !recordFilePattern.MatchString(name)) || !isContentFileName(name) {
 			return nil, fmt.Errorf("the directory holds %q; use an empty one", name)
 		}
 	}
@@ -73,7 +74,8 @@ func NewWriter(ctx context.Context, directory location.Directory) (*Writer, erro
 }
 
 var (
-	contentFilePattern = regexp.MustCompile(`^((rows|notifications)[-\w]*\.chunks|manifest\.json|` + dependentFilePrefix + `\w+)$`)
+	contentFilePattern = regexp.MustCompile(`^((rows|notifications)[-\w]*\.chunks|manifest\.json)$`)
+	recordFilePattern  = regexp.MustCompile(`^((` + dependentFilePrefix + `|` + copyFilePrefix + `)\w+|` + sourceFileName + `)$`)
 	controlFileNames   = []string{checksumFileName, markerFileName, removalFileName}
 )
 
@@ -83,7 +85,7 @@ func isContentFileName(name string) bool {
 	if isTemporary {
 		name = strings.TrimPrefix(name, ".")
 	}
-	return contentFilePattern.MatchString(name) || (isTemporary && slices.Contains(controlFileNames, name))
+	return contentFilePattern.MatchString(name) || recordFilePattern.MatchString(name) || (isTemporary && slices.Contains(controlFileNames, name))
 }
 
 func listFileSizes(ctx context.Context, directory location.Directory) (map[string]int64, error) {
@@ -155,11 +157,10 @@ func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, erro
 	} else if err := w.checkBase(ctx); err != nil {
 		return nil, err
 	}
-	encoded, err := json.MarshalIndent(manifest, "", "  ")
+	encoded, err := encodeManifest(manifest)
 	if err != nil {
 		return nil, err
 	}
-	encoded = append(encoded, '\n')
 	if err := location.WriteBytes(ctx, w.directory, manifestFileName, encoded); err != nil {
 		return nil, err
 	}
@@ -169,7 +170,7 @@ func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, erro
 	w.journal = nil
 	unusedNames := slices.DeleteFunc(slices.Collect(maps.Keys(sizeByName)), func(name string) bool {
 		_, isUsed := w.files[name]
-		return isUsed || name == manifestFileName || !isContentFileName(name)
+		return isUsed || name == manifestFileName || (w.isCopy && name == sourceFileName) || !isContentFileName(name)
 	})
 	return &manifest, removeFiles(ctx, w.directory, append(unusedNames, markerFileName))
 }

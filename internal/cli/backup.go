@@ -110,6 +110,7 @@ To use N machines, run one command on each, with its own D and gateway, the same
 	})
 	addLocationFlag(command, &outputDirectory, "output-dir", "where to write the backup; created if missing")
 	addNonEmptyFlag(command, &run.baseLocation, "base", locationValueName, "write only the changes since this backup")
+	command.Flags().BoolVar(&run.acceptsUnprotectedBase, "accept-unprotected-base", false, "continue if --base is not writable, although a prune of another directory can then remove it")
 	addDurationFlag(command, &run.retention, "retain-changes", "keep this backup usable as a --base for this long (default: as the base did)")
 	addIntegerFlag(command, &run.parallelism, 1, "parallelism", "ranges to read concurrently")
 	addPartitionFlag(command, &run.share.Partition, client.MaxPartitionCount, "write only share I, from 1, of N; requires --min-snapshot")
@@ -127,6 +128,8 @@ type backupRun struct {
 	resumes      bool
 	retention    time.Duration
 	baseLocation string
+	// acceptsUnprotectedBase lets an increment continue after backup.ErrBaseUnprotected.
+	acceptsUnprotectedBase bool
 
 	// These are set in an increment.
 	base          *backup.Manifest
@@ -137,8 +140,10 @@ type backupRun struct {
 	// isPlanned is set once the snapshot of the second pass is fixed.
 	isPlanned bool
 	// since is the snapshot of the first pass.
-	since     client.Token
-	byteCount atomic.Int64
+	since client.Token
+	// clusterVersion is that at the start of the current pass.
+	clusterVersion uint32
+	byteCount      atomic.Int64
 	// lastRenewalTime is that of renewSnapshotPin, in Unix seconds.
 	lastRenewalTime atomic.Int64
 	// These count the ranges of the current pass.
@@ -217,7 +222,7 @@ func (r *backupRun) runFirstPass(ctx context.Context) (*backup.Checkpoint, error
 	if err != nil {
 		return nil, err
 	}
-	r.since, ctx = first.Snapshot, api.WithIndexID(ctx, first.IndexID)
+	r.since, r.clusterVersion, ctx = first.Snapshot, first.ClusterVersion, api.WithIndexID(ctx, first.IndexID)
 	if err := r.copyRanges(ctx, "notifications", first.Cursors, client.Token{}); err != nil {
 		return nil, err
 	}
@@ -257,7 +262,7 @@ func (r *backupRun) runSecondPass(ctx context.Context, checkpoint *backup.Checkp
 	for index, segment := range plan.Segments {
 		cursors[index] = segment.Range
 	}
-	r.since, ctx = plan.Since, api.WithIndexID(ctx, plan.IndexID)
+	r.since, r.clusterVersion, ctx = plan.Since, plan.ClusterVersion, api.WithIndexID(ctx, plan.IndexID)
 	if err := r.copyRanges(ctx, backup.RowFilePrefix, cursors, plan.Snapshot); err != nil {
 		return nil, err
 	}
@@ -359,7 +364,7 @@ func (r *backupRun) requestChunk(ctx context.Context, cursor string, snapshot cl
 		return nil
 	}
 	awaitChunk := sync.OnceValues(func() (api.BackupChunk, error) {
-		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.share.Base, r.since, snapshot)
+		return r.connection.gateway.ReadBackupChunk(ctx, cursor, r.share.Base, r.since, snapshot, r.clusterVersion)
 	})
 	go func() { _, _ = awaitChunk() }()
 	return awaitChunk

@@ -10,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/internal/migration"
 )
 
 const fullBackupAdvice = "take a full backup, with a --retain-changes that lasts until the next one"
@@ -47,13 +48,16 @@ func (r *backupRun) attachBase(ctx context.Context) error {
 	return r.warnIfUnprotected(r.writer.AttachBase(ctx, r.baseDirectory, r.baseReference))
 }
 
-// warnIfUnprotected returns err, unless that is backup.ErrBaseUnprotected.
+// warnIfUnprotected returns err, unless that is backup.ErrBaseUnprotected and either prune does not
+// rely on the records in the base, or the operator has accepted it.
 func (r *backupRun) warnIfUnprotected(err error) error {
-	if errors.Is(err, backup.ErrBaseUnprotected) {
-		r.connection.stderr.printLine("%v", err)
-		return nil
+	if !errors.Is(err, backup.ErrBaseUnprotected) {
+		return err
+	} else if r.base.RecordsIncrements && !r.acceptsUnprotectedBase {
+		return fmt.Errorf("%w; make %s writable, take a full backup, or pass --accept-unprotected-base", err, r.baseLocation)
 	}
-	return err
+	r.connection.stderr.printLine("%v", err)
+	return nil
 }
 
 // buildManifest returns the manifest of the run, without its files.
@@ -63,6 +67,8 @@ func (r *backupRun) buildManifest(checkpoint *backup.Checkpoint, observers []api
 		ID: checkpoint.ID, ChainID: cmp.Or(r.share.ChainID, checkpoint.ID), IndexID: plan.IndexID, Base: r.baseReference,
 		Partition: r.share.GetStoredPartition(), Range: backup.Range(plan.Range), RetainChangesMilliseconds: r.retention.Milliseconds(),
 		Snapshot: api.BackupSnapshot{Token: plan.Snapshot}, SchemaVersion: plan.SchemaVersion, Observers: observers, PinID: r.selectPinID(checkpoint.ID),
+		// Until the upgrade is finalized, v0.4.0 must be able to continue the chain.
+		RecordsIncrements: plan.ClusterVersion >= migration.ClusterVersion8,
 	}
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,9 @@ func mergeChain(ctx context.Context, stderr *console, source backupSource, outpu
 	if err != nil {
 		return nil, err
 	}
+	if err := writer.AttachSource(ctx, reader); err != nil {
+		return nil, err
+	}
 	var completeCount atomic.Int64
 	defer stderr.showProgress(func() string { return fmt.Sprintf("merged %d of %d files", completeCount.Load(), len(reader.Files)) })()
 	group, groupContext := errgroup.WithContext(ctx)
@@ -72,13 +76,7 @@ func mergeChain(ctx context.Context, stderr *console, source backupSource, outpu
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	manifest, err := writer.Finish(ctx, *reader.Manifest)
-	if err != nil {
-		return nil, err
-	} else if err := writer.InheritDependents(ctx, reader); err != nil {
-		return nil, fmt.Errorf("the copy is complete, but does not record the increments of its source: %w", err)
-	}
-	return manifest, nil
+	return writer.Finish(ctx, *reader.Manifest)
 }
 
 type pruneResult struct {
@@ -89,17 +87,21 @@ type pruneResult struct {
 func newBackupPruneCommand() *cobra.Command {
 	var rootLocation string
 	var keptCount int
-	var isJSON bool
+	var isJSON, acceptsUnrecorded bool
 	var result pruneResult
 	command := &cobra.Command{
 		Use:   "prune --input-dir ROOT --keep N",
 		Short: "Remove the old backups that no kept one needs",
 		Long: `Of all backups under ROOT, keep the N newest of each index that can be restored, and
 their bases, and remove the older ones. The command first reads the N backups to prove
-that they are intact. It also keeps the bases of running increments, and of those outside ROOT.`,
+that they are intact. It also keeps the bases of running increments, and of those outside ROOT.
+
+A backup from before 'upgrade finalize' of v0.5.0, and a merged copy whose source was deleted or
+replaced by hand, can have increments of which they have no record. Those backups stay until
+--no-unrecorded-increments states that none that you need is outside ROOT.`,
 		Args: requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if result.Backups, err = pruneBackups(command.Context(), newConsole(command.ErrOrStderr()), rootLocation, keptCount, result.IsDryRun); err != nil {
+			if result.Backups, err = pruneBackups(command.Context(), newConsole(command.ErrOrStderr()), rootLocation, keptCount, acceptsUnrecorded, result.IsDryRun); err != nil {
 				return fmt.Errorf("prune %s: %w", rootLocation, err)
 			}
 			return writeResult(command.OutOrStdout(), isJSON, result, result.addRows)
@@ -108,6 +110,7 @@ that they are intact. It also keeps the bases of running increments, and of thos
 	addLocationFlag(command, &rootLocation, "input-dir", "the directory or S3 prefix under which the backups are")
 	addIntegerFlag(command, &keptCount, 1, "keep", "number of backups that stay restorable (required)")
 	_ = command.MarkFlagRequired("keep") // It fails only for a flag that does not exist.
+	command.Flags().BoolVar(&acceptsUnrecorded, "no-unrecorded-increments", false, "also remove the backups that would get keep_unrecorded")
 	command.Flags().BoolVar(&result.IsDryRun, "dry-run", false, "only list the backups, and what would become of each")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
 	return command
@@ -128,18 +131,21 @@ func (r *pruneResult) addRows(rows table) {
 	}
 }
 
-func pruneBackups(ctx context.Context, stderr *console, rootLocation string, keptCount int, isDryRun bool) ([]*backup.PruneDecision, error) {
+func pruneBackups(ctx context.Context, stderr *console, rootLocation string, keptCount int, acceptsUnrecorded, isDryRun bool) ([]*backup.PruneDecision, error) {
 	defer stderr.showElapsed("pruning backups")()
 	root, err := location.Open(ctx, rootLocation)
 	if err != nil {
 		return nil, err
 	}
-	decisions, err := backup.PlanPruning(ctx, root, keptCount)
+	decisions, err := backup.PlanPruning(ctx, root, keptCount, acceptsUnrecorded)
 	if err == nil && len(decisions) == 0 {
 		err = fmt.Errorf("there is no backup under %s", root)
 	}
 	if err == nil && !isDryRun {
 		err = backup.ApplyPruning(ctx, decisions)
+	}
+	if err == nil && slices.ContainsFunc(decisions, func(decision *backup.PruneDecision) bool { return decision.Action == backup.ActionKeepUnrecorded }) {
+		stderr.printLine("the backups with %s may be the bases of increments outside %s; if they are not, remove them with --no-unrecorded-increments", backup.ActionKeepUnrecorded, root)
 	}
 	return decisions, err
 }

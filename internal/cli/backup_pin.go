@@ -17,7 +17,8 @@ import (
 // The pin of --retain-changes is a named feed. Each partition of a chain has its own, since one
 // may fail while the others advance. All backups of one pin have the same retention, so the pin
 // follows the newest by that much, and then keeps each of them for as long as it has promised.
-// If the cluster has no room for the pin of another retention, the greater one applies to the old pin.
+// If the cluster has no room for the pin of a shorter retention, the backup shares the old pin and
+// its retention. A longer one cannot, since a branch from an earlier backup would not know of it.
 
 // maxPinnedPartitionCount leaves room for a second chain among the named feeds.
 const maxPinnedPartitionCount = 32
@@ -64,7 +65,8 @@ func (r *backupRun) checkBasePin(ctx context.Context) error {
 	}
 }
 
-// establishPin extends the pin of manifest. If it cannot create a new one, it assigns that of the base.
+// establishPin extends the pin of manifest. If it cannot create a new one, it assigns that of the base,
+// if that has a sufficient retention.
 func (r *backupRun) establishPin(ctx context.Context, manifest *backup.Manifest) error {
 	sendExtension := func() error {
 		return r.connection.sendRequest(ctx, func(ctx context.Context) error { return r.extendPin(ctx, manifest) })
@@ -79,10 +81,13 @@ func (r *backupRun) establishPin(ctx context.Context, manifest *backup.Manifest)
 	if err == nil || ctx.Err() != nil {
 		return err
 	}
-	manifest.PinID = r.base.PinID
-	manifest.PinRetentionMilliseconds = max(r.base.PinRetentionMilliseconds, r.base.RetainChangesMilliseconds, manifest.RetainChangesMilliseconds)
+	manifest.PinID, manifest.PinRetentionMilliseconds = r.base.PinID, max(r.base.PinRetentionMilliseconds, r.base.RetainChangesMilliseconds)
+	pinRetention := time.Duration(manifest.PinRetentionMilliseconds) * time.Millisecond
+	if manifest.RetainChangesMilliseconds > manifest.PinRetentionMilliseconds {
+		return fmt.Errorf("%w; --retain-changes %s needs a new feed: remove one with 'cutwater feed delete', or pass at most %s", err, r.retention, pinRetention)
+	}
 	r.connection.stderr.printLine("cannot create a pin for --retain-changes %s (%v); using %s, which retains %s of changes",
-		r.retention, err, getPinName(manifest), time.Duration(manifest.PinRetentionMilliseconds)*time.Millisecond)
+		r.retention, err, getPinName(manifest), pinRetention)
 	return sendExtension()
 }
 

@@ -66,12 +66,12 @@ func TestRetentionChangeAtFeedLimitSharesPinOfBase(t *testing.T) {
 	var clockOffset atomic.Int64
 	source := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }})
 	root := t.TempDir()
-	full := source.writeBackupTo(t, filepath.Join(root, "0"), "--retain-changes", "1h")
+	full := source.writeBackupTo(t, filepath.Join(root, "0"), "--retain-changes", "5h")
 	for index := range 2*maxPinnedPartitionCount - 1 {
 		_, err := admin.New(source.client).CreateFeed(t.Context(), fmt.Sprint("other", index), time.Hour)
 		require.NoError(t, err)
 	}
-	for index, retention := range []string{"5h", "10m", "10m"} {
+	for index, retention := range []string{"10m", "10m", "4h"} {
 		now := time.Now().Add(time.Duration(clockOffset.Add(int64(time.Hour))))
 		require.Eventually(t, func() bool { return source.takeSnapshot(t).Timestamp().Time().After(now) }, conditionTimeout, pollInterval)
 		increment := source.writeBackupTo(t, filepath.Join(root, fmt.Sprint(index+1)), "--base", filepath.Join(root, fmt.Sprint(index)), "--retain-changes", retention)
@@ -81,4 +81,10 @@ func TestRetentionChangeAtFeedLimitSharesPinOfBase(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, full.Snapshot.Token, pin.Checkpoint)
 	require.GreaterOrEqual(t, pin.MaxLagMilliseconds, (6 * time.Hour).Milliseconds())
+
+	// A branch from an earlier backup would advance the shared pin by 5h.
+	arguments := []string{"backup", "--json", "--resume", "--output-dir", filepath.Join(root, "4"), "--base", filepath.Join(root, "3"), "--retain-changes", "6h"}
+	require.Contains(t, source.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, "pass at most 5h")
+	source.requireSuccess(t, "feed", "delete", "other0")
+	require.NotEqual(t, full.PinName, decodeResult[backupResult](t, source.requireSuccess(t, arguments...)).PinName)
 }

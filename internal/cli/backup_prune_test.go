@@ -21,10 +21,10 @@ import (
 )
 
 // pruneToNewest returns the action for each directory, by base name.
-func pruneToNewest(t *testing.T, root string) map[string]string {
+func pruneToNewest(t *testing.T, root string, flags ...string) map[string]string {
 	t.Helper()
-	actions := map[string]string{}
-	for _, decision := range decodeResult[pruneResult](t, runCommand(t, "backup", "prune", "--json", "--input-dir", root, "--keep", "1").requireExitCode(t, exitSuccess)).Backups {
+	actions, arguments := map[string]string{}, append([]string{"backup", "prune", "--json", "--input-dir", root, "--keep", "1"}, flags...)
+	for _, decision := range decodeResult[pruneResult](t, runCommand(t, arguments...).requireExitCode(t, exitSuccess)).Backups {
 		actions[filepath.Base(decision.Location)] = decision.Action
 	}
 	return actions
@@ -81,7 +81,7 @@ func TestPruneKeepsBaseOfRunningIncrement(t *testing.T) {
 	base, increment := filepath.Join(root, "base"), filepath.Join(root, "increment")
 	source.writeBackupTo(t, base, "--retain-changes", "1h")
 	source.writeBackupTo(t, filepath.Join(root, "newer"))
-	earlierPlan, err := backup.PlanPruning(t.Context(), location.Local(root), 1)
+	earlierPlan, err := backup.PlanPruning(t.Context(), location.Local(root), 1, false)
 	require.NoError(t, err)
 	require.Equal(t, backup.ActionRemove, earlierPlan[1].Action)
 	pruneOnce := sync.OnceFunc(func() {
@@ -245,10 +245,10 @@ func TestPruneKeepsMergedCopyOnceItReplacesBase(t *testing.T) {
 		runCommand(t, "backup", "merge", "--input-dir", base, "--output-dir", directory).requireExitCode(t, exitSuccess)
 	}
 	require.NoError(t, errors.Join(os.RemoveAll(base), os.Rename(merged, base)))
-	require.Equal(t, map[string]string{"full": backup.ActionKeepBase, "base": backup.ActionKeepBase, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+	require.Equal(t, map[string]string{"full": backup.ActionKeepBase, "base": backup.ActionKeepUnrecorded, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
 	requireReadableChain(t, increment)
 	pruneToNewest(t, otherRoot)
-	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
+	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root, "--no-unrecorded-increments")["base"])
 }
 
 func TestPruneKeepsMergedBaseOfMovedIncrement(t *testing.T) {
@@ -271,14 +271,8 @@ func TestPruneKeepsMergedBaseOfMovedIncrement(t *testing.T) {
 		if !movesFirst {
 			require.NoError(t, os.Rename(current, previous))
 		}
-		require.Equal(t, map[string]string{"base": backup.ActionKeepBase, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+		require.Equal(t, map[string]string{"base": backup.ActionKeepUnrecorded, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
 		requireReadableChain(t, previous)
-
-		// A prune that removes the increment releases the merged copy.
-		require.NoError(t, os.Rename(previous, current))
-		source.writeBackupTo(t, filepath.Join(otherRoot, "newest"))
-		pruneToNewest(t, otherRoot)
-		require.Equal(t, backup.ActionRemove, pruneToNewest(t, root)["base"])
 	}
 }
 

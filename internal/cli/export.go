@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -91,7 +92,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	defer unlock()
-	if _, err := listOwnedFiles(ctx, directory, options.Format); err != nil {
+	if _, _, err := listOwnedFiles(ctx, directory, options); err != nil {
 		return nil, err
 	}
 	run := &exportRun{connection: connection, directory: directory, options: options}
@@ -99,7 +100,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 	err = stageExport(ctx, run, resumes)
 	isStaged := err == nil
 	if isStaged {
-		err = publishExport(ctx, directory, &run.checkpoint)
+		err = publishExport(ctx, connection.stderr, directory, &run.checkpoint)
 	}
 	if errors.Is(context.Cause(ctx), location.ErrLocked) {
 		return nil, context.Cause(ctx)
@@ -147,11 +148,17 @@ func stageExport(ctx context.Context, run *exportRun, resumes bool) (err error) 
 
 // publishExport moves the staged files into directory. It removes the earlier
 // export first, so a crash leaves files missing but never a mix of two snapshots.
-func publishExport(ctx context.Context, directory location.Directory, checkpoint *exportCheckpoint) error {
-	if err := recordExport(ctx, directory, checkpoint); err != nil {
+func publishExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
+	if err := recordExport(ctx, stderr, directory, checkpoint); err != nil {
 		return err
 	}
 	for _, fileName := range checkpoint.Options.Format.ListFiles() {
+		// A delayed request of an interrupted export could add a file that this one does not replace.
+		if !slices.ContainsFunc(checkpoint.Plan.Files, func(file api.PlannedFile) bool { return file.Name == fileName }) {
+			if err := directory.AbortStaged(ctx, fileName); err != nil {
+				return err
+			}
+		}
 		if err := directory.RemoveFile(ctx, fileName); err != nil {
 			return err
 		}

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cutwater/cutwater/internal/fileio"
 	"github.com/cutwater/cutwater/internal/gateway/api"
@@ -46,17 +47,18 @@ func (w *headChecksumWriter) Write(content []byte) (int, error) {
 	return len(content), nil
 }
 
-// listOwnedFiles fails if directory has a file with one of the names of format that no export wrote.
-// It returns those that exist, and the recorded files of other formats.
-func listOwnedFiles(ctx context.Context, directory location.Directory, format api.ExportFormat) ([]exportedFile, error) {
+// listOwnedFiles fails if directory has a file with one of the names of options.Format that no export wrote.
+// It returns those that exist, and the recorded files of other formats. unrecordedPages is set if
+// one of them is a pages.jsonl that only its layout and the files beside it attribute to an export.
+func listOwnedFiles(ctx context.Context, directory location.Directory, options api.ExportOptions) (owned []exportedFile, unrecordedPages *exportedFile, _ error) {
 	var record exportRecord
 	if content, err := location.ReadFile(ctx, directory, exportRecordName); err == nil {
 		_ = fileio.UnmarshalRecord(content, &record) // A damaged record counts as absent.
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, nil, err
 	}
-	names := format.ListFiles()
-	owned := slices.DeleteFunc(slices.Clone(record.Files), func(file exportedFile) bool { return slices.Contains(names, file.Name) })
+	names := options.Format.ListFiles()
+	owned = slices.DeleteFunc(slices.Clone(record.Files), func(file exportedFile) bool { return slices.Contains(names, file.Name) })
 	otherFormatCount := len(owned)
 	hasRecord := otherFormatCount < len(record.Files)
 	for _, name := range names {
@@ -64,17 +66,20 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, format ap
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return nil, err
+			return nil, nil, err
 		} else if !slices.Contains(record.Files, file) && (hasRecord || !hasExportLayout(name, head, tail)) {
-			return nil, newForeignFileError(name)
+			return nil, nil, newForeignFileError(name)
+		} else if !hasRecord && name == api.FilePages && file.ByteCount > 0 {
+			unrecordedPages = &file
 		}
 		owned = append(owned, file)
 	}
-	// Exported pages are in the input format, so only the views beside them tell them from a crawl.
-	if existing := owned[otherFormatCount:]; !hasRecord && len(existing) == 1 && existing[0].Name == api.FilePages && existing[0].ByteCount > 0 {
-		return nil, newForeignFileError(api.FilePages)
+	// Exported pages are in the input format. They are likely those of an export only if views are
+	// beside them, and if this export, which repeats that one, selects them.
+	if unrecordedPages != nil && (len(owned) == otherFormatCount+1 || (options.Files != "" && !strings.Contains(options.Files, "pages"))) {
+		return nil, nil, newForeignFileError(api.FilePages)
 	}
-	return owned, nil
+	return owned, unrecordedPages, nil
 }
 
 func newForeignFileError(name string) error {
@@ -121,11 +126,30 @@ func hasExportLayout(name string, head, tail []byte) bool {
 	return len(head) == 0 || (regexp.MustCompile(pattern).Match(head) && !hasHTML)
 }
 
-// recordExport precedes the first change to the files of directory.
-func recordExport(ctx context.Context, directory location.Directory, checkpoint *exportCheckpoint) error {
-	files, err := listOwnedFiles(ctx, directory, checkpoint.Options.Format)
+// preserveFile copies a file to a hidden name, which ingest ignores.
+func preserveFile(ctx context.Context, stderr *console, directory location.Directory, preserved exportedFile) error {
+	file, err := directory.OpenFile(ctx, preserved.Name)
 	if err != nil {
 		return err
+	}
+	defer func() { _ = file.Close() }()
+	copyName := fmt.Sprintf(".replaced-%d-%08x-%s", preserved.ByteCount, preserved.HeadChecksum, preserved.Name)
+	if err := directory.WriteFile(ctx, copyName, file); err != nil {
+		return err
+	}
+	stderr.printLine("no export has recorded the earlier %s, so it is kept as %s/%s; delete that unless it is a crawl", preserved.Name, directory, copyName)
+	return nil
+}
+
+// recordExport precedes the first change to the files of directory.
+func recordExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
+	files, unrecordedPages, err := listOwnedFiles(ctx, directory, checkpoint.Options)
+	if err != nil {
+		return err
+	} else if unrecordedPages != nil {
+		if err := preserveFile(ctx, stderr, directory, *unrecordedPages); err != nil {
+			return fmt.Errorf("copy %s before it is replaced (if an export wrote it, delete it instead): %w", unrecordedPages.Name, err)
+		}
 	}
 	for index, file := range checkpoint.Plan.Files {
 		files = append(files, exportedFile{file.Name, checkpoint.Files[index].ByteCount, checkpoint.Files[index].HeadChecksum})

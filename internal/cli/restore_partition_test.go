@@ -10,7 +10,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
 func TestIncompleteRestoreRefusesExportsAndObserverRemovals(t *testing.T) {
@@ -51,13 +50,12 @@ func TestPartitionedRestoreLeavesNoPageUnindexed(t *testing.T) {
 	minimum := source.waitForSnapshot(t)
 	source.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", strings.Join(formatPageLines(restoredPageCount, backupTarget), "\n")))
 	// The first pass, which has the notifications, loses its chunks.
-	lossy := source.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+	lossy := source.omitBackupClusterVersion(t).interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 		if request.URL.Query().Has("snapshot") {
 			forward.ServeHTTP(response, request)
 			return
 		}
-		response.Header().Set(api.HeaderNextCursor, api.BackupEnd)
-		response.Header().Set(api.HeaderChunkBytes, "0")
+		sendEmptyChunk(response, request, forward)
 	})
 	target := startIndex(t)
 	wholeDirectory, _ := lossy.writeBackup(t)

@@ -5,9 +5,13 @@ import (
 	"compress/gzip"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -151,4 +155,42 @@ func TestS3ServesAllCommands(t *testing.T) {
 		t.Setenv("AWS_ACCESS_KEY_ID", "")
 		requireFailures(testBucketURL+"/crawl", "found no S3 credentials")
 	})
+}
+
+// Failure: a file of an earlier snapshot appears beside those of a complete export.
+func TestS3DelayedUploadAddsNoFileToLaterExport(t *testing.T) {
+	server, gateway := s3test.Start(t), startIndex(t)
+	gateway.indexLines(t, sampleLines...)
+	const outputURL = testBucketURL + "/export"
+	deliverRequest := make(chan func(), 1)
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		// Only the request that makes an object appear has this condition.
+		if !strings.HasSuffix(request.URL.Path, api.FileDomains) || request.Header.Get("If-None-Match") == "" {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		body, _ := io.ReadAll(request.Body)
+		delayed := request.Clone(t.Context())
+		delayed.Body, request.Body = io.NopCloser(bytes.NewReader(body)), http.NoBody
+		deliverRequest <- func() { forward.ServeHTTP(httptest.NewRecorder(), delayed) }
+		s3test.RefuseRequest(http.StatusForbidden, "AccessDenied")(response, request, forward)
+	})
+	gateway.runCommand(t, "export", "--output-dir", outputURL, "--files", "domains").requireExitCode(t, exitFailure)
+	// The request arrives as soon as the next export has published its file.
+	var isPublished atomic.Bool
+	deliverOnce := sync.OnceFunc(<-deliverRequest)
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if isPublished.Load() {
+			deliverOnce()
+		} else if strings.HasSuffix(request.URL.Path, api.FileClusters) && request.Header.Get("If-None-Match") != "" {
+			isPublished.Store(true)
+		}
+		forward.ServeHTTP(response, request)
+	})
+	gateway.requireSuccess(t, "export", "--output-dir", outputURL, "--files", "clusters")
+	require.True(t, isPublished.Load())
+	directory, err := location.Open(t.Context(), outputURL)
+	require.NoError(t, err)
+	_, err = location.ReadFile(t.Context(), directory, api.FileDomains)
+	require.ErrorIs(t, err, fs.ErrNotExist)
 }

@@ -1,30 +1,103 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// Neither v0.4.0 nor an increment of a read-only base writes a record into the base.
+func mergeBackup(t *testing.T, inputDirectory, outputDirectory string) {
+	t.Helper()
+	runCommand(t, "backup", "merge", "--input-dir", inputDirectory, "--output-dir", outputDirectory).requireExitCode(t, exitSuccess)
+}
+
+// Release v0.4.0 writes no record into a base, and accepts a base only if its manifest has chain_id.
 func TestPruneKeepsBaseOfUnrecordedIncrementInOtherDirectory(t *testing.T) {
 	t.Parallel()
 	source, root := startGateway(t), t.TempDir()
-	base := filepath.Join(root, "base")
-	source.writeBackupTo(t, base, "--retain-changes", "1h")
+	base, newer := filepath.Join(root, "base"), filepath.Join(root, "newer")
+	source.omitBackupClusterVersion(t).writeBackupTo(t, base, "--retain-changes", "1h")
 	source.writeBackupTo(t, filepath.Join(t.TempDir(), "increment"), "--base", base)
-	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	source.writeBackupTo(t, newer)
+	require.Contains(t, readDirectory(t, base)["manifest.json"], `"chain_id"`)
+	require.NotContains(t, readDirectory(t, newer)["manifest.json"], `"chain_id"`)
+	require.Equal(t, backup.ActionKeepBase, pruneToNewest(t, root, "--no-unrecorded-increments")["base"])
+
 	recordPaths, err := filepath.Glob(filepath.Join(base, "NEEDED-BY-*"))
 	require.NoError(t, err)
 	require.Len(t, recordPaths, 1)
 	require.NoError(t, os.Remove(recordPaths[0]))
-	pruneToNewest(t, root)
-	knownbug.ExpectFailure(t, "prune-removes-base-of-unrecorded-increment", func(t require.TestingT) { require.DirExists(t, base) })
+	require.Contains(t, runCommand(t, "backup", "prune", "--input-dir", root, "--keep", "1").requireExitCode(t, exitSuccess).stderr, "--no-unrecorded-increments")
+	require.Equal(t, backup.ActionKeepUnrecorded, pruneToNewest(t, root)["base"])
+	pruneToNewest(t, root, "--no-unrecorded-increments")
+	require.NoDirExists(t, base)
+}
+
+func TestIncrementThatCannotRecordItselfIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct{ recordsIncrements, isAccepted, isRefused bool }{{true, false, true}, {true, true, false}, {false, false, false}} {
+		var stderr strings.Builder
+		run := &backupRun{connection: &connection{stderr: newConsole(&stderr)}, base: &backup.Manifest{RecordsIncrements: testCase.recordsIncrements}, acceptsUnprotectedBase: testCase.isAccepted}
+		if err := run.warnIfUnprotected(backup.ErrBaseUnprotected); testCase.isRefused {
+			require.ErrorContains(t, err, "--accept-unprotected-base")
+		} else {
+			require.NoError(t, err)
+			require.Contains(t, stderr.String(), "could remove the base")
+		}
+	}
+}
+
+func TestPruneKeepsMergedCopyThatHasReplacedItsSource(t *testing.T) {
+	t.Parallel()
+	source := startGateway(t)
+	for _, variant := range []string{"increment after the merge", "source behind a link", "link to the copy"} {
+		t.Run(variant, func(t *testing.T) {
+			root, otherRoot := t.TempDir(), t.TempDir()
+			base, merged, increment := filepath.Join(root, "base"), filepath.Join(root, "merged"), filepath.Join(otherRoot, "increment")
+			source.writeBackupTo(t, base, "--retain-changes", "1h")
+			if variant == "source behind a link" {
+				link, original := filepath.Join(otherRoot, "link"), filepath.Join(otherRoot, "original")
+				source.writeBackupTo(t, original, "--base", base)
+				require.NoError(t, errors.Join(os.Symlink(base, link), os.Rename(original, increment)))
+				mergeBackup(t, link, merged)
+			} else {
+				mergeBackup(t, base, merged)
+				source.writeBackupTo(t, increment, "--base", base)
+			}
+			replaceBase := os.Rename
+			if variant == "link to the copy" {
+				replaceBase = os.Symlink
+			}
+			require.NoError(t, errors.Join(os.RemoveAll(base), replaceBase(merged, base)))
+			source.writeBackupTo(t, filepath.Join(root, "newer"))
+			pruneToNewest(t, root)
+			requireReadableChain(t, increment)
+		})
+	}
+}
+
+func TestPruneOfSourceReleasesItsMergedCopies(t *testing.T) {
+	t.Parallel()
+	source, root, archive := startGateway(t), t.TempDir(), t.TempDir()
+	source.writeBackupTo(t, filepath.Join(root, "full"), "--retain-changes", "1h")
+	source.writeBackupTo(t, filepath.Join(root, "increment"), "--base", filepath.Join(root, "full"))
+	mergeBackup(t, filepath.Join(root, "increment"), filepath.Join(archive, "archived"))
+	mergeBackup(t, filepath.Join(root, "increment"), filepath.Join(root, "temporary"))
+	require.NoError(t, os.Rename(filepath.Join(root, "temporary"), filepath.Join(root, "renamed")))
+	require.Equal(t, map[string]string{"full": backup.ActionRemove, "increment": backup.ActionRemove, "renamed": backup.ActionKeep}, pruneToNewest(t, root))
+	require.NoDirExists(t, filepath.Join(root, "increment"))
+	for directory, name := range map[string]string{root: "renamed", archive: "archived"} {
+		source.writeBackupTo(t, filepath.Join(directory, "newer"))
+		require.Equal(t, map[string]string{name: backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, directory))
+		require.NoDirExists(t, filepath.Join(directory, name))
+	}
 }
 
 // An export of v0.4.0 has no record of its files.
@@ -35,8 +108,17 @@ func TestExportKeepsCrawlInputBesideUnrecordedExport(t *testing.T) {
 	arguments := []string{"export", "--output-dir", directory, "--files", "domains"}
 	gateway.requireSuccess(t, arguments...)
 	require.NoError(t, os.Remove(filepath.Join(directory, exportRecordName)))
-	pagesPath := filepath.Join(directory, api.FilePages)
-	require.NoError(t, os.WriteFile(pagesPath, []byte(`{"url":"https://example.com/","fetched_at":"2026-01-01T00:00:00Z","links":[]}`+"\n"), 0o666))
-	gateway.runCommand(t, arguments...)
-	knownbug.ExpectFailure(t, "export-deletes-input-beside-unrecorded-export", func(t require.TestingT) { require.FileExists(t, pagesPath) })
+	const crawl = `{"url":"https://example.com/","fetched_at":"2026-01-01T00:00:00Z","links":[]}` + "\n"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, api.FilePages), []byte(crawl), 0o666))
+	gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure)
+	require.Equal(t, crawl, readDirectory(t, directory)[api.FilePages])
+
+	// An export that selects the pages may repeat the one that wrote them. Only the first makes a copy.
+	for range 2 {
+		gateway.requireSuccess(t, "export", "--output-dir", directory)
+		copyPaths, err := filepath.Glob(filepath.Join(directory, ".replaced-*"))
+		require.NoError(t, err)
+		require.Len(t, copyPaths, 1)
+		require.Equal(t, crawl, readDirectory(t, directory)[filepath.Base(copyPaths[0])])
+	}
 }

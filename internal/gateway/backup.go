@@ -35,6 +35,7 @@ func (s *service) handleBeginBackup(ctx context.Context, _ *request) (any, error
 	}
 	subscriptions, err := s.cluster.ListSubscriptions(ctx)
 	response := api.BackupResponse{Snapshot: snapshot.Token(), IndexID: s.index.GetCreationTimestamp(), SchemaVersion: linkindex.SchemaVersion, Observers: []api.Observer{}}
+	response.ClusterVersion = s.cluster.GetClusterVersion()
 	for _, subscription := range subscriptions {
 		// Some shards have dropped its notifications. A new registration has a backfill of its own.
 		if !subscription.IsRemoving {
@@ -79,6 +80,7 @@ func (s *service) handleBackupChunk(ctx context.Context, incoming *request) (any
 	header.Set("Content-Type", "application/zstd")
 	header.Set(api.HeaderNextCursor, cmp.Or(base64.RawURLEncoding.EncodeToString(nextCursor), api.BackupEnd))
 	header.Set(api.HeaderChunkBytes, strconv.Itoa(len(chunk)))
+	header.Set(api.HeaderChunkChecksum, api.ComputeChunkChecksum(incoming.parameters, header.Get(api.HeaderNextCursor), chunk))
 	// With the headers, the client can request the next chunk while this one is compressed.
 	// A write fails only if the connection has, and the body then does not decode to that size.
 	if _, err := output.sendContent(nil); err == nil && len(chunk) > 0 {

@@ -875,6 +875,12 @@ paths:
           headers:
             Cutwater-Next-Cursor: {required: true, description: "The cursor of the rest of the range, or `end`.", schema: {type: string}}
             Cutwater-Chunk-Bytes: {required: true, description: "The decompressed size. Repeat the request if the body has another.", schema: {type: integer, minimum: 0}}
+            Cutwater-Chunk-Checksum:
+              required: true
+              description: |
+                The CRC-32, as 8 hexadecimal digits, of `cursor`, `base`, `since`, `snapshot` and the
+                next cursor, each followed by a newline, and then of the decompressed body.
+              schema: {type: string}
           content: {application/zstd: {}}
         "429": {$ref: "#/components/responses/RetryableError"}
         "503": {$ref: "#/components/responses/RetryableError"}
@@ -2280,6 +2286,7 @@ components:
         last_removal_timestamp:
           $ref: "#/components/schemas/Timestamp"
           description: The latest removal of a listed observer without a backfill. A backup that began earlier may lack its notifications.
+        cluster_version: {type: integer, description: "From 8 on, reject a chunk without `Cutwater-Chunk-Checksum`."}
     FinishRestoreRequest:
       type: object
       required: [observers]
@@ -2338,6 +2345,7 @@ components:
         schema_version: {type: string}
         range: {type: string, description: "The cursor of all rows of a partition, or `end`."}
         segments: {type: array, items: {$ref: "#/components/schemas/Segment"}}
+        cluster_version: {type: integer, description: As in `BackupResponse`.}
 
     LoadCursor:
       type: object

@@ -73,6 +73,9 @@ func (d Local) PublishStaged(_ context.Context, name string, staged Staged) erro
 	})
 }
 
+// AbortStaged implements Directory. A local change cannot outlast its lock.
+func (d Local) AbortStaged(context.Context, string) error { return nil }
+
 // DiscardStaged implements Directory.
 func (d Local) DiscardStaged(context.Context, []string) error {
 	return os.RemoveAll(d.getPath(StagingDirectoryName))

@@ -38,6 +38,8 @@ type Directory interface {
 	HasStaged(ctx context.Context, name string, staged Staged) (bool, error)
 	// PublishStaged makes a staged file appear under its name.
 	PublishStaged(ctx context.Context, name string, staged Staged) error
+	// AbortStaged keeps a PublishStaged of name that is still in transit from taking effect.
+	AbortStaged(ctx context.Context, name string) error
 	// DiscardStaged deletes what is staged of names, and StagingDirectoryName.
 	DiscardStaged(ctx context.Context, names []string) error
 }

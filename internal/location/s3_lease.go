@@ -22,10 +22,13 @@ const (
 type leaseKey struct{}
 
 // isValid reports whether no other process can have taken the lock.
-func (l *lease) isValid() bool {
+func (l *lease) isValid() bool { return l.getAge() < validDuration }
+
+// getAge returns the time since the last renewal.
+func (l *lease) getAge() time.Duration {
 	// The monotonic clock stops while the machine is suspended, and the wall clock does not.
 	renewalTime := *l.renewalTime.Load()
-	return max(time.Since(renewalTime), time.Since(renewalTime.Round(0))) < validDuration
+	return max(time.Since(renewalTime), time.Since(renewalTime.Round(0)))
 }
 
 // waitUntilLocked returns once the lease of ctx is valid, if it has one. It outlasts an outage of the

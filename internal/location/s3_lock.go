@@ -35,6 +35,10 @@ type lease struct {
 	// renewalTime precedes the request of the last renewal.
 	renewalTime atomic.Pointer[time.Time]
 	isLost      atomic.Bool
+
+	mutex sync.Mutex
+	// deletionDeadline is the latest argument of addUnansweredDeletion.
+	deletionDeadline time.Time
 }
 
 func (p *prefix) Lock(ctx context.Context) (context.Context, func(), error) {
@@ -64,9 +68,11 @@ func (p *prefix) Lock(ctx context.Context) (context.Context, func(), error) {
 		defer time.AfterFunc(cleanupTimeout, cancelRenewal).Stop()
 		renewal.Wait()
 		// A lock that remains expires.
-		if isOwned, _ := l.readObject(renewalContext); isOwned {
+		if l.hasUnansweredDeletion() {
+			return
+		} else if isOwned, _ := l.readObject(renewalContext); isOwned {
 			_ = p.RemoveFile(renewalContext, ownerObjectName)
-			_ = p.removeVersion(renewalContext, lockObjectName, objectVersion{entityTag: l.entityTag})
+			_, _ = p.removeVersion(renewalContext, lockObjectName, objectVersion{entityTag: l.entityTag})
 		}
 	}
 	return ctx, unlock, nil

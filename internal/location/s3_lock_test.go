@@ -4,18 +4,18 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/location/s3test"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: requests that were delayed past the expiry of their lock replace the objects of its next owner.
@@ -96,15 +96,75 @@ func TestS3LockOutlastsOutageWithoutAnotherWriter(t *testing.T) {
 // The condition of a deletion is the entity tag, which depends only on the content. MinIO ignores it.
 func TestS3DelayedDeletionKeepsLaterObject(t *testing.T) {
 	server, content := s3test.Start(t), []byte("unchanged rows")
-	directory := openTestPrefix(t, "export")
-	require.NoError(t, WriteBytes(t.Context(), directory, "file", content))
+	for _, laterWriter := range []string{"same owner", "next owner"} {
+		t.Run(laterWriter, func(t *testing.T) {
+			directory := openTestPrefix(t, "export")
+			ctx, unlock, err := directory.Lock(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, WriteBytes(ctx, directory, "file", content))
+			// The first attempt stays in transit, and its sender gets an error.
+			deliverDeletion, deletionContext, cancelDeletion := make(chan func(), 1), ctx, context.CancelFunc(func() {})
+			if laterWriter == "next owner" {
+				deletionContext, cancelDeletion = context.WithCancel(ctx)
+			}
+			defer cancelDeletion()
+			server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+				if request.Method != http.MethodDelete {
+					forward.ServeHTTP(response, request)
+					return
+				}
+				server.SetInterceptor(nil)
+				delayed := request.Clone(t.Context())
+				deliverDeletion <- func() { forward.ServeHTTP(httptest.NewRecorder(), delayed) }
+				cancelDeletion()
+				s3test.RefuseRequest(http.StatusGatewayTimeout, "GatewayTimeout")(response, request, forward)
+			})
+			if err = directory.RemoveFile(deletionContext, "file"); laterWriter == "next owner" {
+				require.ErrorIs(t, err, context.Canceled)
+				unlock()
+				ctx, unlock, err = directory.Lock(t.Context())
+			}
+			require.NoError(t, err)
+			defer unlock()
+			require.NoError(t, WriteBytes(ctx, directory, "file", content))
+			(<-deliverDeletion)()
+			requireContent(t, directory, "file", content)
+		})
+	}
+}
+
+func TestS3ExpiredDeletionIsRepeated(t *testing.T) {
+	server := s3test.Start(t)
+	directory := openTestPrefix(t, "expired")
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	// The key needs escapes in the signature.
+	const name = "a b+c=ü.jsonl"
+	require.NoError(t, WriteBytes(ctx, directory, name, []byte("content")))
+	var readCount, deletionCount atomic.Int64
 	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 		if request.Method == http.MethodDelete {
-			assert.NoError(t, WriteBytes(t.Context(), directory, "file", content))
+			deletionCount.Add(1)
+		} else if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, name) && readCount.Add(1) == 1 {
+			// The response has been in transit for a minute.
+			response.Header().Set("Date", time.Now().Add(-time.Minute).UTC().Format(http.TimeFormat))
 		}
 		forward.ServeHTTP(response, request)
 	})
-	require.NoError(t, directory.RemoveFile(t.Context(), "file"))
-	_, err := ReadFile(t.Context(), directory, "file")
-	knownbug.ExpectFailure(t, "delayed-s3-deletion-removes-exported-file", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, directory.RemoveFile(ctx, name))
+	require.GreaterOrEqual(t, deletionCount.Load(), int64(2))
+	_, err = ReadFile(ctx, directory, name)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+
+	// A denial is final.
+	require.NoError(t, WriteBytes(ctx, directory, name, []byte("content")))
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method == http.MethodDelete {
+			s3test.RefuseRequest(http.StatusForbidden, "AccessDenied")(response, request, forward)
+			return
+		}
+		forward.ServeHTTP(response, request)
+	})
+	require.ErrorIs(t, directory.RemoveFile(ctx, name), fs.ErrPermission)
 }

@@ -52,7 +52,15 @@ func (p *prefix) WriteFile(ctx context.Context, name string, content io.Reader) 
 	if err != nil {
 		return err
 	}
-	if err = p.PublishStaged(ctx, name, staged); err != nil && staged.UploadID != "" {
+	if staged.UploadID == "" {
+		return p.replaceObject(ctx, "upload", name, "", func(replaced objectVersion) error {
+			input := p.newPutInput(name, staged.Tail)
+			input.IfMatch, input.IfNoneMatch = replaced.getConditions()
+			_, err := p.client.PutObject(ctx, input, omitDefaultChecksum)
+			return err
+		})
+	}
+	if err = p.PublishStaged(ctx, name, staged); err != nil {
 		p.abortUpload(ctx, name, staged.UploadID)
 	}
 	return err
@@ -108,7 +116,7 @@ func (p *prefix) uploadParts(ctx context.Context, name string, staged *Staged, c
 }
 
 func (p *prefix) createUpload(ctx context.Context, name, nonce string) (uploadID string, _ error) {
-	p.abortAllUploads(ctx, name)
+	_ = p.AbortStaged(ctx, name) // This deletes the parts that killed processes have left.
 	output, err := p.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &p.bucket, Key: aws.String(p.key + name), Metadata: map[string]string{nonceMetadataKey: nonce}})
 	if err != nil {
 		return "", p.wrapError("upload", name, err)
@@ -116,24 +124,34 @@ func (p *prefix) createUpload(ctx context.Context, name, nonce string) (uploadID
 	return aws.ToString(output.UploadId), nil
 }
 
-// abortAllUploads deletes the parts that killed processes have left. A failure, as for lack of a
-// permission, leaves them to the lifecycle rules of the bucket.
-func (p *prefix) abortAllUploads(ctx context.Context, name string) {
+// AbortStaged does nothing if the caller lacks a permission for it.
+func (p *prefix) AbortStaged(ctx context.Context, name string) error {
 	output, err := p.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &p.bucket, Prefix: aws.String(p.key + name)})
-	if err != nil {
-		return
-	}
-	for _, upload := range output.Uploads {
-		if aws.ToString(upload.Key) == p.key+name {
-			p.abortUpload(ctx, name, aws.ToString(upload.UploadId))
+	if err = p.wrapError("list the uploads of", name, err); err == nil {
+		for _, upload := range output.Uploads {
+			if aws.ToString(upload.Key) == p.key+name {
+				err = cmp.Or(err, p.sendAbort(ctx, name, aws.ToString(upload.UploadId)))
+			}
 		}
 	}
+	if IsPermissionError(err) {
+		return nil
+	}
+	return err
+}
+
+func (p *prefix) sendAbort(ctx context.Context, name, uploadID string) error {
+	_, err := p.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &p.bucket, Key: aws.String(p.key + name), UploadId: &uploadID})
+	if err = p.wrapError("abort the upload of", name, err); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (p *prefix) abortUpload(ctx context.Context, name, uploadID string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
 	defer cancel()
-	_, _ = p.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &p.bucket, Key: aws.String(p.key + name), UploadId: &uploadID})
+	_ = p.sendAbort(ctx, name, uploadID)
 }
 
 func (p *prefix) HasStaged(ctx context.Context, name string, staged Staged) (bool, error) {
@@ -147,17 +165,17 @@ func (p *prefix) HasStaged(ctx context.Context, name string, staged Staged) (boo
 	return err == nil, err
 }
 
-func (p *prefix) PublishStaged(ctx context.Context, name string, staged Staged) error {
+// PublishStaged also sends a small file as a multipart upload, since a later writer can abort that,
+// but cannot stop a PUT that is in transit.
+func (p *prefix) PublishStaged(ctx context.Context, name string, staged Staged) (err error) {
 	if staged.UploadID == "" {
-		return p.replaceObject(ctx, "upload", name, "", func(replaced objectVersion) error {
-			input := p.newPutInput(name, staged.Tail)
-			input.IfMatch, input.IfNoneMatch = replaced.getConditions()
-			_, err := p.client.PutObject(ctx, input, omitDefaultChecksum)
+		staged.Nonce = rand.Text()
+		if staged.UploadID, err = p.createUpload(ctx, name, staged.Nonce); err != nil {
 			return err
-		})
+		}
 	}
 	key, tags := aws.String(p.key+name), aws.StringSlice(staged.PartTags)
-	if len(staged.Tail) > 0 {
+	if len(staged.Tail) > 0 || len(tags) == 0 {
 		output, err := p.client.UploadPart(ctx, p.newPartInput(name, staged.UploadID, len(tags), staged.Tail), omitDefaultChecksum)
 		if err != nil {
 			return p.wrapError("upload", name, err)
@@ -185,7 +203,7 @@ func (p *prefix) newPartInput(name, uploadID string, partIndex int, content []by
 
 func (p *prefix) DiscardStaged(ctx context.Context, names []string) error {
 	for _, name := range names {
-		p.abortAllUploads(ctx, name)
+		_ = p.AbortStaged(ctx, name) // What remains is left to the lifecycle rules of the bucket.
 	}
 	staging := p.withKey(p.key + StagingDirectoryName)
 	entries, err := staging.listObjects(ctx, nil)

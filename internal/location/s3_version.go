@@ -5,11 +5,15 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // A request can be delayed past the end of its lock. So each one that replaces or deletes an object
@@ -19,6 +23,16 @@ import (
 type objectVersion struct {
 	entityTag *string
 	nonce     string
+	// serverTime is that of the response which named the version.
+	serverTime time.Time
+}
+
+func newObjectVersion(entityTag *string, objectMetadata map[string]string, resultMetadata middleware.Metadata) objectVersion {
+	var header http.Header
+	if response, ok := awsmiddleware.GetRawResponse(resultMetadata).(*smithyhttp.Response); ok {
+		header = response.Header
+	}
+	return objectVersion{aws.String(aws.ToString(entityTag)), objectMetadata[nonceMetadataKey], parseServerTime(header)}
 }
 
 // getConditions returns the headers If-Match and If-None-Match.
@@ -40,7 +54,7 @@ func (p *prefix) getVersion(ctx context.Context, name string) (objectVersion, er
 		return objectVersion{}, err
 	}
 	_ = output.Body.Close()
-	return objectVersion{aws.String(aws.ToString(output.ETag)), output.Metadata[nonceMetadataKey]}, nil
+	return newObjectVersion(output.ETag, output.Metadata, output.ResultMetadata), nil
 }
 
 // getArchivedVersion is getVersion for an object in a storage class that refuses GET.
@@ -49,12 +63,15 @@ func (p *prefix) getArchivedVersion(ctx context.Context, name string) (objectVer
 	if err != nil {
 		return objectVersion{}, p.wrapError("open", name, err)
 	}
-	return objectVersion{aws.String(aws.ToString(output.ETag)), output.Metadata[nonceMetadataKey]}, nil
+	return newObjectVersion(output.ETag, output.Metadata, output.ResultMetadata), nil
 }
 
 // replaceObject repeats write until the version that it gets is current. nonce, unless it is
 // empty, is that of the new object. It succeeds only if the lock of ctx has outlasted the write.
 func (p *prefix) replaceObject(ctx context.Context, operation, name, nonce string, write func(replaced objectVersion) error) (err error) {
+	if err := waitForDeletions(ctx); err != nil {
+		return err
+	}
 	for range defaultAttemptCount {
 		version, readErr := p.getVersion(ctx, name)
 		if readErr != nil {
@@ -78,24 +95,23 @@ func (p *prefix) RemoveFile(ctx context.Context, name string) error {
 		if err != nil || version.entityTag == nil {
 			return err
 		}
-		if err = p.removeVersion(ctx, name, version); !isPreconditionFailure(err) || attemptNumber == defaultAttemptCount {
+		if isRetryable, err := p.removeVersion(ctx, name, version); !isRetryable || attemptNumber == defaultAttemptCount {
 			return err
 		}
 	}
 }
 
-func (p *prefix) removeVersion(ctx context.Context, name string, version objectVersion) error {
+// removeVersion reports isRetryable if a request with a new result of getVersion can succeed.
+func (p *prefix) removeVersion(ctx context.Context, name string, version objectVersion) (isRetryable bool, _ error) {
 	input := &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name), IfMatch: version.entityTag}
-	_, err := p.client.DeleteObject(ctx, input)
+	isExpired, err := p.sendDeletion(ctx, input, version.serverTime)
 	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusNotImplemented {
 		// Some servers have conditional writes, and no conditional deletions.
 		input.IfMatch = nil
-		_, err = p.client.DeleteObject(ctx, input)
+		isExpired, err = p.sendDeletion(ctx, input, version.serverTime)
 	}
-	if isPreconditionFailure(err) {
-		return err
-	} else if err = p.wrapError("delete", name, err); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if wrapped := p.wrapError("delete", name, err); !errors.Is(wrapped, fs.ErrNotExist) {
+		return isExpired || isPreconditionFailure(err), wrapped
 	}
-	return nil
+	return false, nil
 }

@@ -14,4 +14,4 @@
 
 **Failed attempt:** sending `If-None-Match: *` first, and reading the version only after status 412. MinIO closed the connection after that status, and behind a proxy that did not pass the close on, the next request hung. Failing after any outage of 8 s was rejected, since retries promise about 25 s.
 
-One case [stays open](bug-delayed-s3-deletion-removes-exported-file.md).
+One case [was fixed later](bug-delayed-s3-deletion-removes-exported-file.md).

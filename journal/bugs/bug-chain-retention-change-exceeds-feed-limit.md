@@ -11,3 +11,5 @@
 **Test:** `TestRetentionChangeAtFeedLimitSharesPinOfBase`.
 
 **Cost:** the optional field `pin_retention_ms`. On a shared feed, a branch from an earlier backup advances it by the old retention, so a longer one is not assured against such a branch.
+
+A longer retention is [now refused](bug-shared-pin-ends-longer-retention.md) there.

@@ -1,13 +1,15 @@
-# A delayed deletion can remove a file of the next export (open)
+# A delayed deletion removes a file of the next export
 
 **Who found it:** a model reading the code.
 
-**How it showed:** in a test, a DELETE that was held back removed an object written after it was sent. An export needs a request that stays in transit for over 8 s, while a second export takes the lock and publishes.
+**How it showed:** in a test, a DELETE that was held back removed an object written after it was sent. The sender's own export was exposed too, if a retry of the deletion succeeded first.
 
-**Cause:** an export deletes the earlier files before it publishes, so that a crash leaves no mix. The only condition of a deletion is the entity tag, which is equal for equal content, and which the tested MinIO ignores.
+**Cause:** an export deletes the earlier files before it publishes, so that a crash leaves no mix. On general purpose buckets, the only [condition of a deletion](https://docs.aws.amazon.com/AmazonS3/latest/userguide/conditional-deletes.html) is the entity tag, which is equal for equal content. The tested MinIO ignores it.
 
-**Fix:** none found. Replacing the files without deleting them, or by empty objects, leaves a directory after a crash that looks like a complete export. Unique names would break its readers.
+**Fix:** each deletion under a lock, also of `backup` and `prune`, is [presigned](https://docs.aws.amazon.com/AmazonS3/latest/API/sigv4-query-string-auth.html), and expires before the lock can. Its signing time is the `Date` of the preceding response, so only the rates of the clocks matter, as for the lock. After an attempt without a response, the owner delays its writes until the expiry, and leaves its lock to expire.
 
-**Test:** `TestS3DelayedDeletionKeepsLaterObject`, marked as expected to fail.
+**Test:** `TestS3DelayedDeletionKeepsLaterObject`, `TestS3ExpiredDeletionIsRepeated`. The former replaces a test that wrote without a lock, which no export does. Both ran against MinIO, not AWS.
 
-**Cost:** the file is missing, not wrong, and another export restores it.
+**Cost:** up to 8 s after a lost response to a deletion. A bucket policy must allow query authentication. Deletions need a round trip of a few seconds at most, and a proxy that replaces `Date` needs the server's time. A server that accepts a request and then executes it seconds later is not covered.
+
+**Failed attempts:** replacing the files without deleting them, or by empty objects, leaves a directory after a crash that looks like a complete export. Unique names would break its readers. A new signature for each attempt changed the URL, so a fault that hits each URL once failed all attempts.

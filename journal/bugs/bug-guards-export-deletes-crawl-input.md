@@ -14,4 +14,4 @@
 
 Content alone was not enough: exported pages are in the input format.
 
-**Still open:** `export-deletes-input-beside-unrecorded-export`. Without a record, an input in the layout of an export is deleted if another exported file is beside it: `TestExportKeepsCrawlInputBesideUnrecordedExport`. Refusing it would also refuse every repeated export into a directory of v0.4.0.
+An input [beside an unrecorded export](bug-export-deletes-input-beside-unrecorded-export.md) was fixed later.

@@ -14,4 +14,4 @@
 
 **Failed:** requiring that a directory's files cover its range. A range without rows has no file, so intact backups were rejected.
 
-**Still open:** `partitioned-backup-totals-are-checked-late`. In `TestPartitionedBackupThatLosesChunksFails` a proxy replaces the chunks of one partition by well-formed empty ones, and its `backup` exits with 0. The last `restore` fails and the cluster stays closed, but by then the source may be gone. Other tables have no totals to compare. No fix was tried; the partitions would have to exchange their totals at the end of the backup.
+The backup itself now [detects replaced chunks](bug-partitioned-backup-totals-are-checked-late.md).

@@ -14,4 +14,4 @@
 
 Increments of v0.4.0 have no record, nor have those of a base that the command may not write to. Nothing in the base can reveal them. Refusing a read-only base would have broken documented use, so the command says so and continues.
 
-**Still open:** that case is `prune-removes-base-of-unrecorded-increment`, shown by `TestPruneKeepsBaseOfUnrecordedIncrementInOtherDirectory`, which deletes the record.
+That case was [fixed later](bug-prune-removes-base-of-unrecorded-increment.md).

@@ -11,3 +11,5 @@
 **Test:** `TestPruneKeepsMergedBaseOfMovedIncrement`.
 
 **Cost:** a copy with its source's name in another directory also stays once the increment is gone, until the operator deletes the file that `prune` names. The names are compared as given, so a merge that reads its source through a symbolic link with another name, or as `.`, is not covered.
+
+A [later fix](bug-prune-removes-base-of-unrecorded-increment.md) replaced the inherited records.

@@ -7,6 +7,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"net/http"
 	"net/url"
@@ -16,6 +17,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/migration"
 )
 
 const (
@@ -23,6 +25,8 @@ const (
 	HeaderNextCursor = "Cutwater-Next-Cursor"
 	// HeaderChunkBytes holds the decompressed size of a chunk.
 	HeaderChunkBytes = "Cutwater-Chunk-Bytes"
+	// HeaderChunkChecksum holds the result of ComputeChunkChecksum.
+	HeaderChunkChecksum = "Cutwater-Chunk-Checksum"
 	// BackupEnd is the cursor that follows the last chunk of a range.
 	BackupEnd = "end"
 	// MaxChunkBytes bounds a chunk, compressed or not. One has about 2 MiB, plus the
@@ -44,6 +48,13 @@ func CompressChunk(chunk []byte) []byte {
 // DecompressChunk inverts CompressChunk. It fails if the result exceeds MaxChunkBytes.
 func DecompressChunk(content []byte) ([]byte, error) { return chunkDecoder.DecodeAll(content, nil) }
 
+// ComputeChunkChecksum binds a decompressed chunk and nextCursor to the query of their request, so
+// that neither an altered response nor that of another request passes for them.
+func ComputeChunkChecksum(query url.Values, nextCursor string, chunk []byte) string {
+	header := fmt.Appendf(nil, "%s\n%s\n%s\n%s\n%s\n", query.Get("cursor"), query.Get("base"), query.Get("since"), query.Get("snapshot"), nextCursor)
+	return fmt.Sprintf("%08x", crc32.Update(crc32.ChecksumIEEE(header), crc32.IEEETable, chunk))
+}
+
 // BackupResponse starts one pass of a backup, as client.Client.ReadBackupChunk defines them.
 type BackupResponse struct {
 	// Snapshot stays pinned for a minute, and for 1 to 15 after each request that has it as since.
@@ -58,6 +69,8 @@ type BackupResponse struct {
 	// LastRemovalTimestamp is the latest removal of any of Observers that was registered again
 	// without a backfill, or zero.
 	LastRemovalTimestamp client.Timestamp `json:"last_removal_timestamp,omitempty"`
+	// ClusterVersion is zero from a gateway of v0.4.0.
+	ClusterVersion uint32 `json:"cluster_version,omitempty"`
 }
 
 // Observer is a client.Subscription.
@@ -127,7 +140,8 @@ func (c *Client) BeginBackup(ctx context.Context) (*BackupResponse, error) {
 }
 
 // ReadBackupChunk returns the chunk at cursor. snapshot is zero in the first pass, and base in a full backup.
-func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since, snapshot client.Token) (BackupChunk, error) {
+// Below a clusterVersion of 8 it accepts a chunk without a checksum, as a gateway of v0.4.0 sends it.
+func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since, snapshot client.Token, clusterVersion uint32) (BackupChunk, error) {
 	query := url.Values{"cursor": {cursor}}
 	setToken(query, "base", base)
 	setToken(query, "since", since)
@@ -140,7 +154,7 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since
 		defer func() { _ = response.Body.Close() }()
 		content, err := io.ReadAll(io.LimitReader(response.Body, MaxChunkBytes))
 		if err == nil {
-			err = verifyChunk(content, response.Header.Get(HeaderChunkBytes))
+			err = verifyChunk(query, response.Header, content, clusterVersion >= migration.ClusterVersion8)
 		}
 		if err != nil {
 			return nil, c.wrapConnectionError(ctx, fmt.Errorf("backup chunk is incomplete: %w", err))
@@ -149,12 +163,20 @@ func (c *Client) ReadBackupChunk(ctx context.Context, cursor string, base, since
 	}}, nil
 }
 
-func verifyChunk(content []byte, expectedByteCount string) error {
+func verifyChunk(query url.Values, header http.Header, content []byte, requiresChecksum bool) error {
 	chunk, err := DecompressChunk(content)
-	if err == nil && strconv.Itoa(len(chunk)) != expectedByteCount {
-		err = fmt.Errorf("it has %d bytes, but header %s is %.20q", len(chunk), HeaderChunkBytes, expectedByteCount)
+	switch expectedByteCount, checksum := header.Get(HeaderChunkBytes), header.Get(HeaderChunkChecksum); {
+	case err != nil:
+		return err
+	case strconv.Itoa(len(chunk)) != expectedByteCount:
+		return fmt.Errorf("it has %d bytes, but header %s is %.20q", len(chunk), HeaderChunkBytes, expectedByteCount)
+	case checksum == "" && requiresChecksum:
+		return fmt.Errorf("header %s is missing; upgrade all gateways, and check that proxies forward their responses unchanged", HeaderChunkChecksum)
+	case checksum != "" && checksum != ComputeChunkChecksum(query, header.Get(HeaderNextCursor), chunk):
+		return fmt.Errorf("header %s is %.20q, which does not match the request and the response; check that proxies forward both unchanged", HeaderChunkChecksum, checksum)
+	default:
+		return nil
 	}
-	return err
 }
 
 // BeginRestore closes an empty cluster to all but the chunks of one backup. It fails
