@@ -118,7 +118,8 @@ type ShardStatus struct {
 	// SizeBytes is the size before compression.
 	SizeBytes     int64   `json:"size_bytes"`
 	RowsPerSecond float64 `json:"rows_per_second"`
-	// Available is false if no quorum can commit, or if no leader answered, when the later fields are zero.
+	// Available is false if no quorum can commit, or if no leader confirmed that it reaches a quorum and the
+	// coordinators, when the later fields are zero.
 	Available       bool             `json:"available"`
 	LockCount       int              `json:"lock_count"`
 	StableTimestamp client.Timestamp `json:"stable_timestamp"`
@@ -146,9 +147,9 @@ func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, e
 	runProbes(len(cluster.Shards), func(index int) {
 		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
 		defer cancel()
-		response, err := c.router.CallRow(ctx, cluster.Shards[index].Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{}}})
+		response, err := c.router.CallRow(ctx, cluster.Shards[index].Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{ConfirmsLeadership: true}}})
 		target, shard := &status.Shards[index], cluster.Shards[index]
-		target.Available = err == nil && !health.HasStalledQuorum(shard.Report.Shard) && (cluster.IsLeaderNew || !health.HasSilentLeader(shard))
+		target.Available = err == nil && !health.HasStalledQuorum(shard.Report.Shard)
 		target.LockCount = int(response.GetProgress().GetLockedRowCount())
 		target.StableTimestamp = client.Timestamp(response.GetProgress().GetStableTimestamp())
 	})

@@ -37,6 +37,16 @@ func (h *Host) ForceElections(leaderNodeID uint64, isCandidate func(nodeID uint6
 	return isStarted
 }
 
+// RequestTransfers asks the node leaderNodeID for the leadership of each group in which ForceElections
+// lacks a quorum.
+func (h *Host) RequestTransfers(leaderNodeID uint64, isCandidate func(nodeID uint64) bool) {
+	h.runOnEventLoop(func() {
+		for _, g := range h.groups {
+			g.replica.RequestTransfer(leaderNodeID, isCandidate)
+		}
+	})
+}
+
 func (h *Host) isIgnored(nodeID uint64) bool {
 	startTime, exists := h.ignoreTimes[nodeID]
 	return exists && time.Since(startTime) < ignoreDuration

@@ -114,9 +114,20 @@ func (h *heartbeater) applySlowStores(response *pb.HeartbeatResponse) {
 
 // replaceSilentLeaders forces elections in the shards whose leader does not reach the coordinators. It
 // commits nothing without their registry, but its Raft heartbeats keep the followers from campaigning.
-func (h *heartbeater) replaceSilentLeaders(response *pb.HeartbeatResponse) {
+// If the other voters are no quorum, this store requests transfers. It does not if its own heartbeats
+// have been late, since slow coordinators make all stores look silent.
+func (h *heartbeater) replaceSilentLeaders(response *pb.HeartbeatResponse, roundTrip time.Duration) {
+	if roundTrip >= timing.StoreSuspectTimeout {
+		h.lateResponseTime = time.Now()
+	}
+	requestsTransfers := time.Since(h.lateResponseTime) >= timing.SilentLeaderTimeout
 	isCandidate := func(nodeID uint64) bool { return !slices.Contains(response.SilentNodeIds, nodeID) }
 	for _, nodeID := range response.SilentNodeIds {
-		h.tasks.Go(func() { h.host.ForceElections(nodeID, isCandidate) })
+		h.tasks.Go(func() {
+			h.host.ForceElections(nodeID, isCandidate)
+			if requestsTransfers {
+				h.host.RequestTransfers(nodeID, isCandidate)
+			}
+		})
 	}
 }

@@ -50,6 +50,8 @@ type heartbeater struct {
 	slow          slowState
 	watermarks    dispatch.WatermarkSampler
 	limitRequest  atomic.Pointer[limitRequest]
+	// lateResponseTime is the end of the last exchange that took timing.StoreSuspectTimeout.
+	lateResponseTime time.Time
 	// laggingReplicaCount is that of the last response.
 	laggingReplicaCount atomic.Uint32
 }
@@ -76,7 +78,7 @@ func (h *heartbeater) run() {
 		}
 		h.trackLimitRequest(response)
 		h.applySlowStores(response)
-		h.replaceSilentLeaders(response)
+		h.replaceSilentLeaders(response, time.Since(startTime))
 		h.refillCommitRegistry(response)
 		if response.FirstShard != nil {
 			h.replicas.CreateFirstReplica(response.FirstShard)

@@ -53,6 +53,9 @@ const (
 	StoreHeartbeatInterval = 2 * RaftHeartbeatInterval
 	// StoreSuspectTimeout is the heartbeat age from which a store receives no replica or leader.
 	StoreSuspectTimeout = 2 * time.Second
+	// SilentLeaderTimeout is the heartbeat age from which a store's leaders are replaced. It exceeds
+	// the time in which a store finds a new leader of the coordinators, or a tunnel to it.
+	SilentLeaderTimeout = 3 * StoreSuspectTimeout
 	// PlacementInterval separates the coordinator's planning passes.
 	PlacementInterval = 500 * time.Millisecond
 	// LinkReportInterval separates the reports of a process that has faulty network links.

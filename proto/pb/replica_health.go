@@ -45,10 +45,3 @@ func (h ReplicaHealth) HasStalledQuorum(shard *ShardDescriptor) bool {
 	return slices.ContainsFunc(shard.Membership.Members, func(member *Member) bool { return !member.IsLearner && h.isStalled(shard.Id, member.NodeId) }) &&
 		!shard.Membership.HasQuorum(func(nodeID uint64) bool { return h.CanCommit(shard.Id, nodeID) })
 }
-
-// HasSilentLeader reports whether no running store is known to lead shard, and too few voters run to
-// elect one. A leader that still responds then does not reach the coordinators, and cannot register commits.
-// The result is meaningless while ClusterStatus.IsLeaderNew.
-func (h ReplicaHealth) HasSilentLeader(shard *ShardStatus) bool {
-	return !h.isRunning(shard.LeaderNodeId) && !shard.Report.Shard.Membership.HasQuorum(h.isRunning)
-}

@@ -1711,9 +1711,11 @@ type ShardLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *ShardDescriptor       `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Zero if unknown.
-	LeaderNodeId  uint64 `protobuf:"fixed64,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderNodeId uint64 `protobuf:"fixed64,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// How much longer slow disks may make the election that the store's replica is in. Zero without one.
+	ElectionDelayMs uint32 `protobuf:"varint,530,opt,name=election_delay_ms,json=electionDelayMs,proto3" json:"election_delay_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardLocation) Reset() {
@@ -1756,6 +1758,13 @@ func (x *ShardLocation) GetShard() *ShardDescriptor {
 func (x *ShardLocation) GetLeaderNodeId() uint64 {
 	if x != nil {
 		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *ShardLocation) GetElectionDelayMs() uint32 {
+	if x != nil {
+		return x.ElectionDelayMs
 	}
 	return 0
 }
@@ -3580,8 +3589,10 @@ type ProgressRequest struct {
 	Observer string `protobuf:"bytes,1,opt,name=observer,proto3" json:"observer,omitempty"`
 	// A leader whose registration has no backfill confirms its leadership before it answers.
 	ExpectsBackfill bool `protobuf:"varint,400,opt,name=expects_backfill,json=expectsBackfill,proto3" json:"expects_backfill,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The leader answers only once it has reached a quorum and the commit registry. v0.4.0 ignores this.
+	ConfirmsLeadership bool `protobuf:"varint,530,opt,name=confirms_leadership,json=confirmsLeadership,proto3" json:"confirms_leadership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ProgressRequest) Reset() {
@@ -3624,6 +3635,13 @@ func (x *ProgressRequest) GetObserver() string {
 func (x *ProgressRequest) GetExpectsBackfill() bool {
 	if x != nil {
 		return x.ExpectsBackfill
+	}
+	return false
+}
+
+func (x *ProgressRequest) GetConfirmsLeadership() bool {
+	if x != nil {
+		return x.ConfirmsLeadership
 	}
 	return false
 }
@@ -4874,10 +4892,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"OVERLOADED\x10\x04\x12\v\n" +
 	"\aTOO_OLD\x10\x05\x12\v\n" +
 	"\aINVALID\x10\x06\x12\r\n" +
-	"\tRESTORING\x10\x14\"f\n" +
+	"\tRESTORING\x10\x14\"\x93\x01\n" +
 	"\rShardLocation\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\"\xae\x01\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12+\n" +
+	"\x11election_delay_ms\x18\x92\x04 \x01(\rR\x0felectionDelayMs\"\xae\x01\n" +
 	"\x04Cell\x12\x10\n" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +
@@ -5056,10 +5075,11 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x14attempt_microseconds\x18\x03 \x01(\x04R\x13attemptMicroseconds\x12#\n" +
 	"\rreserves_cell\x18\x04 \x01(\bR\freservesCell\x12*\n" +
 	"\x10excludes_writers\x18\x90\x03 \x01(\bR\x0fexcludesWriters\x12*\n" +
-	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\"Y\n" +
+	"\x10ends_reservation\x18\x91\x03 \x01(\bR\x0fendsReservation\"\x8b\x01\n" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
-	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\"\xec\x03\n" +
+	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\x120\n" +
+	"\x13confirms_leadership\x18\x92\x04 \x01(\bR\x12confirmsLeadership\"\xec\x03\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +

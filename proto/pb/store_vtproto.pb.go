@@ -630,6 +630,7 @@ func (m *ShardLocation) CloneVT() *ShardLocation {
 	r := new(ShardLocation)
 	r.Shard = m.Shard.CloneVT()
 	r.LeaderNodeId = m.LeaderNodeId
+	r.ElectionDelayMs = m.ElectionDelayMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1275,6 +1276,7 @@ func (m *ProgressRequest) CloneVT() *ProgressRequest {
 	r := new(ProgressRequest)
 	r.Observer = m.Observer
 	r.ExpectsBackfill = m.ExpectsBackfill
+	r.ConfirmsLeadership = m.ConfirmsLeadership
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3028,6 +3030,9 @@ func (this *ShardLocation) EqualVT(that *ShardLocation) bool {
 	if this.LeaderNodeId != that.LeaderNodeId {
 		return false
 	}
+	if this.ElectionDelayMs != that.ElectionDelayMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3933,6 +3938,9 @@ func (this *ProgressRequest) EqualVT(that *ProgressRequest) bool {
 		return false
 	}
 	if this.ExpectsBackfill != that.ExpectsBackfill {
+		return false
+	}
+	if this.ConfirmsLeadership != that.ConfirmsLeadership {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6046,6 +6054,13 @@ func (m *ShardLocation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ElectionDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ElectionDelayMs))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.LeaderNodeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderNodeId))
@@ -7747,6 +7762,18 @@ func (m *ProgressRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmsLeadership {
+		i--
+		if m.ConfirmsLeadership {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.ExpectsBackfill {
 		i--
@@ -9509,6 +9536,9 @@ func (m *ShardLocation) SizeVT() (n int) {
 	if m.LeaderNodeId != 0 {
 		n += 9
 	}
+	if m.ElectionDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ElectionDelayMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10161,6 +10191,9 @@ func (m *ProgressRequest) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ExpectsBackfill {
+		n += 3
+	}
+	if m.ConfirmsLeadership {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -14139,6 +14172,25 @@ func (m *ShardLocation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionDelayMs", wireType)
+			}
+			m.ElectionDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElectionDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18248,6 +18300,26 @@ func (m *ProgressRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectsBackfill = bool(v != 0)
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24187,6 +24259,25 @@ func (m *ShardLocation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ElectionDelayMs", wireType)
+			}
+			m.ElectionDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ElectionDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28273,6 +28364,26 @@ func (m *ProgressRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ExpectsBackfill = bool(v != 0)
+		case 530:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmsLeadership", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmsLeadership = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

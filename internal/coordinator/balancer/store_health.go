@@ -11,9 +11,6 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// silentLeaderTimeout exceeds the time in which a store finds a new leader of the coordinators, or a tunnel to it.
-const silentLeaderTimeout = 3 * timing.StoreSuspectTimeout
-
 // updateStoreHealth adds the result of the health monitor to stores, and publishes it for heartbeats.
 func (b *Balancer) updateStoreHealth(stores []placement.Store) {
 	samples := map[uint64]health.StoreSample{}
@@ -70,13 +67,13 @@ func (b *Balancer) isTransferToSlowStore(operation *runningOperation) bool {
 	return operation.Kind == placement.TransferLeader && b.GetSlowCause(operation.To) != ""
 }
 
-// updateSilentLeaders selects the stores that have sent no heartbeat for silentLeaderTimeout, and are
+// updateSilentLeaders selects the stores that have sent no heartbeat for timing.SilentLeaderTimeout, and are
 // voters of a shard that no running store is known to lead.
 func (b *Balancer) updateSilentLeaders(shards []placement.Shard) {
 	isSilent := map[uint64]bool{}
 	for _, shard := range shards {
 		for _, replica := range shard.Replicas {
-			if shard.Leader == 0 && !replica.Learner && min(time.Since(b.stores.GetHeartbeat(replica.Store).Time), time.Since(b.term.StartTime)) >= silentLeaderTimeout {
+			if shard.Leader == 0 && !replica.Learner && min(time.Since(b.stores.GetHeartbeat(replica.Store).Time), time.Since(b.term.StartTime)) >= timing.SilentLeaderTimeout {
 				isSilent[replica.Store] = true
 			}
 		}

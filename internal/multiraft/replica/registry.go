@@ -102,6 +102,17 @@ func (l *leader) releaseAcknowledgements(index uint64) {
 	}
 }
 
+// releaseMinorityAcknowledgement gives Raft the last acknowledgement of replicaID, unless a quorum would
+// then be beyond the registered position. Raft sends a transfer's target the rest of the log only after that.
+func (l *leader) releaseMinorityAcknowledgement(replicaID uint64) {
+	acknowledged := l.gate.acknowledged[replicaID]
+	if acknowledged > l.gate.releasedIndex && !l.membership.HasMemberQuorum(func(member *pb.Member) bool {
+		return member.ReplicaId == replicaID || l.getFollowerProgress(member.ReplicaId).Match > l.gate.releasedIndex
+	}) {
+		_ = l.node.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &replicaID, Term: &l.term, Index: &acknowledged})
+	}
+}
+
 // RenewRegistration has a leader register its last commit again, unless a registration is in flight.
 func (r *Replica) RenewRegistration() {
 	if r.leader != nil {

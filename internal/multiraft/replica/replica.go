@@ -195,6 +195,12 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 	if l := r.findLeader(message.Term); l != nil && l.rejectsAcknowledgedIndex(message) {
 		r.restartElection(message.Term + 1)
 	}
+	if message.Type == int32(raftpb.MsgTransferLeader) {
+		if l := r.findLeader(message.Term); l != nil {
+			l.receiveTransferRequest(message.From)
+		}
+		return
+	}
 	r.receiveRounds(message)
 	r.droppedAppends.forgetStalledLeader(r.node, message)
 	r.receiveSnapshotRequest(message)

@@ -58,6 +58,28 @@ func (r *Replica) IsTransferPending() bool {
 	return r.status.GetLeaderNodeID() == 0 || r.node.BasicStatus().LeadTransferee != raft.None
 }
 
+// RequestTransfer asks leaderNodeID, if that leads, for the leadership. It does so only if ForceElection
+// would lack a quorum, since the election needs the vote of that node. The caller repeats the request.
+func (r *Replica) RequestTransfer(leaderNodeID uint64, isCandidate func(nodeID uint64) bool) {
+	status := r.node.BasicStatus()
+	isOtherCandidate := func(nodeID uint64) bool { return nodeID != leaderNodeID && isCandidate(nodeID) }
+	if status.Lead != raft.None && r.status.GetLeaderNodeID() == leaderNodeID && isOtherCandidate(r.config.NodeID) &&
+		r.recovery.IsCaughtUp() && !r.membership.HasQuorum(isOtherCandidate) {
+		r.sendMessage(&pb.RaftMessage{To: status.Lead, Term: status.GetTerm(), Type: int32(raftpb.MsgTransferLeader)})
+	}
+}
+
+// receiveTransferRequest transfers the leadership to followerID, which needs no call to the registry.
+func (l *leader) receiveTransferRequest(followerID uint64) {
+	if member := l.membership.FindReplica(followerID); !isVoter(member) || member.IsOutgoing {
+		return
+	}
+	if l.node.BasicStatus().LeadTransferee == raft.None {
+		l.node.TransferLeader(followerID)
+	}
+	l.releaseMinorityAcknowledgement(followerID)
+}
+
 // ForceElection starts an election if leaderNodeID leads, without a round trip to that node. A follower
 // must then get no message of it for ForcedElectionTicks. isCandidate selects the nodes that may campaign.
 func (r *Replica) ForceElection(leaderNodeID uint64, isCandidate func(nodeID uint64) bool) (isStarted bool) {

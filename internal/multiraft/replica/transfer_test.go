@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,4 +45,21 @@ func TestDeposedLeaderWithSlowSyncsDoesNotCompeteWithItsTarget(t *testing.T) {
 		3->2 MsgPreVote term=3`)
 	advanceTicks(1, 4*electionTicks)
 	require.Contains(t, c.runEvents(), "1->3 MsgPreVote term=4", "the extension must end")
+}
+
+// Failure: the acknowledgements of two followers that request the leadership commit an unregistered entry.
+func TestTransferRequestsCommitNoUnregisteredEntry(t *testing.T) {
+	c := startCluster(t)
+	c.holdEvents("registry", "MsgTimeoutNow")
+	c.proposeCommand("command")
+	c.runEvents()
+	commitIndex := c.nodes[1].GetProgress().CommitIndex
+	for _, followerID := range []uint64{2, 3} {
+		c.nodes[followerID].RequestTransfer(1, func(nodeID uint64) bool { return nodeID == followerID })
+		require.Contains(t, c.runEvents(), fmt.Sprint(followerID, "->1 MsgTransferLeader term=2"))
+	}
+	require.Equal(t, commitIndex, c.nodes[1].GetProgress().CommitIndex)
+	c.holdEvents("1->registry")
+	c.runEvents()
+	require.True(t, c.nodes[2].GetProgress().IsLeader)
 }

@@ -10,7 +10,7 @@ import (
 // GetProgress returns values that stay true until the observer's next backfill starts, even if
 // this leader has been deposed.
 func GetProgress(l *leader.Leader, c leader.Call, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
-	if request.ExpectsBackfill && registration.FindColumn(l.Replica.GetState().ObservedColumns, request.Observer).GetBackfillTimestamp() == 0 {
+	if request.ConfirmsLeadership || (request.ExpectsBackfill && registration.FindColumn(l.Replica.GetState().ObservedColumns, request.Observer).GetBackfillTimestamp() == 0) {
 		if err := l.ConfirmLeadership(); err != nil {
 			return nil, err
 		}

@@ -1,14 +1,19 @@
 package leadership
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -32,9 +37,11 @@ func startWithStoppedFollower(t *testing.T) (f *fixture.Fixture, leader, followe
 func TestStatusReportsShardOfSilentLeaderAsUnavailable(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f, leader, _ := startWithStoppedFollower(t)
+		f.AddFilter(func(m fixture.Message) bool { return m.HasType(raftpb.MsgTransferLeader) })
 		removeFilter := dropCoordinatorCalls(f, leader)
-		time.Sleep(10 * time.Second)
-		require.False(t, readStatus(f).Shards[0].Available)
+		for deadline := time.Now().Add(12 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			require.False(t, readStatus(f).Shards[0].Available)
+		}
 		removeFilter()
 		f.Workload.CommitTransactions(1)
 		time.Sleep(5 * time.Second)
@@ -71,6 +78,60 @@ func TestSilentLeaderIsReplacedWhileFollowerIsDown(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		err := f.Workload.CommitTransaction(f.NewDeadline(30 * time.Second))
 		removeFilter()
-		knownbug.ExpectFailure(t, "silent-leader-stays-while-follower-is-down", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
+	})
+}
+
+// Failure: the unregistered entries exceed Raft's flow control window, so the follower never gets the last one.
+func TestSilentLeaderWithUnregisteredEntriesIsReplaced(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, leader, follower := startWithStoppedFollower(t)
+		allowTransfers := f.AddFilter(func(m fixture.Message) bool { return m.HasType(raftpb.MsgTransferLeader) })
+		defer dropCoordinatorCalls(f, leader)()
+		var writes sync.WaitGroup
+		for index := range 600 {
+			writes.Go(func() {
+				ctx := f.NewDeadline(time.Second)
+				if transaction, err := f.Client.Begin(ctx); err == nil {
+					transaction.Set(client.Key{Table: fixture.TableName, Row: fmt.Sprint(fixture.LeftRow, index), Column: fixture.PlainColumn}, []byte("value"))
+					_, _ = transaction.Commit(ctx) // Its result is unknown.
+				}
+			})
+			time.Sleep(30 * time.Millisecond)
+		}
+		allowTransfers()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.Workload.CommitTransaction(f.NewDeadline(30*time.Second)))
+		require.Equal(t, follower.Name, readStatus(f).Shards[0].Leader)
+		writes.Wait()
+	})
+}
+
+func TestStatusReportsShardAsAvailableWhileAllDisksAreSlow(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		for _, fault := range f.AttachDiskFaults(slices.Concat(f.StoreNodes, f.CoordinatorNodes)) {
+			fault.DelayOperations(fixture.IsLogSync, 1200*time.Millisecond)
+			defer fault.RemoveInjector()
+		}
+		writes := fixture.StartCall(func() error {
+			return errors.Join(f.Workload.CommitTransaction(f.Ctx), f.Workload.CommitTransaction(f.Ctx))
+		})
+		for range 100 {
+			require.True(t, readStatus(f).Shards[0].Available)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.NoError(t, <-writes)
+	})
+}
+
+func TestStatusReportsShardOfSilentLeaderAsUnavailableWhileAllStoresRun(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+		defer dropCoordinatorCalls(f, f.StoreNodes[0])()
+		require.False(t, readStatus(f).Shards[0].Available)
+		f.WaitUntil("another store leads", func() bool { return readStatus(f).Shards[0].Available })
+		require.NoError(t, f.Workload.CommitTransaction(f.NewDeadline(time.Second)))
 	})
 }
