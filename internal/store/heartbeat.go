@@ -76,6 +76,7 @@ func (h *heartbeater) run() {
 		if delay := max(time.Since(startTime), h.host.TakeLongestDelay()); delay >= h.peakDelay || startTime.Sub(h.peakDelayTime) >= peakDelayDuration {
 			h.peakDelay, h.peakDelayTime = delay, startTime
 		}
+		h.recordLastTimestamp()
 		h.trackLimitRequest(response)
 		h.applySlowStores(response)
 		h.replaceSilentLeaders(response, time.Since(startTime))
@@ -98,6 +99,15 @@ func (h *heartbeater) run() {
 			return
 		}
 	}
+}
+
+// recordLastTimestamp includes the commits of followers, whose pending changes this store may inherit.
+func (h *heartbeater) recordLastTimestamp() {
+	timestamp := h.router.GetLastTimestamp()
+	for _, r := range h.replicas.ListReplicas() {
+		timestamp = max(timestamp, r.GetState().MaxTimestamp)
+	}
+	h.watermarks.History.RecordTimestamp(timestamp, time.Now())
 }
 
 // repeatDuring runs a step of the startup that waits for the coordinators, and sends heartbeats if it

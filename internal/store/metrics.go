@@ -13,7 +13,7 @@ func (s *store) publishMetrics(heartbeats *heartbeater) {
 	s.node.Monitor.AddSource(func(scrape monitor.Scrape) {
 		now := time.Now()
 		s.readReplicaMetrics(scrape, now, heartbeats.startTime)
-		s.dispatcher.ReadMetrics(scrape, now, heartbeats.getLeaderlessSince())
+		s.dispatcher.ReadMetrics(scrape, now, &heartbeats.watermarks.History, heartbeats.getLeaderlessSince())
 	})
 	s.node.Monitor.SetReadinessCheck(heartbeats.checkServing)
 }

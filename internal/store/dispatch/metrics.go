@@ -7,7 +7,6 @@ import (
 	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
-	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // observerProgress sums one observer's progress over the shards of a store.
@@ -17,7 +16,7 @@ type observerProgress struct {
 }
 
 // addProgress adds to totals what clients learn from a pb.ProgressRequest.
-func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.Time) (lockedRowCount uint64) {
+func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.Time, history *TimestampHistory) (lockedRowCount uint64) {
 	indexes := l.LockIndexes()
 	defer l.UnlockIndexes()
 	for _, column := range indexes.Notifications.Columns {
@@ -34,7 +33,7 @@ func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.
 		// A new leader has no stable timestamp, and so no watermark.
 		if l.GetStableTimestamp() != 0 {
 			watermark := max(progress.ProcessedTimestamp, column.BackfillTimestamp)
-			total.watermarkAge = max(total.watermarkAge, now.Sub(pb.GetTimestampTime(watermark)))
+			total.watermarkAge = max(total.watermarkAge, now.Sub(history.EstimateAllocationTime(watermark)))
 			if progress.IsBackfilling {
 				total.backfillingShardCount++
 			}
@@ -46,11 +45,11 @@ func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.
 
 // ReadMetrics adds the progress of each observer to scrape. leaderlessSince has the replicas
 // without a leader.
-func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, leaderlessSince map[*replica.Replica]time.Time) {
+func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, history *TimestampHistory, leaderlessSince map[*replica.Replica]time.Time) {
 	totals := map[string]observerProgress{}
 	var lockedRowCount uint64
 	for _, l := range d.Leaders.ListLeaders() {
-		lockedRowCount += addProgress(l, totals, now)
+		lockedRowCount += addProgress(l, totals, now, history)
 	}
 	// The watermark of a shard stops when it loses its leader.
 	for r, since := range leaderlessSince {

@@ -13,7 +13,9 @@ import (
 // WatermarkSampler reads the watermarks for the heartbeats, which must not wait for a leader's
 // mutex. The zero value is ready, and it is safe for concurrent use.
 type WatermarkSampler struct {
-	latest atomic.Pointer[watermarkSample]
+	// History must get the store's last timestamp about once a second.
+	History TimestampHistory
+	latest  atomic.Pointer[watermarkSample]
 }
 
 type watermarkSample struct {
@@ -29,7 +31,8 @@ func (s *WatermarkSampler) SampleLeaders(pass leader.MaintenancePass) {
 	byShardID := make(map[uint64]uint64, len(pass.Leaders))
 	for _, l := range pass.Leaders {
 		if watermark := computeWatermark(l); watermark != 0 {
-			byShardID[l.Shard.Id] = watermark
+			// The coordinators read only the time part.
+			byShardID[l.Shard.Id] = min(watermark, uint64(s.History.EstimateAllocationTime(watermark).UnixMilli())<<pb.TimestampCounterBits)
 		}
 	}
 	s.latest.Store(&watermarkSample{time.Now(), byShardID})
