@@ -86,6 +86,7 @@ func Open(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{router: router, cleanups: semaphore.NewWeighted(math.MaxInt64), slowCallPin: newSlowCallPin(router)}
+	c.polls.getTimeoutExtension = router.GetElectionTimeoutExtension
 	c.sealedInternals = sealed.NewValue(internals{c})
 	return c, nil
 }
@@ -101,10 +102,11 @@ func (c *Client) Close() error {
 }
 
 // GetTimeoutExtension returns what the timeout of a write should be extended by, since the
-// coordinators' leader answers late. It is otherwise zero, and sends no request.
+// coordinators' leader answers late, or a shard elects a leader on slow disks. It is otherwise
+// zero, and sends no request.
 func (c *Client) GetTimeoutExtension() time.Duration {
 	// A write needs two timestamps in sequence.
-	return 2 * c.router.GetTimestampTimeoutExtension()
+	return 2*c.router.GetTimestampTimeoutExtension() + c.router.GetElectionTimeoutExtension()
 }
 
 // AllocateTimestamp returns a timestamp above that of every transaction that

@@ -22,6 +22,8 @@ type sharedPolls struct {
 	calls singleflight.Group
 	// nextStartTimes has a time.Time for each key of calls.
 	nextStartTimes sync.Map
+	// getTimeoutExtension, if not nil, returns what to add to timing.ProgressPollTimeout.
+	getTimeoutExtension func() time.Duration
 }
 
 // PollProgress is GetProgress for a caller that repeats it until a timestamp is
@@ -39,8 +41,14 @@ func (c *Client) PollStableTimestamp(ctx context.Context) (Timestamp, error) {
 
 func joinPoll[Result any](ctx context.Context, polls *sharedPolls, key string, poll func(context.Context) (Result, error)) (Result, error) {
 	shared := polls.calls.DoChan(key, func() (any, error) {
-		ctx, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), timing.ProgressPollTimeout, ErrUnavailable)
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+		defer cancel(nil)
+		defer time.AfterFunc(timing.ProgressPollTimeout, func() {
+			if polls.getTimeoutExtension != nil {
+				_ = rpc.Sleep(ctx, polls.getTimeoutExtension())
+			}
+			cancel(ErrUnavailable)
+		}).Stop()
 		if nextStart, exists := polls.nextStartTimes.Load(key); exists {
 			_ = rpc.Sleep(ctx, time.Until(nextStart.(time.Time)))
 		}

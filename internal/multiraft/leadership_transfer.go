@@ -12,7 +12,21 @@ import (
 	"github.com/cutwater/cutwater/internal/timing"
 )
 
-const transferPollInterval = 20 * time.Millisecond
+const (
+	transferPollInterval = 20 * time.Millisecond
+	// A change of the leader waits for the target's last append, its term, a vote and the first append,
+	// each behind the fsync in progress. The last commit, the candidacy and the first commit are registered.
+	syncsPerElection, registrationsPerElection = 8, 3
+)
+
+// EstimateElectionDelay returns what the disks of this node and of the commit registry, which must be set,
+// add to a change of the leader. It is zero unless the replica is a candidate or leads. It does not block.
+func (g *Group) EstimateElectionDelay() time.Duration {
+	if !g.IsCandidateOrLeader() {
+		return 0
+	}
+	return time.Duration(syncsPerElection*g.host.lastSyncDuration.Load() + registrationsPerElection*g.host.commitRequests.lastCallDuration.Load())
+}
 
 // TransferLeadership transfers the leadership to the voter on targetNodeID or, if that is zero, to any
 // voter. The leader keeps serving until a target has passed GroupConfig.CheckTransferTarget. The call

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +23,8 @@ type registrar[Request, Response any] struct {
 	pending *queue.Queue[registrarRequest[Request, Response]]
 	// callStartTimes has a *time.Time as the key of each unfinished call.
 	callStartTimes *sync.Map
+	// lastCallDuration is the time.Duration of the last finished call.
+	lastCallDuration *atomic.Int64
 }
 
 type registrarRequest[Request, Response any] struct {
@@ -33,7 +36,7 @@ type registrarRequest[Request, Response any] struct {
 // startRegistrar runs a registrar until host closes. callService returns one response for each
 // request, in order, and fails only when the node stops.
 func startRegistrar[Request, Response any](host *Host, callService func([]Request) ([]Response, error)) registrar[Request, Response] {
-	r := registrar[Request, Response]{pending: queue.New[registrarRequest[Request, Response]](), callStartTimes: &sync.Map{}}
+	r := registrar[Request, Response]{pending: queue.New[registrarRequest[Request, Response]](), callStartTimes: &sync.Map{}, lastCallDuration: &atomic.Int64{}}
 	host.loops.Go(func() { r.serveRequests(host.closing, callService) })
 	return r
 }
@@ -77,6 +80,7 @@ func (r registrar[Request, Response]) serveBatch(batch []registrarRequest[Reques
 	r.callStartTimes.Store(startTime, nil)
 	responses, err := callService(requests)
 	r.callStartTimes.Delete(startTime)
+	r.lastCallDuration.Store(int64(time.Since(*startTime)))
 	if err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ const (
 	maxRepairInterval = time.Second
 	// electionTimeout is how long an election is waited for without a repair.
 	electionTimeout = 3 * time.Second
+	// maxElectionDelay bounds how much longer a call waits for an election on slow disks.
+	maxElectionDelay = 20 * time.Second
 )
 
 // route is the cached guess at a shard's leader.
@@ -41,17 +43,32 @@ type route struct {
 	confirmTime, nextRepairTime atomic.Pointer[time.Time]
 }
 
-type outage struct{ start, lastFailure time.Time }
+type outage struct {
+	start, lastFailure time.Time
+	// electionDelay is the greatest that a member has reported since start.
+	electionDelay time.Duration
+}
 
-// recordFailure returns how long calls to the shard have been failing.
-func (r *route) recordFailure() time.Duration {
+// GetElectionTimeoutExtension returns what slow disks have recently added to the election of a shard's leader.
+func (r *Router) GetElectionTimeoutExtension() time.Duration {
+	if last := r.lastElection.Load(); last != nil && time.Since(last.lastFailure) < last.electionDelay {
+		return last.electionDelay
+	}
+	return 0
+}
+
+// recordFailure returns the shard's outage so far. locations are those of the store's refusal, if any.
+func (r *route) recordFailure(locations []*pb.ShardLocation) *outage {
 	now := time.Now()
 	next := &outage{start: now, lastFailure: now}
+	if len(locations) > 0 {
+		next.electionDelay = min(time.Duration(locations[0].ElectionDelayMs)*time.Millisecond, maxElectionDelay)
+	}
 	if previous := r.outage.Load(); previous != nil && now.Sub(previous.lastFailure) < timing.ShardUnavailableTimeout {
-		next.start = previous.start
+		next.start, next.electionDelay = previous.start, max(next.electionDelay, previous.electionDelay)
 	}
 	r.outage.Store(next)
-	return now.Sub(next.start)
+	return next
 }
 
 func (r *route) recordSuccess() {

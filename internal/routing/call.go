@@ -72,12 +72,16 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 		default:
 			r.learnLocations(failure.GetLocations(), true)
 			route.rotateLeader(nodeID)
-			outageDuration := route.recordFailure()
+			current := route.recordFailure(failure.GetLocations())
+			if current.electionDelay > 0 {
+				r.lastElection.Store(current)
+			}
+			outageDuration := current.lastFailure.Sub(current.start)
 			if failureCount++; failureCount%len(route.shard.Membership.Members) != 0 {
 				continue
 			}
 			r.repairRoute(route, start, outageDuration)
-			if outageDuration > timing.ShardUnavailableTimeout && failureCount > len(route.shard.Membership.Members) {
+			if outageDuration > timing.ShardUnavailableTimeout+current.electionDelay && failureCount > len(route.shard.Membership.Members) {
 				return nil, fmt.Errorf("%w: shard %d has had no leader for %.0f s (last error: %s)", ErrUnavailable, route.shard.Id, outageDuration.Seconds(), err.Error())
 			}
 		}

@@ -37,9 +37,11 @@ type Router struct {
 	timestampWaiters *queue.Queue[timestampWaiter]
 	// oracleDelay is the time.Duration of the oracle's last answer, or zero if that was within oracleTimeout.
 	oracleDelay atomic.Int64
-	history     knownHistory
-	timeline    knownTimeline
-	relays      relaySelector
+	// lastElection is the last outage of a shard that had an electionDelay.
+	lastElection atomic.Pointer[outage]
+	history      knownHistory
+	timeline     knownTimeline
+	relays       relaySelector
 	// registryRelays is separate from relays, so that slow coordinator fsyncs move no timestamp client.
 	registryRelays relaySelector
 	// timestampResults has open, empty channels for timestampWaiter.result. It is not

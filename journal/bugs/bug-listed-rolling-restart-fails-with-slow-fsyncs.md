@@ -6,6 +6,10 @@
 
 **Cause:** from reading: a leadership transfer takes up to eight fsyncs, and the router fails a call after `timing.ShardUnavailableTimeout` without a leader, whatever the call's deadline is.
 
-**Status:** open, as `rolling-restart-fails-with-slow-fsyncs`. No fix was tried. A call could keep waiting while the members report an election, but must still fail promptly on a shard without a quorum.
+**Fix:** a store's refusal now has the delay that slow disks add to an election, if its replica is a candidate or leads. The estimate is eight of its last fsyncs and three of its last registrations. The router extends its timeout by that, up to 20 s. A shard without a quorum has no candidate, and still fails after 5 s.
 
-**Test:** `TestRollingRestartWithSlowDisksFailsNoRead` gets the same error in virtual time, and none before the restart.
+With only that change, the test passed, but the script failed in 3 of 3 runs on the 10 s of an ingest. So the timeouts of ingests and of progress polls get the extension too.
+
+**Tests:** `TestRollingRestartWithSlowDisksFailsNoRead` failed without the fix. `TestSlowElectionExtendsWriteTimeout` checks the extension, its end, and the failure without a quorum.
+
+**Cost:** on slow disks, a shard that loses its quorum during an election is reported later. An ingest waits for at most 20 s, so fsyncs of several seconds can still cause a 503.

@@ -249,6 +249,7 @@ func (r *Replica) updateLeadership() {
 	} else {
 		r.status.leaderNodeID.Store(0)
 	}
+	r.status.isCandidateOrLeader.Store(status.RaftState == raft.StateCandidate || status.RaftState == raft.StateLeader)
 	if status.RaftState != raft.StateLeader {
 		r.endLeadership()
 		return

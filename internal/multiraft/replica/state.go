@@ -39,12 +39,16 @@ type raftState struct {
 // Status is the part of a replica's state that any goroutine may read.
 type Status struct {
 	leaderNodeID, endedTerm, lastLeaderTerm atomic.Uint64
-	isUpToDate                              atomic.Bool
+	isUpToDate, isCandidateOrLeader         atomic.Bool
 	laggingVoters                           atomic.Pointer[[]uint64]
 }
 
 // GetLeaderNodeID returns the leader, if this replica has a recent message from it, or zero.
 func (s *Status) GetLeaderNodeID() uint64 { return s.leaderNodeID.Load() }
+
+// IsCandidateOrLeader reports whether the replica has passed a pre-vote, or is the target of a transfer,
+// and has not lost that term since.
+func (s *Status) IsCandidateOrLeader() bool { return s.isCandidateOrLeader.Load() }
 
 // GetLastLeaderTerm returns the last term whose leader this replica has known since it started, or
 // zero. An applied entry of that term is no replay.

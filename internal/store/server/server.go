@@ -77,7 +77,9 @@ func (s *Server) newFailure(row []byte, err error) *pb.Failure {
 func (s *Server) locateRows(row []byte) []*pb.ShardLocation {
 	var locations []*pb.ShardLocation
 	for r := s.Replicas.FindReplica(row); r != nil && len(locations) < 2; r = s.Replicas.FindReplica(r.GetShard().End) {
-		locations = append(locations, &pb.ShardLocation{Shard: r.GetShard(), LeaderNodeId: r.Group.GetLeaderNodeID()})
+		locations = append(locations, &pb.ShardLocation{
+			Shard: r.GetShard(), LeaderNodeId: r.Group.GetLeaderNodeID(), ElectionDelayMs: uint32(r.Group.EstimateElectionDelay().Milliseconds()),
+		})
 	}
 	return locations
 }

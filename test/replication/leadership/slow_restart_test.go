@@ -10,9 +10,34 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/test/knownbug"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
+
+func TestSlowElectionExtendsWriteTimeout(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		faults := f.AttachDiskFaults(f.StoreNodes)
+		f.TransferLeader(fixture.LeftRow, f.StoreNodes[0])
+		for _, fault := range faults {
+			fault.DelayOperations(fixture.IsSync, time.Second)
+			defer fault.RemoveInjector()
+		}
+		f.SetCell(fixture.LeftRow, "value")
+		require.Zero(t, f.Client.GetTimeoutExtension())
+		f.StoreNodes[0].Kill()
+		require.Equal(t, "value", f.GetCell(fixture.LeftRow))
+		require.GreaterOrEqual(t, f.Client.GetTimeoutExtension(), 8*time.Second)
+		time.Sleep(30 * time.Second)
+		require.Zero(t, f.Client.GetTimeoutExtension())
+
+		// Without a quorum there is no election, so a call fails as soon as it does on fast disks.
+		fixture.ExcludeNode(f.StoreNodes[1:], f.FindLeader(fixture.FirstShardID, f.StoreNodes[1:]))[0].Kill()
+		time.Sleep(fixture.ElectionDuration)
+		_, err := f.Client.GetStableTimestamp(f.NewDeadline(timing.ShardUnavailableTimeout + 2*time.Second))
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
 
 func TestRollingRestartWithSlowDisksFailsNoRead(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
@@ -41,6 +66,6 @@ func TestRollingRestartWithSlowDisksFailsNoRead(t *testing.T) {
 			node.Start()
 			restartErr = errors.Join(restartErr, <-result, readRepeatedly())
 		}
-		knownbug.ExpectFailure(t, "rolling-restart-fails-with-slow-fsyncs", func(t require.TestingT) { require.NoError(t, restartErr) })
+		require.NoError(t, restartErr)
 	})
 }
