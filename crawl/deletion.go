@@ -2,8 +2,7 @@ package crawl
 
 import "slices"
 
-// DeletionReason says why a page is deleted. Among deletions of one URL with the same
-// fetch time and revision, the greater value wins. The values are part of the stored format.
+// DeletionReason says why a page is deleted. The values are part of the stored format.
 type DeletionReason int8
 
 // The reasons for a deletion.
@@ -21,6 +20,19 @@ const (
 )
 
 var deletionReasonNames = []string{"reverted", "expired", "non_html", "gone", "blocked"}
+
+// getPrecedence orders the deletions of one URL with the same fetch time and revision. DeletionGone is
+// also the reason of a deletion that states none, so a record that states DeletionNonHTML corrects it.
+func (r DeletionReason) getPrecedence() int8 {
+	switch r {
+	case DeletionNonHTML:
+		return int8(DeletionGone)
+	case DeletionGone:
+		return int8(DeletionNonHTML)
+	default:
+		return int8(r)
+	}
+}
 
 // IsValid reports whether r is one of the constants.
 func (r DeletionReason) IsValid() bool { return r >= DeletionReverted && r <= DeletionBlocked }

@@ -15,6 +15,7 @@ import (
 // the number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL,
 // Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
+// The deletion reasons, in descending order, are blocked, non_html, gone, expired and reverted.
 func CompareVersions(a, b *Change) int {
 	if order := cmp.Or(
 		CompareRanks(a, b),
@@ -22,7 +23,7 @@ func CompareVersions(a, b *Change) int {
 		cmp.Compare(a.FetchedAt.Nanosecond(), b.FetchedAt.Nanosecond()),
 		cmp.Compare(a.Revision, b.Revision),
 		cmp.Compare(a.Kind, b.Kind),
-		cmp.Compare(a.DeletionReason, b.DeletionReason),
+		cmp.Compare(a.DeletionReason.getPrecedence(), b.DeletionReason.getPrecedence()),
 		strings.Compare(a.RedirectTo, b.RedirectTo),
 		strings.Compare(a.ContentHash, b.ContentHash),
 		compareFlags(!a.OmitsLinks, !b.OmitsLinks),

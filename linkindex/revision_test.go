@@ -57,9 +57,12 @@ func TestUpgradeFromSchemaVersion2KeepsTombstonesAndRedirects(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, SchemaVersion, string(version.Value))
 	// The tombstone may be that of a 404 or of a PDF.
-	for _, fields := range []string{`"deleted":true`, `"deleted":true,"deletion_reason":"non_html"`} {
-		replay := f.submitChanges(parseChange(t, pageURL, 0, fields))[0]
+	for _, step := range []struct {
+		reason    string
+		isWritten bool
+	}{{"gone", false}, {"non_html", true}, {"gone", false}} {
+		replay := f.submitChanges(parseChange(t, pageURL, 0, `"deleted":true,"deletion_reason":"`+step.reason+`"`))[0]
 		require.NoError(t, replay.Err)
-		require.False(t, replay.IsWritten, fields)
+		require.Equal(t, step.isWritten, replay.IsWritten, step.reason)
 	}
 }
