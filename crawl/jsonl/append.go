@@ -12,15 +12,16 @@ import (
 // as objects. ParseLine returns the same change for that line, with FetchedAt in
 // UTC. change must be in canonical form.
 func AppendLine(buffer []byte, change *crawl.Change) []byte {
-	return appendChange(buffer, change, change.DeletionReason != crawl.DeletionGone)
+	return appendChange(buffer, change, false)
 }
 
-// AppendExportedLine is AppendLine, except that every deletion states its reason, also the default one.
+// AppendExportedLine is AppendLine, except that every deletion states its reason, also the default one,
+// and that further fields repeat the digits of times and revisions that data tools drop.
 func AppendExportedLine(buffer []byte, change *crawl.Change) []byte {
 	return appendChange(buffer, change, true)
 }
 
-func appendChange(buffer []byte, change *crawl.Change, hasDeletionReason bool) []byte {
+func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 	writer := &jx.Writer{Buf: buffer}
 	writeStringAfter(writer, `{"url":`, change.URL)
 	writer.RawStr(`,"fetched_at":"`)
@@ -40,7 +41,7 @@ func appendChange(buffer []byte, change *crawl.Change, hasDeletionReason bool) [
 		writer.RawStr(`,"not_modified":true`)
 	case crawl.KindDeleted:
 		writer.RawStr(`,"deleted":true`)
-		if hasDeletionReason {
+		if isExport || change.DeletionReason != crawl.DeletionGone {
 			writeStringAfter(writer, `,"deletion_reason":`, change.GetDeletionReasonName())
 		}
 	case crawl.KindRedirect:
@@ -65,6 +66,9 @@ func appendChange(buffer []byte, change *crawl.Change, hasDeletionReason bool) [
 		if change.OmitsLinks {
 			writer.RawStr(`,"omits_links":true`)
 		}
+	}
+	if isExport {
+		writePrecisionFields(writer, change)
 	}
 	return append(writer.Buf, "}\n"...)
 }

@@ -17,6 +17,13 @@
 // An invalid declared_canonical_url is ignored. So are content_hash, declared_canonical_url,
 // noindex and metadata of a redirect or deletion, and the revision of a not-modified record.
 //
+// # Fields against a loss of precision
+//
+//   - fetched_at_remainder_ns, last_seen_at_remainder_ns and revoked_through_remainder_ns are -999 to
+//     999. Each is added to its time if that is a whole microsecond.
+//   - revision_digits and revoked_revision_digits are decimal strings. Each replaces its number if
+//     that is absent. The line is rejected if the number is the string's value rounded to a float64.
+//
 // # Rejected forms
 //
 //   - A link object without url, or a known top-level field that occurs twice.

@@ -41,6 +41,11 @@ const (
 	fieldRevokedThrough
 	fieldRevokedRevision
 	fieldRevertGeneration
+	fieldFetchedAtRemainder
+	fieldLastSeenAtRemainder
+	fieldRevokedThroughRemainder
+	fieldRevisionDigits
+	fieldRevokedRevisionDigits
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
@@ -53,6 +58,8 @@ var fieldsByName = map[string]fieldSet{
 	"not_modified": fieldNotModified, "last_seen_at": fieldLastSeenAt, "omits_links": fieldOmitsLinks,
 	"revision": fieldRevision, "deletion_reason": fieldDeletionReason,
 	"revoked_through": fieldRevokedThrough, "revoked_revision": fieldRevokedRevision, "revert_generation": fieldRevertGeneration,
+	"fetched_at_remainder_ns": fieldFetchedAtRemainder, "last_seen_at_remainder_ns": fieldLastSeenAtRemainder, "revoked_through_remainder_ns": fieldRevokedThroughRemainder,
+	"revision_digits": fieldRevisionDigits, "revoked_revision_digits": fieldRevokedRevisionDigits,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -74,10 +81,11 @@ type lineFields struct {
 	html        []byte
 	canonical   string
 	metadata    string
-	revision    int64
+	revision    revisionValue
 
-	revokedThrough                    timeValue
-	revokedRevision, revertGeneration int64
+	revokedThrough   timeValue
+	revokedRevision  revisionValue
+	revertGeneration int64
 
 	deletionReason string
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
@@ -91,6 +99,8 @@ type timeValue struct {
 	text string
 	// isUnixTime says that text is a JSON number.
 	isUnixTime bool
+	// remainder is added to a time that is a whole microsecond.
+	remainder time.Duration
 }
 
 var parserPool = sync.Pool{New: func() any { return new(Parser) }}
@@ -203,9 +213,9 @@ func (p *Parser) decodeField() error {
 	case fieldURL:
 		err = p.decodePageURL()
 	case fieldFetchedAt:
-		p.fetchedAt, err = p.decodeTime("fetched_at", valueType)
+		err = p.decodeTime(&p.fetchedAt, "fetched_at", valueType)
 	case fieldLastSeenAt:
-		p.lastSeenAt, err = p.decodeTime("last_seen_at", valueType)
+		err = p.decodeTime(&p.lastSeenAt, "last_seen_at", valueType)
 	case fieldNotModified:
 		isPresent, err = p.decodeBool("not_modified")
 	case fieldContentHash:
@@ -241,13 +251,23 @@ func (p *Parser) decodeField() error {
 	case fieldOmitsLinks:
 		isPresent, err = p.decodeBool("omits_links")
 	case fieldRevision:
-		p.revision, err = p.decodeInteger("revision", valueType)
+		p.revision.number, err = p.decodeInteger("revision", valueType)
 	case fieldRevokedThrough:
-		p.revokedThrough, err = p.decodeTime("revoked_through", valueType)
+		err = p.decodeTime(&p.revokedThrough, "revoked_through", valueType)
 	case fieldRevokedRevision:
-		p.revokedRevision, err = p.decodeInteger("revoked_revision", valueType)
+		p.revokedRevision.number, err = p.decodeInteger("revoked_revision", valueType)
 	case fieldRevertGeneration:
 		p.revertGeneration, err = p.decodeInteger("revert_generation", valueType)
+	case fieldFetchedAtRemainder:
+		p.fetchedAt.remainder, err = p.decodeRemainder("fetched_at", valueType)
+	case fieldLastSeenAtRemainder:
+		p.lastSeenAt.remainder, err = p.decodeRemainder("last_seen_at", valueType)
+	case fieldRevokedThroughRemainder:
+		p.revokedThrough.remainder, err = p.decodeRemainder("revoked_through", valueType)
+	case fieldRevisionDigits:
+		p.revision.digits, err = p.decodeDigits("revision", valueType)
+	case fieldRevokedRevisionDigits:
+		p.revokedRevision.digits, err = p.decodeDigits("revoked_revision", valueType)
 	case fieldDeletionReason:
 		p.deletionReason, err = p.decodeString("deletion_reason")
 	}
@@ -257,13 +277,14 @@ func (p *Parser) decodeField() error {
 	return err
 }
 
-func (p *Parser) decodeTime(fieldName string, valueType jx.Type) (timeValue, error) {
+func (p *Parser) decodeTime(value *timeValue, fieldName string, valueType jx.Type) (err error) {
 	if valueType != jx.Number {
-		text, err := p.decodeString(fieldName)
-		return timeValue{text: text}, err
+		value.text, err = p.decodeString(fieldName)
+		return err
 	}
 	number, err := p.scanner.readRaw()
-	return timeValue{text: string(number), isUnixTime: true}, err
+	value.text, value.isUnixTime = string(number), true
+	return err
 }
 
 func (p *Parser) decodePageURL() error {
@@ -290,7 +311,10 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	if err != nil {
 		return crawl.Change{}, stats, err
 	}
-	change := crawl.Change{URL: p.url, FetchedAt: fetchedAt, Revision: p.revision, Kind: crawl.KindLive}
+	change := crawl.Change{URL: p.url, FetchedAt: fetchedAt, Kind: crawl.KindLive}
+	if change.Revision, err = p.revision.resolveRevision("revision", p.fields&fieldRevision != 0); err != nil {
+		return crawl.Change{}, stats, err
+	}
 	if p.fields&(fieldLastSeenAt|fieldDeleted) == fieldLastSeenAt {
 		if change.LastSeenAt, err = p.lastSeenAt.parseFetchTime(now); err != nil {
 			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "last_seen_at" follows the rules of "fetched_at": %w`, err)
@@ -381,6 +405,9 @@ func (v timeValue) parseFetchTime(now time.Time) (time.Time, error) {
 	fetchedAt, err := parseTime(v.text)
 	if err != nil {
 		return time.Time{}, err
+	}
+	if fetchedAt.Nanosecond()%int(time.Microsecond) == 0 {
+		fetchedAt = fetchedAt.Add(v.remainder)
 	}
 	return fetchedAt.UTC(), crawl.ValidateFetchTime(fetchedAt, now)
 }

@@ -30,7 +30,11 @@ func (p *Parser) setRevocation(change *crawl.Change, now time.Time) error {
 	if err != nil {
 		return crawl.NewRejection(crawl.GetReason(err), `field "revoked_through" follows the rules of "fetched_at": %w`, err)
 	}
-	change.Revocation = crawl.Revocation{FetchedAt: revokedThrough, Revision: p.revokedRevision, Generation: p.revertGeneration}
+	revision, err := p.revokedRevision.resolveRevision("revoked_revision", p.fields&fieldRevokedRevision != 0)
+	if err != nil {
+		return err
+	}
+	change.Revocation = crawl.Revocation{FetchedAt: revokedThrough, Revision: revision, Generation: p.revertGeneration}
 	if err := change.ValidateRevocation(); err != nil {
 		return crawl.NewRejection(crawl.ReasonInvalidField, `field "revoked_through": %w`, err)
 	}

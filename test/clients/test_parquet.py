@@ -40,6 +40,9 @@ COLUMN_TYPES_BY_TABLE = {
         "revoked_through": "TIMESTAMP WITH TIME ZONE",
         "revoked_revision": "BIGINT",
         "revert_generation": "BIGINT",
+        "fetched_at_remainder_ns": "BIGINT",
+        "last_seen_at_remainder_ns": "BIGINT",
+        "revoked_through_remainder_ns": "BIGINT",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
@@ -47,12 +50,15 @@ PAGE_DEFAULTS = (
     "REPLACE (coalesce(deleted, false) AS deleted, coalesce(links, []) AS links, coalesce(truncated, false) AS truncated,"
     " coalesce(noindex, false) AS noindex, coalesce(omits_links, false) AS omits_links,"
     " coalesce(revision, 0) AS revision, coalesce(revoked_revision, 0) AS revoked_revision,"
-    " coalesce(revert_generation, 0) AS revert_generation)"
+    " coalesce(revert_generation, 0) AS revert_generation,"
+    " coalesce(fetched_at_remainder_ns, 0) AS fetched_at_remainder_ns,"
+    " coalesce(last_seen_at_remainder_ns, 0) AS last_seen_at_remainder_ns,"
+    " coalesce(revoked_through_remainder_ns, 0) AS revoked_through_remainder_ns)"
 )
 EDGE_CASE_CHANGES = [
     {"url": "https://a.example/empty", "fetched_at": "1969-12-31T23:59:59.999999Z", "links": []},
     {"url": "https://a.example/moved", "fetched_at": "2020-01-01T05:30:00.123456+05:30", "redirect_to": "/empty"},
-    {"url": "https://a.example/deleted", "fetched_at": "2020-01-01T00:00:00Z", "deleted": True},
+    {"url": "https://a.example/deleted", "fetched_at": "2020-01-01T00:00:00.000000999Z", "deleted": True},
     {"url": "https://a.example/large", "fetched_at": "2020-01-01T00:00:00Z", "links": [f"/{n}" for n in range(20_001)]},
     {
         "url": "https://a.example/text",

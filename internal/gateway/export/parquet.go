@@ -160,12 +160,21 @@ type pageRecord struct {
 	RevokedThrough       *int64 `parquet:"revoked_through,optional,timestamp(microsecond)"`
 	RevokedRevision      int64  `parquet:"revoked_revision"`
 	RevertGeneration     int64  `parquet:"revert_generation"`
+
+	// Each remainder is the exact time minus that of its column.
+	FetchedAtRemainder      int64 `parquet:"fetched_at_remainder_ns"`
+	LastSeenAtRemainder     int64 `parquet:"last_seen_at_remainder_ns"`
+	RevokedThroughRemainder int64 `parquet:"revoked_through_remainder_ns"`
 }
 
 type linkRecord struct {
 	URL    string   `parquet:"url"`
 	Anchor string   `parquet:"anchor"`
 	Rel    []string `parquet:"rel,list"`
+}
+
+func computeRemainder(exact time.Time, unixMicroseconds int64) int64 {
+	return exact.Sub(time.UnixMicro(unixMicroseconds)).Nanoseconds()
 }
 
 func newPageRecord(page *crawl.Change) (pageRecord, int) {
@@ -175,17 +184,15 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
 		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(),
 	}
-	if record.Deleted && page.DeletionReason == crawl.DeletionGone && page.Revision == 0 && page.Revocation.IsZero() {
-		// Earlier releases wrote an expiry in this form, 1 ns after its page, which wins a tie. Any other
-		// tombstone may have the time of a page that must replace it.
-		record.FetchedAt = page.FetchedAt.Add(time.Microsecond - 1).UnixMicro()
-	}
+	record.FetchedAtRemainder = computeRemainder(page.FetchedAt, record.FetchedAt)
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
+		record.LastSeenAtRemainder = computeRemainder(page.LastSeenAt, *record.LastSeenAt)
 	}
 	if revocation := page.Revocation; !revocation.IsZero() {
-		// It is rounded up, so that the revoked version still loses.
+		// It is rounded up, so that the revoked version loses also without the remainder.
 		record.RevokedThrough = new(revocation.FetchedAt.Add(time.Microsecond - 1).UnixMicro())
+		record.RevokedThroughRemainder = computeRemainder(revocation.FetchedAt, *record.RevokedThrough)
 		record.RevokedRevision, record.RevertGeneration = revocation.Revision, revocation.Generation
 	}
 	stringBytes := len(page.URL) + len(page.RedirectTo) + len(page.ContentHash) + len(page.DeclaredCanonicalURL) + len(page.Metadata)
