@@ -52,6 +52,9 @@ type Change struct {
 	Kind       Kind
 	// DeletionReason is zero unless Kind is KindDeleted.
 	DeletionReason DeletionReason
+	// ErasedDigest identifies the version that a block has replaced by this tombstone. It is empty for
+	// other changes, and in the tombstones of releases before v0.5.0.
+	ErasedDigest string
 	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.
 	LastSeenAt time.Time
 	// RedirectTo is set only for KindRedirect.
@@ -94,6 +97,7 @@ func (c *Change) Clone() Change {
 	clone := *c
 	clone.URL, clone.RedirectTo, clone.ContentHash = cloneString(c.URL), cloneString(c.RedirectTo), cloneString(c.ContentHash)
 	clone.DeclaredCanonicalURL, clone.Metadata = cloneString(c.DeclaredCanonicalURL), cloneString(c.Metadata)
+	clone.ErasedDigest = strings.Clone(c.ErasedDigest)
 	clone.Links = append([]Link(nil), c.Links...)
 	for index := range clone.Links {
 		link := &clone.Links[index]

@@ -1,6 +1,17 @@
 package crawl
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// In Change.ErasedDigest, VersionDigestLength letters of VersionDigestAlphabet identify one version.
+// Data tools would convert a string of digits to a number.
+const (
+	VersionDigestLength   = 16
+	VersionDigestAlphabet = "abcdefghijklmnop"
+)
 
 // DeletionReason says why a page is deleted. The values are part of the stored format.
 type DeletionReason int8
@@ -41,6 +52,21 @@ func (r DeletionReason) IsValid() bool { return r >= DeletionReverted && r <= De
 func ParseDeletionReason(name string) (_ DeletionReason, isValid bool) {
 	index := slices.Index(deletionReasonNames, name)
 	return DeletionReverted + DeletionReason(index), index >= 0
+}
+
+// ValidateErasedDigest checks that only the tombstone of a block has an ErasedDigest, and that it has
+// one or two digests. The second is that of the exported form of a page with hidden links.
+func (c *Change) ValidateErasedDigest() error {
+	switch digest := c.ErasedDigest; {
+	case digest == "":
+		return nil
+	case c.DeletionReason != DeletionBlocked || c.ContentHash != "":
+		return fmt.Errorf("the erased digest %.40q requires the deletion reason blocked, and no content hash", digest)
+	case (len(digest) != VersionDigestLength && len(digest) != 2*VersionDigestLength) || strings.Trim(digest, VersionDigestAlphabet) != "":
+		return fmt.Errorf("the erased digest is %.40q, expected %d or %d letters from a to p", digest, VersionDigestLength, 2*VersionDigestLength)
+	default:
+		return nil
+	}
 }
 
 // GetDeletionReasonName returns the value of the field deletion_reason, which is empty

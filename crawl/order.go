@@ -11,8 +11,8 @@ import (
 // two are identical. The order is part of the stored format.
 //
 // The first difference decides, and the greater value wins: CompareRanks, FetchedAt at
-// nanosecond precision, Revision, Kind, DeletionReason, RedirectTo, ContentHash, !OmitsLinks,
-// the number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL,
+// nanosecond precision, Revision, Kind, DeletionReason, ErasedDigest, RedirectTo, ContentHash,
+// !OmitsLinks, the number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL,
 // Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 // The deletion reasons, in descending order, are blocked, non_html, gone, expired and reverted.
@@ -24,6 +24,7 @@ func CompareVersions(a, b *Change) int {
 		cmp.Compare(a.Revision, b.Revision),
 		cmp.Compare(a.Kind, b.Kind),
 		cmp.Compare(a.DeletionReason.getPrecedence(), b.DeletionReason.getPrecedence()),
+		strings.Compare(a.ErasedDigest, b.ErasedDigest),
 		strings.Compare(a.RedirectTo, b.RedirectTo),
 		strings.Compare(a.ContentHash, b.ContentHash),
 		compareFlags(!a.OmitsLinks, !b.OmitsLinks),

@@ -140,16 +140,21 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 				if order > 0 && schema.OmitsOnlyHiddenLinks(version.url, version.value, cell.Value) {
 					order = 0
 				}
-				if order < 0 && schema.MayBeRevokingBlockTombstone(cell.Value) {
-					if erasedIndex, inherited, err := findErasedVersion(ctx, transaction, versions, cell); err != nil {
-						return fmt.Errorf("source version of page %s: %w", version.url, err)
-					} else if inherited != nil {
-						versionIndex, version.value, order = erasedIndex, inherited, 1
-					}
-				}
 				result.Timestamp = max(result.Timestamp, x.getReadableTimestamp(cell.Timestamp))
 			} else if replacesOnly {
 				return errPageNotStored
+			}
+			winner := version.value
+			if order <= 0 {
+				winner = cell.Value
+			}
+			if erasedIndex, inherited, err := findErasedVersion(version, winner, versions, cell.Value); err != nil {
+				return fmt.Errorf("source version of page %s: %w", version.url, err)
+			} else if inherited != nil {
+				// If the stored version inherits the revocation, the tombstone counts as written.
+				if version.value, order = inherited, 1; erasedIndex >= 0 {
+					versionIndex = erasedIndex
+				}
 			}
 			result.IsWritten[versionIndex] = order > 0
 			if order > 0 {
@@ -167,29 +172,43 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 	return result, nil
 }
 
-// findErasedVersion returns the index of the version that replaces the block tombstone in cell, and its
-// value with the revocation of that, or nil. It may have lost to a revoked one among versions.
-func findErasedVersion(ctx context.Context, reader client.Reader, versions []Version, cell client.Cell) (index int, inherited []byte, _ error) {
-	for index, version := range versions {
-		if version.row == cell.Row && version.getColumn() == cell.Column {
-			if inherited, err := schema.InheritBlockedRevocation(ctx, reader, version.url, version.value, cell.Value); err != nil || inherited != nil {
-				return index, inherited, err
-			}
+// findErasedVersion takes the greatest version of the cell of page. If that is a block's tombstone that has
+// erased one of versions, or stored, it returns that version with the tombstone's revocation. The index of
+// stored, which may be empty, is -1.
+func findErasedVersion(page Version, winner []byte, versions []Version, stored []byte) (erasedIndex int, inherited []byte, _ error) {
+	if !schema.MayBeRevokingBlockTombstone(winner) {
+		return 0, nil, nil
+	}
+	search := schema.ErasedVersionSearch{URL: page.url, Winner: winner}
+	if erasedIndex = -1; len(stored) > 0 {
+		if _, err := search.AddLoser(stored); err != nil {
+			return 0, nil, err
 		}
 	}
-	return 0, nil, nil
+	for index, version := range versions {
+		if version.row != page.row || version.getColumn() != schema.SourceColumn {
+			continue
+		}
+		if isResult, err := search.AddLoser(version.value); err != nil {
+			return 0, nil, err
+		} else if isResult {
+			erasedIndex = index
+		}
+	}
+	return erasedIndex, search.Result, nil
 }
 
 // readComparableCells returns enough of each stored version to order it against the
 // encoded page that getCandidateVersion returns: the header, unless their fetch times are equal
-// or the stored version may pass its revocation on.
+// or one may pass its revocation on.
 func readComparableCells(ctx context.Context, reader client.Reader, keys []client.Key, getCandidateVersion func(keyIndex int) []byte) ([]client.Cell, error) {
 	cells, err := reader.BatchGetPrefixes(ctx, keys, schema.FixedHeaderBytes)
 	if err != nil {
 		return nil, err
 	}
 	return cells, completeCells(ctx, reader, cells, func(index int) bool {
-		return schema.HasEqualFetchTime(cells[index].Value, getCandidateVersion(index)) || schema.MayBeRevokingBlockTombstone(cells[index].Value)
+		stored, candidate := cells[index].Value, getCandidateVersion(index)
+		return schema.HasEqualFetchTime(stored, candidate) || schema.MayBeRevokingBlockTombstone(stored) || (cells[index].Exists && schema.MayBeRevokingBlockTombstone(candidate))
 	})
 }
 

@@ -52,7 +52,14 @@ func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error 
 	return l.load.ImportCandidates(ctx, func(writer client.ReadWriter) error {
 		keys, winners, err := selectWinners(versions)
 		for index, key := range keys {
-			writer.Set(key, versions[winners[index]].value)
+			winner := versions[winners[index]]
+			_, inherited, err := findErasedVersion(winner, winner.value, versions, nil)
+			if err != nil {
+				return err
+			} else if inherited != nil {
+				winner.value = inherited
+			}
+			writer.Set(key, winner.value)
 		}
 		return err
 	})

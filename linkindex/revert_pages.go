@@ -33,8 +33,6 @@ type replacement struct {
 	value     []byte
 	// header is the version without its links.
 	header *crawl.Change
-	// erasedValue is the earlier version, if value is its tombstone under a block.
-	erasedValue []byte
 }
 
 // buildReplacement returns nil if the page needs no change.
@@ -54,11 +52,13 @@ func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
 	} else if revoked == nil || revoked.DeletionReason == crawl.DeletionReverted {
 		return nil, nil
 	} else {
-		earlier, action = newTombstone(revoked, crawl.DeletionReverted), RevertRemoved
+		earlier, action = newRevertedTombstone(revoked), RevertRemoved
 	}
-	var erasedValue []byte
 	if c.isBlocked && earlier.Kind != crawl.KindDeleted {
-		earlier, action, erasedValue = newTombstone(earlier, crawl.DeletionBlocked), RevertBlocked, c.earlierValue
+		action = RevertBlocked
+		if earlier, err = schema.BuildBlockTombstone(c.URL, c.earlierValue); err != nil {
+			return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
+		}
 	}
 	if revoked != nil {
 		if isSameFetch(earlier, revoked) {
@@ -71,18 +71,23 @@ func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
 		return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
 	}
 	earlier.Links = nil
-	return &replacement{c, action, value, earlier, erasedValue}, nil
+	return &replacement{c, action, value, earlier}, nil
 }
 
-func newTombstone(page *crawl.Change, reason crawl.DeletionReason) *crawl.Change {
-	return &crawl.Change{URL: page.URL, FetchedAt: page.FetchedAt, Revision: page.Revision, Revocation: page.Revocation, Kind: crawl.KindDeleted, DeletionReason: reason}
+func newRevertedTombstone(page *crawl.Change) *crawl.Change {
+	return &crawl.Change{URL: page.URL, FetchedAt: page.FetchedAt, Revision: page.Revision, Revocation: page.Revocation, Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionReverted}
 }
 
 // isSameFetch reports whether current is earlier apart from a revocation that is no lower, or is the
 // version whose content a block had erased in earlier.
 func isSameFetch(earlier, current *crawl.Change) bool {
 	if earlier.DeletionReason == crawl.DeletionBlocked {
-		return earlier.FetchedAt.Equal(current.FetchedAt) && earlier.Revision == current.Revision
+		if !schema.HasSameFetch(earlier, current) || earlier.ErasedDigest == "" {
+			return schema.HasSameFetch(earlier, current)
+		}
+		// A current tombstone without a digest may have erased another parse of the fetch.
+		blocked, err := schema.BuildBlockTombstone(current.URL, schema.EncodePage(current))
+		return err == nil && schema.HasSameErasedDigest(earlier, blocked)
 	}
 	unrevoked := *current
 	unrevoked.Revocation = earlier.Revocation
@@ -194,11 +199,6 @@ func (s *revertStep) writeReplacements(ctx context.Context, replacements []*repl
 				}
 			case !s.IsDryRun:
 				transaction.Set(keys[index], page.value)
-				if page.erasedValue != nil {
-					if err := schema.RecordErasedVersion(transaction, page.header.URL, page.erasedValue, page.value); err != nil {
-						return err
-					}
-				}
 			}
 		}
 		return err

@@ -50,7 +50,7 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 		return
 	}
 	column := schema.GetVersionedColumn(versions[0].getColumn())
-	keys, winners, err := selectWinners(versions)
+	_, winners, err := selectWinners(versions)
 	if err != nil {
 		results := make([]PageResult, len(versions))
 		for index := range results {
@@ -60,11 +60,21 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 		return
 	}
 	s := &pageSubmission{index: x, options: options, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}
-	values := make([]client.RowValue, len(keys))
+	s.pages = slices.DeleteFunc(s.pages, func(page submittedPage) bool {
+		// The stores would let such a tombstone replace the version that it has erased.
+		needsTransaction := schema.MayBeRevokingBlockTombstone(page.winner.value)
+		if needsTransaction {
+			s.startTransaction(ctx, page)
+		}
+		return needsTransaction
+	})
+	values := make([]client.RowValue, len(s.pages))
 	for index, page := range s.pages {
 		values[index] = client.RowValue{Row: page.winner.row, Value: page.winner.value}
 	}
-	x.cluster.SetIfNewerWithOptions(ctx, options, column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
+	if len(values) > 0 {
+		x.cluster.SetIfNewerWithOptions(ctx, options, column, values, func(results []client.SetResult) { s.handleResults(ctx, results) })
+	}
 	s.transactions.Wait()
 }
 
@@ -141,6 +151,11 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 		s.transactions.Go(func() { s.checkSupersededPages(ctx, superseded) })
 	}
 	s.report(results)
+}
+
+// startTransaction writes a page that is not in s.pages.
+func (s *pageSubmission) startTransaction(ctx context.Context, page submittedPage) {
+	s.transactions.Go(func() { s.writeInTransaction(ctx, &page) })
 }
 
 // writeInTransaction compares whole versions. Each page has its own transaction, so

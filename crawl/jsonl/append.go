@@ -44,6 +44,9 @@ func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 		if isExport || change.DeletionReason != crawl.DeletionGone {
 			writeStringAfter(writer, `,"deletion_reason":`, change.GetDeletionReasonName())
 		}
+		if change.ErasedDigest != "" {
+			writeStringAfter(writer, `,"erased_digest":`, change.ErasedDigest)
+		}
 	case crawl.KindRedirect:
 		writeStringAfter(writer, `,"redirect_to":`, change.RedirectTo)
 	case crawl.KindLive:

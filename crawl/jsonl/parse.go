@@ -46,6 +46,7 @@ const (
 	fieldRevokedThroughRemainder
 	fieldRevisionDigits
 	fieldRevokedRevisionDigits
+	fieldErasedDigest
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
@@ -59,7 +60,7 @@ var fieldsByName = map[string]fieldSet{
 	"revision": fieldRevision, "deletion_reason": fieldDeletionReason,
 	"revoked_through": fieldRevokedThrough, "revoked_revision": fieldRevokedRevision, "revert_generation": fieldRevertGeneration,
 	"fetched_at_remainder_ns": fieldFetchedAtRemainder, "last_seen_at_remainder_ns": fieldLastSeenAtRemainder, "revoked_through_remainder_ns": fieldRevokedThroughRemainder,
-	"revision_digits": fieldRevisionDigits, "revoked_revision_digits": fieldRevokedRevisionDigits,
+	"revision_digits": fieldRevisionDigits, "revoked_revision_digits": fieldRevokedRevisionDigits, "erased_digest": fieldErasedDigest,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -87,7 +88,7 @@ type lineFields struct {
 	revokedRevision  revisionValue
 	revertGeneration int64
 
-	deletionReason string
+	deletionReason, erasedDigest string
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
 	hasLinkItem bool
 	// deferredLinks is the value of a "links" field that precedes "url".
@@ -268,6 +269,8 @@ func (p *Parser) decodeField() error {
 		p.revision.digits, err = p.decodeDigits("revision", valueType)
 	case fieldRevokedRevisionDigits:
 		p.revokedRevision.digits, err = p.decodeDigits("revoked_revision", valueType)
+	case fieldErasedDigest:
+		p.erasedDigest, err = p.decodeString("erased_digest")
 	case fieldDeletionReason:
 		p.deletionReason, err = p.decodeString("deletion_reason")
 	}
@@ -339,6 +342,12 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 				`field "deletion_reason" is %.40q, expected "gone", "non_html", "expired", "blocked" or "reverted"`, p.deletionReason)
 		}
 		change.Kind, change.DeletionReason = crawl.KindDeleted, reason
+		if reason == crawl.DeletionBlocked {
+			change.ErasedDigest = p.erasedDigest
+		}
+		if err := change.ValidateErasedDigest(); err != nil {
+			return crawl.Change{}, stats, crawl.NewRejection(crawl.ReasonInvalidField, `field "erased_digest": %w`, err)
+		}
 		return change, stats, nil
 	case fieldRedirectTo:
 		change.Kind = crawl.KindRedirect

@@ -10,7 +10,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl/input"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // revertAndUnblock reverts a version of day badDay to one of day 1, and then blocks and unblocks the page.
@@ -127,8 +126,6 @@ func TestRevertUnderBlockRevokesParseOfSameFetch(t *testing.T) {
 	gateway.requireSuccess(t, "unblock", revertedURL)
 	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
 	gateway.indexLines(t, formatDatedLine(revertedURL, 1, badFields))
-	spamCount := gateway.getCount(t, spamTarget)
-	knownbug.ExpectFailure(t, "revert-under-block-revokes-no-parse", func(t require.TestingT) {
-		require.Zero(t, spamCount)
-	})
+	require.Zero(t, gateway.getCount(t, spamTarget))
+	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
 }

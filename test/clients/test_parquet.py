@@ -43,6 +43,7 @@ COLUMN_TYPES_BY_TABLE = {
         "fetched_at_remainder_ns": "BIGINT",
         "last_seen_at_remainder_ns": "BIGINT",
         "revoked_through_remainder_ns": "BIGINT",
+        "erased_digest": "VARCHAR",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.

@@ -165,6 +165,8 @@ type pageRecord struct {
 	FetchedAtRemainder      int64 `parquet:"fetched_at_remainder_ns"`
 	LastSeenAtRemainder     int64 `parquet:"last_seen_at_remainder_ns"`
 	RevokedThroughRemainder int64 `parquet:"revoked_through_remainder_ns"`
+
+	ErasedDigest string `parquet:"erased_digest,optional"`
 }
 
 type linkRecord struct {
@@ -182,7 +184,7 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 		URL: page.URL, FetchedAt: page.FetchedAt.UnixMicro(), Deleted: page.Kind == crawl.KindDeleted, RedirectTo: page.RedirectTo,
 		ContentHash: page.ContentHash, Links: make([]linkRecord, len(page.Links)), Truncated: page.Truncated,
 		DeclaredCanonicalURL: page.DeclaredCanonicalURL, Noindex: page.Noindex, Metadata: page.Metadata, OmitsLinks: page.OmitsLinks,
-		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(),
+		Revision: page.Revision, DeletionReason: page.GetDeletionReasonName(), ErasedDigest: page.ErasedDigest,
 	}
 	record.FetchedAtRemainder = computeRemainder(page.FetchedAt, record.FetchedAt)
 	if !page.LastSeenAt.IsZero() {

@@ -34,7 +34,7 @@ func TestParquetRowKeepsExactRankOfPage(t *testing.T) {
 	fetchTime := time.Date(2020, 1, 1, 0, 0, 0, 1, time.UTC)
 	for name, page := range map[string]crawl.Change{
 		"gone, or expired by v0.2.0": {Kind: crawl.KindDeleted},
-		"blocked":                    {Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked},
+		"blocked":                    {Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked, ErasedDigest: crawl.VersionDigestAlphabet},
 		"not HTML":                   {Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionNonHTML},
 		"revised":                    {Kind: crawl.KindDeleted, Revision: 1},
 		"reverted":                   {Kind: crawl.KindLive, Revocation: crawl.Revocation{FetchedAt: fetchTime.Add(time.Hour), Revision: 2, Generation: 1}},

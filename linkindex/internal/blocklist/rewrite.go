@@ -38,9 +38,6 @@ func (c *Cache) ApplyBlocks(ctx context.Context, transaction client.ReadWriter, 
 			if err := schema.CheckBatchWriteBytes(len(cells)/2, writtenBytes); err != nil {
 				return 0, err
 			}
-			if err := schema.RecordErasedVersion(transaction, schema.GetRowURL(source.Row), source.Value, value); err != nil {
-				return 0, fmt.Errorf("index page %s: %w", schema.GetRowURL(source.Row), err)
-			}
 			pair[0] = client.Cell{Key: source.Key, Value: value, Exists: true}
 			transaction.Set(source.Key, value)
 		}
@@ -64,10 +61,11 @@ func (r *pageRewriter) rewritePage(version client.Cell) ([]byte, error) {
 	}
 	if r.MatchesURL(url) {
 		// The original wins the tie, so it can be ingested again once the block is removed.
-		return schema.EncodePage(&crawl.Change{
-			URL: url, FetchedAt: r.page.GetChange(url).FetchedAt, Revision: r.page.Revision, Revocation: r.page.Revocation,
-			Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked,
-		}), nil
+		tombstone, err := schema.BuildBlockTombstone(url, version.Value)
+		if err != nil {
+			return nil, err
+		}
+		return schema.EncodePage(tombstone), nil
 	}
 	needsRewrite := r.page.HasHiddenLinks()
 	for !needsRewrite && r.page.ReadLink() {

@@ -63,7 +63,7 @@ func (l *Load) fillBatch(ctx context.Context, b *batch, rows client.Range) (resu
 		}
 		if candidate.Key == b.winner.Key {
 			err = b.compareCandidate(candidate)
-		} else if err = b.writeWinner(); err == nil && candidate.Row != b.winner.Row && b.isFull() {
+		} else if err = l.finishCell(ctx, b); err == nil && candidate.Row != b.winner.Row && b.isFull() {
 			return candidate.Row, nil
 		} else {
 			b.winner = candidate
@@ -72,7 +72,29 @@ func (l *Load) fillBatch(ctx context.Context, b *batch, rows client.Range) (resu
 			return "", err
 		}
 	}
-	return "", b.writeWinner()
+	return "", l.finishCell(ctx, b)
+}
+
+// finishCell writes the winner of the current cell. If that is the tombstone of a reverted and blocked
+// page, it reads the candidates again, since the erased version replaces it.
+func (l *Load) finishCell(ctx context.Context, b *batch) error {
+	hasLosers := b.hasLosers
+	if b.hasLosers = false; !hasLosers || !schema.MayBeRevokingBlockTombstone(b.winner.Value) {
+		return b.writeWinner()
+	}
+	search := schema.ErasedVersionSearch{URL: schema.GetRowURL(b.winner.Row), Winner: b.winner.Value}
+	for candidate, err := range l.admin.ScanCandidates(ctx, l.options.BackupID, client.Range{Table: schema.PageTable, Start: b.winner.Row, End: b.winner.Row + "\x00"}) {
+		if err == nil && candidate.Key == b.winner.Key {
+			_, err = search.AddLoser(candidate.Value)
+		}
+		if err != nil {
+			return fmt.Errorf("compare the versions of page %s: %w", search.URL, err)
+		}
+	}
+	if search.Result != nil {
+		b.winner.Value, b.winner.Timestamp = search.Result, admin.ImportTimestamp
+	}
+	return b.writeWinner()
 }
 
 // batch chooses the winners of consecutive cells, and derives their views.
@@ -84,6 +106,8 @@ type batch struct {
 	winner               client.Cell
 	pageCount, byteCount int
 	countsURLs           bool
+	// hasLosers reports that the current cell has several candidates.
+	hasLosers bool
 }
 
 func (b *batch) isFull() bool { return b.byteCount+b.deriver.CountBytes() >= maxBatchBytes }
@@ -94,7 +118,7 @@ func (b *batch) compareCandidate(candidate client.Cell) error {
 	if err != nil {
 		return fmt.Errorf("compare the versions of page %s: %w", url, err)
 	}
-	if order > 0 {
+	if b.hasLosers = true; order > 0 {
 		b.winner.Value, b.winner.Timestamp = candidate.Value, admin.ImportTimestamp
 	}
 	return nil

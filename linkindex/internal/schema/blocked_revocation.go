@@ -1,16 +1,19 @@
 package schema
 
 import (
-	"bytes"
 	"cmp"
-	"context"
 	"crypto/sha256"
-	"fmt"
-	"time"
+	"strings"
 
-	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
 )
+
+// The tombstone of a block has the rank of the version that it has erased, and loses the tie. If that
+// version was reverted, its record has a lower rank. The tombstone then recognizes it by a digest.
+
+// erasedDigestPrefix precedes the digest in the field of the content hash. v0.4.0 accepts a tombstone
+// with a content hash, and derives nothing from it.
+const erasedDigestPrefix = "erased:"
 
 // MayBeRevokingBlockTombstone reports whether the version that starts with header is the tombstone
 // of a block, and may have a revocation.
@@ -18,71 +21,109 @@ func MayBeRevokingBlockTombstone(header []byte) bool {
 	return len(header) >= FixedHeaderBytes && header[1]&(kindMask|rewrittenFlag|extensionFlag) == byte(crawl.KindDeleted)|rewrittenFlag|extensionFlag
 }
 
-// erasedVersionRowPrefix and the hash of a revoking block tombstone form a row of MetadataTable. Its
-// value is the digest of the version that the block has erased, followed by that of its exported form
-// if it had hidden links.
-const erasedVersionRowPrefix = "erased_version/"
-
-func getErasedVersionKey(url string, tombstone []byte) client.Key {
-	row := fmt.Sprintf("%s%.16x%.16x", erasedVersionRowPrefix, sha256.Sum256([]byte(url)), sha256.Sum256(tombstone))
-	return client.Key{Table: MetadataTable, Row: row, Column: ValueColumn}
+// computeVersionDigest covers all of a version with a valid header but its rank. It is part of the stored format.
+func computeVersionDigest(value []byte) string {
+	decoder := PageDecoder{Kind: crawl.Kind(value[1] & kindMask), unread: value[FixedHeaderBytes:]}
+	if value[1]&extensionFlag != 0 {
+		decoder.readExtension()
+	}
+	hash := sha256.New()
+	hash.Write([]byte{value[1] &^ extensionFlag})
+	hash.Write(decoder.unread)
+	var digest []byte
+	for _, bits := range hash.Sum(nil)[:crawl.VersionDigestLength/2] {
+		digest = append(digest, crawl.VersionDigestAlphabet[bits>>4], crawl.VersionDigestAlphabet[bits&0x0f])
+	}
+	return string(digest)
 }
 
-func computeVersionDigest(page crawl.Change) []byte {
-	page.Revocation, page.LastSeenAt = crawl.Revocation{}, time.Time{}
-	digest := sha256.Sum256(EncodePage(&page))
-	return digest[:]
-}
-
-// RecordErasedVersion is called when tombstone takes the place of the version erased. It writes
-// nothing unless that is the tombstone of a block, with a revocation.
-func RecordErasedVersion(transaction client.ReadWriter, url string, erased, tombstone []byte) error {
-	if !MayBeRevokingBlockTombstone(tombstone) {
-		return nil
-	}
-	page, erasedErr := DecodeOriginalPage(url, erased)
-	replacement, tombstoneErr := DecodeOriginalPage(url, tombstone)
-	if err := cmp.Or(erasedErr, tombstoneErr); err != nil || page.Kind == crawl.KindDeleted || replacement.Revocation.IsZero() {
-		return err
-	}
-	digests := computeVersionDigest(*page)
+// BuildBlockTombstone returns the form under a block of a version of the page url. That of a deletion
+// is the deletion. Only the header must be valid, so that a block also removes a damaged page.
+func BuildBlockTombstone(url string, value []byte) (*crawl.Change, error) {
 	var decoder PageDecoder
-	if visible, err := decoder.ReadPage(url, erased); err != nil {
-		return err
-	} else if visible.OmitsLinks {
-		digests = append(digests, computeVersionDigest(*visible)...)
+	if err := decoder.ReadHeader(url, value); err != nil {
+		return nil, err
 	}
-	transaction.Set(getErasedVersionKey(url, tombstone), digests)
-	return nil
+	page := decoder.GetChange(url)
+	if page.Kind == crawl.KindDeleted {
+		return page, nil
+	}
+	tombstone := &crawl.Change{
+		URL: url, FetchedAt: page.FetchedAt, Revision: page.Revision, Revocation: page.Revocation,
+		Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionBlocked, ErasedDigest: computeVersionDigest(value),
+	}
+	if !decoder.HasHiddenLinks() {
+		return tombstone, nil
+	}
+	if visible, err := decoder.ReadPage(url, value); err == nil && len(decoder.HiddenLinks) > 0 {
+		exportedDigest := computeVersionDigest(EncodePage(visible))
+		decoder.restoreHiddenLinks(visible)
+		tombstone.ErasedDigest = computeVersionDigest(EncodePage(visible)) + exportedDigest
+	}
+	return tombstone, nil
 }
 
-// InheritBlockedRevocation returns incoming with the revocation of stored, if that is the tombstone by
-// which a block has replaced the same version after a revert restored it. Otherwise it returns nil.
-func InheritBlockedRevocation(ctx context.Context, reader client.Reader, url string, incoming, stored []byte) ([]byte, error) {
-	if !MayBeRevokingBlockTombstone(stored) {
+// HasSameFetch reports whether two versions have the same fetch time and revision.
+func HasSameFetch(a, b *crawl.Change) bool {
+	return a.FetchedAt.Equal(b.FetchedAt) && a.Revision == b.Revision
+}
+
+// HasSameErasedDigest reports whether the digests of two block tombstones identify the same version,
+// or one identifies the exported form of the other.
+func HasSameErasedDigest(a, b *crawl.Change) bool {
+	hasOriginalOf := func(digests, other string) bool {
+		original := other[:min(len(other), crawl.VersionDigestLength)]
+		return original != "" && (strings.HasPrefix(digests, original) || strings.HasSuffix(digests, original))
+	}
+	return hasOriginalOf(a.ErasedDigest, b.ErasedDigest) || hasOriginalOf(b.ErasedDigest, a.ErasedDigest)
+}
+
+// inheritBlockedRevocation returns loser with the revocation of winner, if that is the tombstone by which
+// a block has replaced the same version after a revert restored it. Otherwise it returns nil.
+func inheritBlockedRevocation(url string, loser, winner []byte) ([]byte, error) {
+	if !MayBeRevokingBlockTombstone(winner) {
 		return nil, nil
 	}
-	tombstone, storedErr := DecodeOriginalPage(url, stored)
-	page, incomingErr := DecodeOriginalPage(url, incoming)
-	if err := cmp.Or(storedErr, incomingErr); err != nil {
-		return nil, err
-	} else if !page.FetchedAt.Equal(tombstone.FetchedAt) || page.Revision != tombstone.Revision || page.Kind == crawl.KindDeleted {
-		return nil, nil
-	}
-	digest, err := reader.Get(ctx, getErasedVersionKey(url, stored))
-	if err != nil {
+	tombstone, winnerErr := DecodeOriginalPage(url, winner)
+	blockedLoser, loserErr := BuildBlockTombstone(url, loser)
+	if err := cmp.Or(winnerErr, loserErr); err != nil || !HasSameFetch(blockedLoser, tombstone) || crawl.Kind(loser[1]&kindMask) == crawl.KindDeleted {
 		return nil, err
 	}
-	incomingDigest := computeVersionDigest(*page)
-	isErased := bytes.HasPrefix(digest.Value, incomingDigest) || bytes.HasSuffix(digest.Value, incomingDigest)
-	if !digest.Exists {
-		// The tombstone is from an export or an earlier release. If the revoked version had this fetch
-		// time and revision too, incoming may be that version.
-		isErased = !page.FetchedAt.Equal(tombstone.Revocation.FetchedAt) || page.Revision != tombstone.Revocation.Revision
+	isErased := HasSameErasedDigest(tombstone, blockedLoser)
+	if tombstone.ErasedDigest == "" {
+		// If the revoked version had this fetch time and revision too, loser may be that version.
+		isErased = !tombstone.FetchedAt.Equal(tombstone.Revocation.FetchedAt) || tombstone.Revision != tombstone.Revocation.Revision
 	}
 	if !isErased {
 		return nil, nil
 	}
+	page, err := DecodeOriginalPage(url, loser)
+	if err != nil {
+		return nil, err
+	}
 	page.InheritRevocation(tombstone)
 	return EncodePage(page), nil
+}
+
+// ErasedVersionSearch finds the version that replaces Winner, the greatest version of the page URL.
+type ErasedVersionSearch struct {
+	URL    string
+	Winner []byte
+	// Result is the greatest result of inheritBlockedRevocation so far, or nil.
+	Result []byte
+}
+
+// AddLoser reports whether loser has become the result.
+func (s *ErasedVersionSearch) AddLoser(loser []byte) (bool, error) {
+	inherited, err := inheritBlockedRevocation(s.URL, loser, s.Winner)
+	if inherited == nil {
+		return false, err
+	}
+	if s.Result != nil {
+		if order, err := CompareEncodedPages(s.URL, inherited, s.Result); order <= 0 {
+			return false, err
+		}
+	}
+	s.Result = inherited
+	return true, nil
 }

@@ -33,11 +33,16 @@ func DecodeOriginalPage(url string, value []byte) (*crawl.Change, error) {
 	var decoder PageDecoder
 	change, err := decoder.ReadPage(url, value)
 	if err == nil && change.OmitsLinks {
-		change.OmitsLinks = decoder.originalOmitsLinks
-		change.Links = append(change.Links, decoder.HiddenLinks...)
-		slices.SortFunc(change.Links, compareLinkTargets)
+		decoder.restoreHiddenLinks(change)
 	}
 	return change, err
+}
+
+// restoreHiddenLinks turns the last result of ReadPage into the version as it was ingested.
+func (d *PageDecoder) restoreHiddenLinks(change *crawl.Change) {
+	change.OmitsLinks = d.originalOmitsLinks
+	change.Links = append(change.Links, d.HiddenLinks...)
+	slices.SortFunc(change.Links, compareLinkTargets)
 }
 
 // OmitsOnlyHiddenLinks reports whether the version incoming is stored without some of the links

@@ -25,7 +25,7 @@ import (
 //	int64    fetch time in Unix nanoseconds, big-endian
 //	bytes    with extensionFlag: the extension
 //	string   redirect target
-//	string   content hash
+//	string   content hash; in the tombstone of a block, erasedDigestPrefix and crawl.Change.ErasedDigest
 //	string   with canonicalFlag: declared canonical URL, or empty for the page URL
 //	string   with metadataFlag: metadata
 //	uvarint  number of links; then for each link, in order of target:
@@ -118,7 +118,11 @@ func appendHeader(value []byte, change *crawl.Change) []byte {
 		value = appendExtension(value, change)
 	}
 	value = appendString(value, change.RedirectTo)
-	value = appendString(value, change.ContentHash)
+	if change.ErasedDigest == "" {
+		value = appendString(value, change.ContentHash)
+	} else {
+		value = appendString(value, erasedDigestPrefix+change.ErasedDigest)
+	}
 	switch change.DeclaredCanonicalURL {
 	case "":
 	case change.URL:
@@ -162,14 +166,15 @@ func appendString(value []byte, text string) []byte {
 // PageDecoder reads an encoded page link by link without allocating. Its slices
 // alias the encoded value, except Target, which the next ReadLink overwrites.
 type PageDecoder struct {
-	Kind        crawl.Kind
-	flags       byte
-	FetchedAt   int64
-	RedirectTo  []byte
-	ContentHash []byte
-	canonical   []byte
-	metadata    []byte
-	LinkCount   int
+	Kind         crawl.Kind
+	flags        byte
+	FetchedAt    int64
+	RedirectTo   []byte
+	ContentHash  []byte
+	canonical    []byte
+	metadata     []byte
+	erasedDigest []byte
+	LinkCount    int
 
 	Revision       int64
 	Revocation     crawl.Revocation
@@ -222,6 +227,9 @@ func (d *PageDecoder) ReadSummary(url string, value []byte) error {
 	}
 	d.RedirectTo = d.readBytes(d.readUvarint())
 	d.ContentHash = d.readBytes(d.readUvarint())
+	if d.DeletionReason == crawl.DeletionBlocked && bytes.HasPrefix(d.ContentHash, []byte(erasedDigestPrefix)) {
+		d.erasedDigest, d.ContentHash = d.ContentHash[len(erasedDigestPrefix):], nil
+	}
 	if d.flags&canonicalFlag != 0 {
 		d.canonical = d.readBytes(d.readUvarint())
 	}
@@ -376,6 +384,7 @@ func (d *PageDecoder) GetChange(url string) *crawl.Change {
 		Revision:       d.Revision,
 		Revocation:     d.Revocation,
 		DeletionReason: d.DeletionReason,
+		ErasedDigest:   string(d.erasedDigest),
 	}
 	if d.flags&canonicalFlag != 0 {
 		change.DeclaredCanonicalURL = cmp.Or(string(d.canonical), url)

@@ -30,6 +30,9 @@ var anyChange = rapid.Custom(func(t *rapid.T) *crawl.Change {
 	switch change.Kind {
 	case crawl.KindDeleted:
 		change.DeletionReason = crawl.DeletionReason(rapid.IntRange(int(crawl.DeletionReverted), int(crawl.DeletionBlocked)).Draw(t, "deletionReason"))
+		if change.DeletionReason == crawl.DeletionBlocked {
+			change.ErasedDigest = strings.Repeat(crawl.VersionDigestAlphabet, rapid.IntRange(0, 2).Draw(t, "digestCount"))
+		}
 	case crawl.KindRedirect:
 		change.RedirectTo = anyURL.Draw(t, "redirectTo")
 	case crawl.KindLive:

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -75,7 +76,7 @@ func validateHeader(change *crawl.Change) error {
 	case len(change.Links) > crawl.MaxLinksPerPage:
 		return fmt.Errorf("page has %d links, limit is %d", len(change.Links), crawl.MaxLinksPerPage)
 	}
-	return change.ValidateRevocation()
+	return cmp.Or(change.ValidateRevocation(), change.ValidateErasedDigest())
 }
 
 // ReadValidatedHeader is ReadHeader, but also fails if a link is malformed.
