@@ -57,6 +57,9 @@ type Change struct {
 	ErasedDigest string
 	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.
 	LastSeenAt time.Time
+	// NotModifiedRevokedBefore is zero unless a revert has revoked the not-modified records before
+	// that time, and has restored LastSeenAt. It is set only if it is after FetchedAt.
+	NotModifiedRevokedBefore time.Time
 	// RedirectTo is set only for KindRedirect.
 	RedirectTo string
 	// ContentHash is empty for a page that belongs to no cluster.

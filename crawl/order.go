@@ -10,10 +10,10 @@ import (
 // positive number if a wins over b, a negative one if b wins, and 0 only if the
 // two are identical. The order is part of the stored format.
 //
-// The first difference decides, and the greater value wins: CompareRanks, FetchedAt at
-// nanosecond precision, Revision, Kind, DeletionReason, ErasedDigest, RedirectTo, ContentHash,
-// !OmitsLinks, the number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL,
-// Metadata, LastSeenAt, URL. True is greater, and strings compare bytewise.
+// The first difference decides, and the greater value wins: CompareRanks, FetchedAt at nanosecond
+// precision, Revision, Kind, DeletionReason, ErasedDigest, RedirectTo, ContentHash, !OmitsLinks, the
+// number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL, Metadata,
+// LastSeenAt, NotModifiedRevokedBefore, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 // The deletion reasons, in descending order, are blocked, non_html, gone, expired and reverted.
 func CompareVersions(a, b *Change) int {
@@ -43,6 +43,7 @@ func CompareVersions(a, b *Change) int {
 		strings.Compare(a.DeclaredCanonicalURL, b.DeclaredCanonicalURL),
 		strings.Compare(a.Metadata, b.Metadata),
 		a.LastSeenAt.Compare(b.LastSeenAt),
+		a.NotModifiedRevokedBefore.Compare(b.NotModifiedRevokedBefore),
 		strings.Compare(a.URL, b.URL),
 	)
 }

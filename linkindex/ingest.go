@@ -22,7 +22,7 @@ type Version struct {
 	value         []byte
 	kind          crawl.Kind
 	expandedBytes int
-	// not-modified record is the encoding of the change's LastSeenAt, or nil.
+	// notModified is the encoding of the change's LastSeenAt and NotModifiedRevokedBefore, or nil.
 	notModified []byte
 }
 
@@ -36,12 +36,8 @@ func NewVersion(change *crawl.Change) (Version, error) {
 	// change.URL may share memory with a large input record.
 	url := strings.Clone(change.URL)
 	version := Version{url: url, row: schema.EncodeURLKey(url), value: value, kind: change.Kind, expandedBytes: linkBytes}
-	if change.Kind != crawl.KindNotModified && change.LastSeenAt.After(change.FetchedAt) {
-		notModified, err := NewVersion(&crawl.Change{URL: url, FetchedAt: change.LastSeenAt, Kind: crawl.KindNotModified})
-		if err != nil {
-			return Version{}, err
-		}
-		version.notModified = notModified.value
+	if version.notModified, err = encodeAttachedRecord(change); err != nil {
+		return Version{}, fmt.Errorf("%w: page %.120q: %w", ErrInvalidChange, change.URL, err)
 	}
 	return version, nil
 }

@@ -3,6 +3,7 @@ package linkindex
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -29,6 +30,26 @@ func (v Version) getColumn() string {
 
 func (v Version) hasNotModifiedRecord() bool {
 	return v.kind == crawl.KindNotModified || v.notModified != nil
+}
+
+// encodeAttachedRecord returns nil unless change has a not-modified record or a revocation of those
+// that is later than its fetch.
+func encodeAttachedRecord(change *crawl.Change) ([]byte, error) {
+	latest := change.LastSeenAt
+	if change.NotModifiedRevokedBefore.After(latest) {
+		latest = change.NotModifiedRevokedBefore
+	}
+	if change.Kind == crawl.KindNotModified || !latest.After(change.FetchedAt) {
+		return nil, nil
+	}
+	record := schema.NotModifiedRecord{Rank: latest.UnixNano(), SeenAt: schema.NeverSeen}
+	if !time.Unix(0, record.Rank).Equal(latest) {
+		return nil, fmt.Errorf("the time %s of a not-modified record does not fit in int64 Unix nanoseconds", latest)
+	}
+	if change.LastSeenAt.After(change.FetchedAt) {
+		record.SeenAt = change.LastSeenAt.UnixNano()
+	}
+	return record.EncodeRecord(), nil
 }
 
 // getNotModifiedRecord returns the version for the LastSeenAt of v.
@@ -78,23 +99,26 @@ func (x *Index) submitWithNotModifiedRecords(ctx context.Context, options client
 	submitGroup(combined)
 }
 
-// applyNotModifiedRecord sets page.LastSeenAt if the not-modified record exists and is later than the page.
+// applyNotModifiedRecord sets those of page.LastSeenAt and NotModifiedRevokedBefore that are later than the page.
 func applyNotModifiedRecord(page *crawl.Change, notModified client.Cell) error {
 	if !notModified.Exists || page.Kind == crawl.KindDeleted {
 		return nil
 	}
-	seenAt, err := schema.DecodeFetchTime(notModified.Value)
+	record, err := schema.DecodeNotModifiedRecord(notModified.Value)
 	if err != nil {
 		return &MalformedRowError{Key: notModified.Key, Cause: err}
 	}
-	if seenAt > page.FetchedAt.UnixNano() {
-		page.LastSeenAt = time.Unix(0, seenAt).UTC()
+	if record.SeenAt > page.FetchedAt.UnixNano() {
+		page.LastSeenAt = time.Unix(0, record.SeenAt).UTC()
+	}
+	if record.HasRevocation() && record.Rank > page.FetchedAt.UnixNano() {
+		page.NotModifiedRevokedBefore = time.Unix(0, record.Rank).UTC()
 	}
 	return nil
 }
 
-// ReadLastSeenTimes sets LastSeenAt in each of pages that is not nil. Scans and changes of
-// pages have that field already; GetPage and GetPageSummaries leave it zero.
+// ReadLastSeenTimes sets LastSeenAt and NotModifiedRevokedBefore in each of pages that is not nil.
+// Scans and changes of pages have those fields already; GetPage and GetPageSummaries leave them zero.
 func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*crawl.Change) error {
 	pages = slices.DeleteFunc(slices.Clone(pages), func(page *crawl.Change) bool { return page == nil })
 	keys := make([]client.Key, len(pages))
@@ -165,7 +189,7 @@ func (s *changeScan) visitNotModifiedRecords(ctx context.Context, page client.Ch
 		for index, indexed := range indexedCells {
 			if err == nil && indexed.Exists && indexed.Timestamp <= s.since {
 				err = s.visitPage(indexed, notModifiedRecords[index], func(version *crawl.Change) error {
-					if version.LastSeenAt.IsZero() {
+					if version.LastSeenAt.IsZero() && version.NotModifiedRevokedBefore.IsZero() {
 						return nil
 					}
 					return handlers.OnPage(version)

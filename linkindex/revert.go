@@ -1,12 +1,14 @@
 package linkindex
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +23,8 @@ const (
 	PageTable = schema.PageTable
 	// SourceColumn has its Value.
 	SourceColumn = schema.SourceColumn
+	// NotModifiedColumn has that of a StoredNotModifiedRecord.
+	NotModifiedColumn = schema.NotModifiedColumn
 	// PageRowsEnd is above all rows of PageTable, which are ASCII.
 	PageRowsEnd = "\xff"
 
@@ -54,6 +58,9 @@ type Revert struct {
 	StartRow string
 	// EndRow, unless empty, is the end of the rows to revert.
 	EndRow string
+	// NotModifiedRecords has all that the backup holds in the rows of a RevertToPages call, in order. If
+	// it is nil rather than empty, they are unknown, and the step leaves those of the index unchanged.
+	NotModifiedRecords []StoredNotModifiedRecord
 	// IsDryRun writes nothing.
 	IsDryRun bool
 	// CheckAttempt, unless nil, runs in each transaction that writes pages, and aborts it by an error.
@@ -64,7 +71,8 @@ type Revert struct {
 type RevertAction string
 
 const (
-	// RevertRestored means that the earlier version wins again. It may be a tombstone.
+	// RevertRestored means that the earlier version, which may be a tombstone, or the earlier
+	// not-modified record wins again.
 	RevertRestored RevertAction = "restored"
 	// RevertRemoved means that the page had no earlier version.
 	RevertRemoved RevertAction = "removed"
@@ -105,14 +113,24 @@ func (r Revert) getRange(endRow string) client.Range {
 func (x *Index) RevertToSnapshot(ctx context.Context, revert Revert, earlier *client.Snapshot) (RevertResult, error) {
 	rows := revert.getRange(PageRowsEnd)
 	step := &revertStep{Revert: revert, index: x, earlier: earlier, nextRow: rows.End}
+	// With a scan for each column, that with fewer changes would pass all remaining rows in every step.
+	rows.Column = ""
+	var previousRow string
 	for change, err := range revert.Start.ScanChanges(ctx, rows, earlier.Timestamp()) {
 		if err != nil {
 			return RevertResult{}, err
-		} else if step.stopIfFull(change.Row) {
+		} else if change.Row != previousRow && step.stopIfFull(change.Row) {
 			break
 		}
-		step.byteCount += len(change.First.Value) + len(change.Last.Value)
-		step.candidates = append(step.candidates, revertCandidate{row: change.Row, startValue: change.Last.Value})
+		switch previousRow = change.Row; change.Column {
+		case SourceColumn:
+			step.byteCount += len(change.First.Value) + len(change.Last.Value)
+			step.candidates = append(step.candidates, revertCandidate{row: change.Row, startValue: bytes.Clone(change.Last.Value)})
+		case NotModifiedColumn:
+			step.addRecordCandidate(change.Row, nil, change.Last.Value)
+		default:
+			step.byteCount += len(change.Row)
+		}
 	}
 	return step.revertCandidates(ctx)
 }
@@ -152,6 +170,11 @@ func (x *Index) RevertToPages(ctx context.Context, revert Revert, pages []Stored
 	}
 	if addAbsentPages(step.nextRow); len(step.missingRows) > 0 {
 		return RevertResult{NextRow: rows.Start, MissingRows: step.missingRows}, nil
+	}
+	if revert.NotModifiedRecords != nil {
+		if err := step.addStoredRecords(ctx, rows); err != nil {
+			return RevertResult{}, err
+		}
 	}
 	return step.revertCandidates(ctx)
 }
@@ -195,7 +218,15 @@ func (s *revertStep) revertCandidates(ctx context.Context) (RevertResult, error)
 	// A failure cancels no other transaction, whose locks would then hold up ingest.
 	var group errgroup.Group
 	group.SetLimit(parallelRevertCount)
-	for batch := range slices.Chunk(s.candidates, revertBatchPages) {
+	var pages, records []revertCandidate
+	for _, candidate := range s.candidates {
+		if candidate.isNotModifiedRecord {
+			records = append(records, candidate)
+		} else {
+			pages = append(pages, candidate)
+		}
+	}
+	for _, batch := range slices.AppendSeq(slices.Collect(slices.Chunk(pages, revertBatchPages)), slices.Chunk(records, revertBatchPages)) {
 		group.Go(func() error {
 			timestamp, err := s.revertBatch(ctx, batch)
 			mutex.Lock()
@@ -212,10 +243,11 @@ func (s *revertStep) revertCandidates(ctx context.Context) (RevertResult, error)
 		})
 	}
 	result := RevertResult{NextRow: s.nextRow}
-	for _, candidate := range s.candidates {
-		if candidate.Action != "" {
-			result.Pages = append(result.Pages, candidate.RevertedPage)
-		}
+	// A page is listed once, with the action for its source version if it has one.
+	changed := slices.DeleteFunc(slices.Concat(pages, records), func(candidate revertCandidate) bool { return candidate.Action == "" })
+	slices.SortStableFunc(changed, func(a, b revertCandidate) int { return strings.Compare(a.row, b.row) })
+	for _, candidate := range slices.CompactFunc(changed, func(a, b revertCandidate) bool { return a.row == b.row }) {
+		result.Pages = append(result.Pages, candidate.RevertedPage)
 	}
 	return result, err
 }

@@ -20,10 +20,19 @@ type revertCandidate struct {
 	row                      string
 	earlierValue, startValue []byte
 	isBlocked                bool
+	// isNotModifiedRecord says that the values are of NotModifiedColumn.
+	isNotModifiedRecord bool
 }
 
 func (c *revertCandidate) getKey() client.Key {
+	if c.isNotModifiedRecord {
+		return client.Key{Table: PageTable, Row: c.row, Column: NotModifiedColumn}
+	}
 	return client.Key{Table: PageTable, Row: c.row, Column: SourceColumn}
+}
+
+func (c *revertCandidate) newMalformedStartError(cause error) error {
+	return fmt.Errorf("%w; run 'cutwater verify --repair', and restart the revert", &MalformedRowError{Key: c.getKey(), Cause: cause})
 }
 
 // replacement is the version that a revert writes.
@@ -40,7 +49,7 @@ func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
 	var earlier, revoked *crawl.Change
 	if len(c.startValue) > 0 {
 		if revoked, err = schema.DecodeOriginalPage(c.URL, c.startValue); err != nil {
-			return nil, fmt.Errorf("%w; run 'cutwater verify --repair', and restart the revert", &MalformedRowError{Key: c.getKey(), Cause: err})
+			return nil, c.newMalformedStartError(err)
 		}
 	}
 	action := RevertRestored
@@ -112,15 +121,13 @@ func (r *replacement) isStored(ctx context.Context, reader client.Reader, summar
 	return err == nil && isSameFetch(stored, expected), err
 }
 
-// revertBatch sets the actions of batch. It returns a timestamp at which their versions are
-// committed, or zero.
-func (s *revertStep) revertBatch(ctx context.Context, batch []revertCandidate) (timestamp client.Timestamp, _ error) {
-	replacements, err := s.buildReplacements(ctx, batch)
-	if err == nil && len(replacements) > 0 {
-		err = indexwait.RetryWhileTooOld(ctx, func() (err error) {
-			timestamp, err = s.writeReplacements(ctx, replacements)
-			return err
-		})
+// revertBatch sets the actions of batch, whose candidates are of one column. It returns a timestamp at
+// which their source versions are committed, or zero.
+func (s *revertStep) revertBatch(ctx context.Context, batch []revertCandidate) (timestamp client.Timestamp, err error) {
+	if batch[0].isNotModifiedRecord {
+		err = s.revertRecords(ctx, batch)
+	} else {
+		timestamp, err = s.revertSourceVersions(ctx, batch)
 	}
 	if len(batch) == 1 || !slices.ContainsFunc([]error{client.ErrTooLarge, client.ErrTooLargeForDisk}, func(target error) bool { return errors.Is(err, target) }) {
 		return timestamp, err
@@ -132,24 +139,47 @@ func (s *revertStep) revertBatch(ctx context.Context, batch []revertCandidate) (
 	return max(first, timestamp), err
 }
 
+func (s *revertStep) revertSourceVersions(ctx context.Context, batch []revertCandidate) (timestamp client.Timestamp, _ error) {
+	replacements, err := s.buildReplacements(ctx, batch)
+	if err == nil && len(replacements) > 0 {
+		err = indexwait.RetryWhileTooOld(ctx, func() (err error) {
+			timestamp, err = s.writeReplacements(ctx, replacements)
+			return err
+		})
+	}
+	return timestamp, err
+}
+
+// readEarlierValues does nothing if the candidates have them already.
+func (s *revertStep) readEarlierValues(ctx context.Context, batch []revertCandidate) error {
+	if s.earlier == nil {
+		return nil
+	}
+	keys := make([]client.Key, len(batch))
+	for index := range batch {
+		keys[index] = batch[index].getKey()
+	}
+	if len(batch) > 1 {
+		ctx = client.WithBatchReadLimit(ctx, revertBatchBytes)
+	}
+	cells, err := s.earlier.BatchGet(ctx, keys)
+	for index, cell := range cells {
+		batch[index].earlierValue = cell.Value
+	}
+	return err
+}
+
 func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandidate) (replacements []*replacement, _ error) {
 	if s.earlier != nil {
-		keys := make([]client.Key, len(batch))
-		for index := range batch {
-			keys[index] = batch[index].getKey()
-		}
-		if len(batch) > 1 {
-			ctx = client.WithBatchReadLimit(ctx, revertBatchBytes)
-		}
-		cells, err := s.earlier.BatchGet(ctx, keys)
-		if err != nil {
-			return nil, err
-		}
-		for index, cell := range cells {
-			batch[index].earlierValue = cell.Value
-			// The step bounds only its start values.
-			defer func() { batch[index].earlierValue = nil }()
-		}
+		// The step bounds only its start values.
+		defer func() {
+			for index := range batch {
+				batch[index].earlierValue = nil
+			}
+		}()
+	}
+	if err := s.readEarlierValues(ctx, batch); err != nil {
+		return nil, err
 	}
 	for index := range batch {
 		if built, err := batch[index].buildReplacement(); err != nil {
@@ -161,6 +191,13 @@ func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandid
 	return replacements, nil
 }
 
+func (s *revertStep) checkAttempt(transaction client.ReadWriter) error {
+	if s.CheckAttempt == nil || s.IsDryRun {
+		return nil
+	}
+	return s.CheckAttempt(transaction)
+}
+
 // writeReplacements writes each version that outranks the stored one. A crawler's write conflicts
 // with at most one attempt, since the page is kept from then on.
 func (s *revertStep) writeReplacements(ctx context.Context, replacements []*replacement) (timestamp client.Timestamp, _ error) {
@@ -169,10 +206,8 @@ func (s *revertStep) writeReplacements(ctx context.Context, replacements []*repl
 		keys[index] = page.candidate.getKey()
 	}
 	commitTimestamp, err := s.index.cluster.Update(ctx, func(transaction client.ReadWriter) error {
-		if s.CheckAttempt != nil && !s.IsDryRun {
-			if err := s.CheckAttempt(transaction); err != nil {
-				return err
-			}
+		if err := s.checkAttempt(transaction); err != nil {
+			return err
 		}
 		cells, err := schema.ReadSummaryCells(ctx, transaction, keys)
 		var decoder schema.PageDecoder

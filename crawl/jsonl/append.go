@@ -36,6 +36,9 @@ func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 	if !change.LastSeenAt.IsZero() {
 		writeStringAfter(writer, `,"last_seen_at":`, change.LastSeenAt.UTC().Format(time.RFC3339Nano))
 	}
+	if !change.NotModifiedRevokedBefore.IsZero() {
+		writeStringAfter(writer, `,"not_modified_revoked_before":`, change.NotModifiedRevokedBefore.UTC().Format(time.RFC3339Nano))
+	}
 	switch change.Kind {
 	case crawl.KindNotModified:
 		writer.RawStr(`,"not_modified":true`)

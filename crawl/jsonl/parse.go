@@ -47,6 +47,7 @@ const (
 	fieldRevisionDigits
 	fieldRevokedRevisionDigits
 	fieldErasedDigest
+	fieldNotModifiedRevokedBefore
 
 	// kindFields are the fields of which a line has exactly one.
 	kindFields = fieldLinks | fieldHTML | fieldRedirectTo | fieldDeleted | fieldNotModified
@@ -61,6 +62,7 @@ var fieldsByName = map[string]fieldSet{
 	"revoked_through": fieldRevokedThrough, "revoked_revision": fieldRevokedRevision, "revert_generation": fieldRevertGeneration,
 	"fetched_at_remainder_ns": fieldFetchedAtRemainder, "last_seen_at_remainder_ns": fieldLastSeenAtRemainder, "revoked_through_remainder_ns": fieldRevokedThroughRemainder,
 	"revision_digits": fieldRevisionDigits, "revoked_revision_digits": fieldRevokedRevisionDigits, "erased_digest": fieldErasedDigest,
+	"not_modified_revoked_before": fieldNotModifiedRevokedBefore,
 }
 
 // Parser parses lines without copying their strings. The zero value is valid. A
@@ -87,6 +89,8 @@ type lineFields struct {
 	revokedThrough   timeValue
 	revokedRevision  revisionValue
 	revertGeneration int64
+
+	notModifiedRevokedBefore timeValue
 
 	deletionReason, erasedDigest string
 	// hasLinkItem says that "links" is not empty, even if all its items are dropped.
@@ -269,6 +273,8 @@ func (p *Parser) decodeField() error {
 		p.revision.digits, err = p.decodeDigits("revision", valueType)
 	case fieldRevokedRevisionDigits:
 		p.revokedRevision.digits, err = p.decodeDigits("revoked_revision", valueType)
+	case fieldNotModifiedRevokedBefore:
+		err = p.decodeTime(&p.notModifiedRevokedBefore, "not_modified_revoked_before", valueType)
 	case fieldErasedDigest:
 		p.erasedDigest, err = p.decodeString("erased_digest")
 	case fieldDeletionReason:
@@ -321,6 +327,11 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 	if p.fields&(fieldLastSeenAt|fieldDeleted) == fieldLastSeenAt {
 		if change.LastSeenAt, err = p.lastSeenAt.parseFetchTime(now); err != nil {
 			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "last_seen_at" follows the rules of "fetched_at": %w`, err)
+		}
+	}
+	if p.fields&(fieldNotModifiedRevokedBefore|fieldDeleted|fieldNotModified) == fieldNotModifiedRevokedBefore {
+		if change.NotModifiedRevokedBefore, err = p.notModifiedRevokedBefore.parseFetchTime(now); err != nil {
+			return crawl.Change{}, stats, crawl.NewRejection(crawl.GetReason(err), `field "not_modified_revoked_before" follows the rules of "fetched_at": %w`, err)
 		}
 	}
 	if p.fields&fieldRevokedThrough != 0 {

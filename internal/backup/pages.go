@@ -99,22 +99,30 @@ func (m member) listRowFiles(rows span) []File {
 	return files
 }
 
-// ReadPages yields the source versions, by row.
-func (p PageReader) ReadPages(ctx context.Context) iter.Seq2[linkindex.StoredPage, error] {
-	return func(yield func(linkindex.StoredPage, error) bool) {
+// PageRow has the cells of a row that a revert restores. An absent one is nil.
+type PageRow struct {
+	Row, SourceVersion, NotModifiedRecord []byte
+}
+
+// ReadPages yields the rows that have one of those cells, in order.
+func (p PageReader) ReadPages(ctx context.Context) iter.Seq2[PageRow, error] {
+	return func(yield func(PageRow, error) bool) {
 		merger := &rowMerger{chain: p.reader.chain, rows: p.rows}
 		err := merger.visitRows(ctx, func(page row) bool {
 			merger.notifications = nil
+			pageRow := PageRow{Row: bytes.Clone(page.key[len(pageKeyPrefix):])}
 			for cell := range page.cells.All() {
-				if string(cell.Column) == linkindex.SourceColumn {
-					digest := sha256.Sum256(cell.Value)
-					return yield(linkindex.StoredPage{Row: bytes.Clone(page.key[len(pageKeyPrefix):]), Value: bytes.Clone(cell.Value), SHA256: digest[:]}, nil)
+				switch string(cell.Column) {
+				case linkindex.SourceColumn:
+					pageRow.SourceVersion = bytes.Clone(cell.Value)
+				case linkindex.NotModifiedColumn:
+					pageRow.NotModifiedRecord = bytes.Clone(cell.Value)
 				}
 			}
-			return true
+			return (pageRow.SourceVersion == nil && pageRow.NotModifiedRecord == nil) || yield(pageRow, nil)
 		})
 		if err != nil {
-			yield(linkindex.StoredPage{}, err)
+			yield(PageRow{}, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -165,11 +166,11 @@ func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) err
 
 func readRevertRequests(ctx context.Context, pages backup.PageReader, requests chan<- *api.RevertPagesRequest) error {
 	startRow, endRow := pages.GetRows()
-	batch, byteCount := []linkindex.StoredPage{}, 0
+	batch, records, byteCount := []linkindex.StoredPage{}, []linkindex.StoredNotModifiedRecord{}, 0
 	sendBatch := func(endRow string, isLast bool) error {
 		select {
-		case requests <- &api.RevertPagesRequest{StartRow: []byte(startRow), EndRow: []byte(endRow), Pages: batch, IsLast: isLast}:
-			startRow, batch, byteCount = endRow, nil, 0
+		case requests <- &api.RevertPagesRequest{StartRow: []byte(startRow), EndRow: []byte(endRow), Pages: batch, NotModifiedRecords: records, IsLast: isLast}:
+			startRow, batch, records, byteCount = endRow, []linkindex.StoredPage{}, []linkindex.StoredNotModifiedRecord{}, 0
 			return nil
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -182,7 +183,15 @@ func readRevertRequests(ctx context.Context, pages backup.PageReader, requests c
 		if err != nil {
 			return err
 		}
-		batch, byteCount = append(batch, page), byteCount+len(page.Row)+len(page.Value)+len(page.SHA256)
+		if page.SourceVersion != nil {
+			digest := sha256.Sum256(page.SourceVersion)
+			batch = append(batch, linkindex.StoredPage{Row: page.Row, Value: page.SourceVersion, SHA256: digest[:]})
+			byteCount += len(page.Row) + len(page.SourceVersion) + len(digest)
+		}
+		if page.NotModifiedRecord != nil {
+			records = append(records, linkindex.StoredNotModifiedRecord{Row: page.Row, Value: page.NotModifiedRecord})
+			byteCount += len(page.Row) + len(page.NotModifiedRecord)
+		}
 	}
 	return sendBatch(endRow, true)
 }
@@ -198,6 +207,7 @@ func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesReque
 		}
 		state := r.state.Load()
 		request.Pages = slices.DeleteFunc(request.Pages, func(page linkindex.StoredPage) bool { return string(page.Row) < string(state.NextRow) })
+		request.NotModifiedRecords = slices.DeleteFunc(request.NotModifiedRecords, func(record linkindex.StoredNotModifiedRecord) bool { return string(record.Row) < string(state.NextRow) })
 		// Another run of the command may be ahead of this one.
 		request.StartRow = []byte(max(string(request.StartRow), min(string(state.NextRow), string(request.EndRow))))
 		if state.IsComplete || (string(state.NextRow) >= string(request.EndRow) && !request.IsLast) {

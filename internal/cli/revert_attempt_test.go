@@ -14,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const revertedURL, goodTarget, spamTarget = "https://a.example/", "https://good.example/", "https://spam.example/"
@@ -172,16 +171,4 @@ func TestRevertedPageReturnsAfterUnblock(t *testing.T) {
 	}
 	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
 	gateway.requireSuccess(t, "verify")
-}
-
-func TestRevertedNotModifiedRecordDoesNotPostponeExpiry(t *testing.T) {
-	t.Parallel()
-	gateway := startIndex(t)
-	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
-	target := gateway.getSnapshot(t)
-	gateway.indexLines(t, formatDatedLine(revertedURL, 5, `"not_modified":true`))
-	gateway.requireSuccess(t, "revert", "--to", target)
-	gateway.requireSuccess(t, "expire", "--not-seen-since", "2020-01-03")
-	linkCount := gateway.getCount(t, goodTarget)
-	knownbug.ExpectFailure(t, "reverted-not-modified-record-postpones-expiry", func(t require.TestingT) { require.Zero(t, linkCount) })
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/crawl/input"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // revertAndUnblock reverts a version of day badDay to one of day 1, and then blocks and unblocks the page.
@@ -128,4 +130,66 @@ func TestRevertUnderBlockRevokesParseOfSameFetch(t *testing.T) {
 	gateway.indexLines(t, formatDatedLine(revertedURL, 1, badFields))
 	require.Zero(t, gateway.getCount(t, spamTarget))
 	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+}
+
+// An export from under the block, or after it, has only the tombstone.
+func TestExportedTombstoneAdmitsOnlyItsErasedVersion(t *testing.T) {
+	t.Parallel()
+	source := startIndex(t)
+	revertAndUnblock(t, source, 1)
+	good, bad := formatDatedLine(revertedURL, 1, goodFields), formatDatedLine(revertedURL, 1, badFields)
+	tombstone := source.exportSortedLines(t)[api.FilePages][0]
+	requireRestored := func(t *testing.T, gateway testGateway) {
+		gateway.indexLines(t, bad)
+		require.Zero(t, gateway.getCount(t, spamTarget))
+		require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+		gateway.requireSuccess(t, "verify")
+	}
+	for name, lines := range map[string][]string{"tombstone first": {tombstone, bad, good}, "tombstone last": {good, tombstone}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			gateway := startIndex(t)
+			for _, line := range lines {
+				gateway.indexLines(t, line)
+			}
+			requireRestored(t, gateway)
+		})
+	}
+	t.Run("initial load", func(t *testing.T) {
+		t.Parallel()
+		gateway := startIndex(t)
+		gateway.requireSuccess(t, "ingest", "--initial-load", writeInputFile(t, "pages.jsonl", good+"\n"+tombstone))
+		requireRestored(t, gateway)
+	})
+}
+
+func TestRevertToTombstoneOfBlockRevokesParseOfSameFetch(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	good, bad := formatDatedLine(revertedURL, 1, goodFields), formatDatedLine(revertedURL, 1, badFields)
+	gateway.indexLines(t, good)
+	beforeBlock := gateway.getSnapshot(t)
+	gateway.requireSuccess(t, "block", revertedURL)
+	gateway.requireRevert(t, [4]int64{}, "--to", beforeBlock)
+	target := gateway.getSnapshot(t)
+	gateway.requireSuccess(t, "unblock", revertedURL)
+	gateway.indexLines(t, bad)
+	gateway.requireRevert(t, [4]int64{1}, "--to", target)
+	for _, line := range []string{bad, good} {
+		gateway.indexLines(t, line)
+		require.Zero(t, gateway.getCount(t, spamTarget))
+	}
+	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+}
+
+// v0.4.0 wrote this tombstone whether it had erased the first parse or the second.
+func TestTombstoneWithoutDigestAdmitsOnlyItsErasedVersion(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, `"deleted":true,"deletion_reason":"blocked","revoked_through":"2020-01-01T00:00:00Z"`))
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, badFields))
+	require.Zero(t, gateway.getCount(t, spamTarget))
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
+	linkCount := gateway.getCount(t, goodTarget)
+	knownbug.ExpectFailure(t, "unblocked-reverted-page-is-not-recognized", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
 }

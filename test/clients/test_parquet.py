@@ -44,6 +44,7 @@ COLUMN_TYPES_BY_TABLE = {
         "last_seen_at_remainder_ns": "BIGINT",
         "revoked_through_remainder_ns": "BIGINT",
         "erased_digest": "VARCHAR",
+        "not_modified_revoked_before": "TIMESTAMP WITH TIME ZONE",
     },
 }
 # JSON Lines omits these fields where Parquet has a default.
@@ -73,6 +74,7 @@ EDGE_CASE_CHANGES = [
         "revoked_revision": 3,
         "revert_generation": 1,
         "last_seen_at": "2021-01-01T00:00:00Z",
+        "not_modified_revoked_before": "2021-06-01T00:00:00.000001Z",
         "metadata": {"language": "中"},
         "links": [
             {"url": "/1", "anchor": '\n{"error":{"code":"internal"}}\n', "rel": ["nofollow", "ugc", "sponsored"]},

@@ -64,6 +64,8 @@ type RevertPagesRequest struct {
 	StartRow []byte                 `json:"start_row"`
 	EndRow   []byte                 `json:"end_row"`
 	Pages    []linkindex.StoredPage `json:"pages"`
+	// NotModifiedRecords is nil in the requests of v0.4.0, which then revert none. Its gateways ignore it.
+	NotModifiedRecords []linkindex.StoredNotModifiedRecord `json:"not_modified_records,omitzero"`
 	// IsLast says that the backup, which may be one partition, covers no later row.
 	IsLast bool `json:"last"`
 }

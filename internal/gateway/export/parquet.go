@@ -166,7 +166,8 @@ type pageRecord struct {
 	LastSeenAtRemainder     int64 `parquet:"last_seen_at_remainder_ns"`
 	RevokedThroughRemainder int64 `parquet:"revoked_through_remainder_ns"`
 
-	ErasedDigest string `parquet:"erased_digest,optional"`
+	ErasedDigest             string `parquet:"erased_digest,optional"`
+	NotModifiedRevokedBefore *int64 `parquet:"not_modified_revoked_before,optional,timestamp(microsecond)"`
 }
 
 type linkRecord struct {
@@ -190,6 +191,9 @@ func newPageRecord(page *crawl.Change) (pageRecord, int) {
 	if !page.LastSeenAt.IsZero() {
 		record.LastSeenAt = new(page.LastSeenAt.UnixMicro())
 		record.LastSeenAtRemainder = computeRemainder(page.LastSeenAt, *record.LastSeenAt)
+	}
+	if !page.NotModifiedRevokedBefore.IsZero() {
+		record.NotModifiedRevokedBefore = new(page.NotModifiedRevokedBefore.UnixMicro())
 	}
 	if revocation := page.Revocation; !revocation.IsZero() {
 		// It is rounded up, so that the revoked version loses also without the remainder.

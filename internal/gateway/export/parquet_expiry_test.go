@@ -38,7 +38,7 @@ func TestParquetRowKeepsExactRankOfPage(t *testing.T) {
 		"not HTML":                   {Kind: crawl.KindDeleted, DeletionReason: crawl.DeletionNonHTML},
 		"revised":                    {Kind: crawl.KindDeleted, Revision: 1},
 		"reverted":                   {Kind: crawl.KindLive, Revocation: crawl.Revocation{FetchedAt: fetchTime.Add(time.Hour), Revision: 2, Generation: 1}},
-		"seen again":                 {Kind: crawl.KindLive, LastSeenAt: fetchTime.Add(998)},
+		"seen again":                 {Kind: crawl.KindLive, LastSeenAt: fetchTime.Add(998), NotModifiedRevokedBefore: fetchTime.Add(time.Hour - 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			page.URL, page.FetchedAt = "https://example.com/", fetchTime

@@ -23,7 +23,7 @@ func MayBeRevokingBlockTombstone(header []byte) bool {
 
 // computeVersionDigest covers all of a version with a valid header but its rank. It is part of the stored format.
 func computeVersionDigest(value []byte) string {
-	decoder := PageDecoder{Kind: crawl.Kind(value[1] & kindMask), unread: value[FixedHeaderBytes:]}
+	decoder := PageDecoder{Kind: GetKind(value), unread: value[FixedHeaderBytes:]}
 	if value[1]&extensionFlag != 0 {
 		decoder.readExtension()
 	}
@@ -86,7 +86,7 @@ func inheritBlockedRevocation(url string, loser, winner []byte) ([]byte, error) 
 	}
 	tombstone, winnerErr := DecodeOriginalPage(url, winner)
 	blockedLoser, loserErr := BuildBlockTombstone(url, loser)
-	if err := cmp.Or(winnerErr, loserErr); err != nil || !HasSameFetch(blockedLoser, tombstone) || crawl.Kind(loser[1]&kindMask) == crawl.KindDeleted {
+	if err := cmp.Or(winnerErr, loserErr); err != nil || !HasSameFetch(blockedLoser, tombstone) || GetKind(loser) == crawl.KindDeleted {
 		return nil, err
 	}
 	isErased := HasSameErasedDigest(tombstone, blockedLoser)

@@ -65,6 +65,9 @@ func CompareEncodedPages(url string, a, b []byte) (int, error) {
 	if timeA != timeB || bytes.Equal(a, b) {
 		return cmp.Compare(timeA, timeB), nil
 	}
+	if isNotModifiedRecord(a) && isNotModifiedRecord(b) {
+		return compareTiedRecords(a, b)
+	}
 	changeA, errA := DecodeOriginalPage(url, a)
 	changeB, errB := DecodeOriginalPage(url, b)
 	if err := cmp.Or(errA, errB); err != nil {

@@ -255,6 +255,14 @@ func DecodeFetchTime(value []byte) (int64, error) {
 	return int64(binary.BigEndian.Uint64(value[fetchTimeOffset:])), nil
 }
 
+// GetKind returns the kind of the source or indexed version that starts with header, or 0 if it has no header.
+func GetKind(header []byte) crawl.Kind {
+	if len(header) < FixedHeaderBytes {
+		return 0
+	}
+	return crawl.Kind(header[1] & kindMask)
+}
+
 // HasEqualDeclarations reports whether two versions of a page agree on noindex and the canonical URL.
 func (d *PageDecoder) HasEqualDeclarations(other *PageDecoder) bool {
 	return (d.flags^other.flags)&(noindexFlag|canonicalFlag) == 0 && bytes.Equal(d.canonical, other.canonical)

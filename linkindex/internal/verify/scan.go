@@ -217,7 +217,7 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 	case ranking.CountedColumn:
 		s.isPageCounted = true
 	case schema.NotModifiedColumn:
-		if _, err := schema.DecodeFetchTime(entry.Value); err != nil {
+		if _, err := schema.DecodeNotModifiedRecord(entry.Value); err != nil {
 			s.reportMalformedEntry(ViewNotModifiedRecords, entry, err)
 		}
 	case schema.IndexedColumn:

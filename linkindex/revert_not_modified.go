@@ -1,0 +1,158 @@
+package linkindex
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/indexwait"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// A revert treats the not-modified record of a page like its source version, and independently of it.
+
+// recordCandidateBytes is what a record counts towards revertStepBytes, apart from its row.
+const recordCandidateBytes = 512
+
+// StoredNotModifiedRecord is the cell of NotModifiedColumn in a row, as a backup has it.
+type StoredNotModifiedRecord struct {
+	Row   []byte `json:"row"`
+	Value []byte `json:"value"`
+}
+
+func (s *revertStep) addRecordCandidate(row string, earlierValue, startValue []byte) {
+	if s.earlier != nil || !bytes.Equal(earlierValue, startValue) {
+		s.byteCount += len(row) + recordCandidateBytes
+		s.candidates = append(s.candidates, revertCandidate{row: row, isNotModifiedRecord: true, earlierValue: earlierValue, startValue: bytes.Clone(startValue)})
+	}
+}
+
+// addStoredRecords compares s.NotModifiedRecords with those of rows, up to s.nextRow. If too many
+// differ, it ends the step earlier.
+func (s *revertStep) addStoredRecords(ctx context.Context, rows client.Range) error {
+	records := s.NotModifiedRecords
+	for index, record := range records {
+		if string(record.Row) < rows.Start || string(record.Row) >= rows.End || (index > 0 && string(record.Row) <= string(records[index-1].Row)) || len(record.Value) == 0 {
+			return fmt.Errorf("%w: the not-modified record of row %.120q has no value, or is out of order or outside [%.120q, %.120q)", ErrInvalidRevert, string(record.Row), rows.Start, rows.End)
+		}
+	}
+	// addRecord returns false once the step is full.
+	addRecord := func(row string, earlierValue, startValue []byte) bool {
+		if s.byteCount >= revertStepBytes {
+			s.nextRow = row
+			s.candidates = slices.DeleteFunc(s.candidates, func(candidate revertCandidate) bool { return candidate.row >= row })
+			return false
+		}
+		s.addRecordCandidate(row, earlierValue, startValue)
+		return true
+	}
+	// addAbsentRecords adds those before row, of which the cluster has no cell.
+	addAbsentRecords := func(row string) bool {
+		for ; len(records) > 0 && string(records[0].Row) < row; records = records[1:] {
+			if !addRecord(string(records[0].Row), records[0].Value, nil) {
+				return false
+			}
+		}
+		return true
+	}
+	rows.Column, rows.End, s.byteCount = NotModifiedColumn, s.nextRow, 0
+	for cell, err := range s.Start.Scan(ctx, rows) {
+		if err != nil || !addAbsentRecords(cell.Row) {
+			return err
+		}
+		var earlierValue []byte
+		if len(records) > 0 && string(records[0].Row) == cell.Row {
+			earlierValue, records = records[0].Value, records[1:]
+		}
+		if !addRecord(cell.Row, earlierValue, cell.Value) {
+			return nil
+		}
+	}
+	addAbsentRecords(s.nextRow)
+	return nil
+}
+
+// decodeOptionalRecord returns a record that loses to all others for an empty value.
+func decodeOptionalRecord(value []byte) (schema.NotModifiedRecord, error) {
+	if len(value) == 0 {
+		return schema.NotModifiedRecord{Rank: schema.NeverSeen, SeenAt: schema.NeverSeen}, nil
+	}
+	return schema.DecodeNotModifiedRecord(value)
+}
+
+// buildRecord returns the record that replaces c.startValue, if that needs a change.
+func (c *revertCandidate) buildRecord() (_ schema.NotModifiedRecord, needsChange bool, _ error) {
+	record, err := decodeOptionalRecord(c.earlierValue)
+	if err != nil {
+		return record, false, fmt.Errorf("%w: earlier not-modified record of page %s: %w", ErrInvalidRevert, c.URL, err)
+	}
+	revoked, err := decodeOptionalRecord(c.startValue)
+	if err != nil {
+		return record, false, c.newMalformedStartError(err)
+	}
+	if record.Rank > revoked.Rank {
+		return record, true, nil
+	}
+	// No time in int64 nanoseconds follows the last microsecond.
+	needsChange = record.SeenAt != revoked.SeenAt && revoked.Rank <= math.MaxInt64-int64(time.Microsecond)
+	record.Rank = getNextMicrosecond(time.Unix(0, revoked.Rank)).UnixNano()
+	return record, needsChange, nil
+}
+
+// revertRecords is revertBatch for not-modified records. They notify no observer, so it returns no
+// timestamp. Only the record of a live page or a redirect gets an action.
+func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate) error {
+	if err := s.readEarlierValues(ctx, batch); err != nil {
+		return err
+	}
+	var changed []*revertCandidate
+	var records []schema.NotModifiedRecord
+	var recordKeys, pageKeys []client.Key
+	for index := range batch {
+		candidate := &batch[index]
+		if record, needsChange, err := candidate.buildRecord(); err != nil {
+			return err
+		} else if needsChange {
+			changed, records, recordKeys = append(changed, candidate), append(records, record), append(recordKeys, candidate.getKey())
+			pageKeys = append(pageKeys, client.Key{Table: PageTable, Row: candidate.row, Column: SourceColumn})
+		}
+	}
+	if len(changed) == 0 {
+		return nil
+	}
+	pages, err := s.Start.BatchGetPrefixes(ctx, pageKeys, schema.FixedHeaderBytes)
+	if err != nil {
+		return err
+	}
+	writeRecords := func(transaction client.ReadWriter) error {
+		if err := s.checkAttempt(transaction); err != nil {
+			return err
+		}
+		cells, err := transaction.BatchGet(ctx, recordKeys)
+		for index, cell := range cells {
+			stored, err := decodeOptionalRecord(cell.Value)
+			if err != nil {
+				return &MalformedRowError{Key: cell.Key, Cause: err}
+			}
+			action := RevertRestored
+			if stored.Rank < records[index].Rank && !s.IsDryRun {
+				transaction.Set(cell.Key, records[index].EncodeRecord())
+			} else if stored.Rank >= records[index].Rank && stored != records[index] {
+				action = RevertKept
+			}
+			if schema.GetKind(pages[index].Value) > crawl.KindDeleted {
+				changed[index].Action = action
+			}
+		}
+		return err
+	}
+	return indexwait.RetryWhileTooOld(ctx, func() error {
+		_, err := s.index.cluster.Update(ctx, writeRecords)
+		return err
+	})
+}
