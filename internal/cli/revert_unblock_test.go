@@ -193,3 +193,15 @@ func TestTombstoneWithoutDigestAdmitsOnlyItsErasedVersion(t *testing.T) {
 	linkCount := gateway.getCount(t, goodTarget)
 	knownbug.ExpectFailure(t, "unblocked-reverted-page-is-not-recognized", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
 }
+
+func TestErasedVersionReturnsIfExportedTombstoneArrivesLast(t *testing.T) {
+	t.Parallel()
+	source, reloaded := startIndex(t), startIndex(t)
+	revertAndUnblock(t, source, 2)
+	for _, line := range []string{formatDatedLine(revertedURL, 1, goodFields), formatDatedLine(revertedURL, 2, badFields), source.exportSortedLines(t)[api.FilePages][0]} {
+		reloaded.indexLines(t, line)
+	}
+	require.Zero(t, reloaded.getCount(t, spamTarget))
+	linkCount := reloaded.getCount(t, goodTarget)
+	knownbug.ExpectFailure(t, "late-tombstone-misses-erased-version", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
+}

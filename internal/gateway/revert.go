@@ -55,7 +55,9 @@ func (s *service) handleRevertPages(ctx context.Context, incoming *request) (any
 		}
 		if step.StartRow = max(step.StartRow, string(body.StartRow)); step.StartRow < string(body.EndRow) {
 			pages := slices.DeleteFunc(body.Pages, func(page linkindex.StoredPage) bool { return string(page.Row) < string(progress.NextRow) })
-			step.NotModifiedRecords = slices.DeleteFunc(body.NotModifiedRecords, func(record linkindex.StoredNotModifiedRecord) bool { return string(record.Row) < string(progress.NextRow) })
+			step.NotModifiedRecords = slices.DeleteFunc(body.NotModifiedRecords, func(record linkindex.StoredNotModifiedRecord) bool {
+				return string(record.Row) < string(progress.NextRow)
+			})
 			result, err := s.index.RevertToPages(ctx, step, pages, string(body.EndRow))
 			if err != nil {
 				return err

@@ -6,8 +6,16 @@
 
 **Cause.** jq 1.6 prints a rounded double as plain digits.
 
-**Open.** The rounded line has the bytes of a valid one, such as a time in whole seconds, so no reader can reject it. The manual lists jq 1.7 among the precautions.
+**Fix for exports and feeds.** From 2^53 on, they repeat a revision as the string `revision_digits` or `revoked_revision_digits`. A line whose number is the rounded form of its string is rejected. Without the number, the string counts, so a crawler can protect its own files too.
 
-Requiring a string above 2^53 would detect it, but would reject files that v0.4.0 accepts and exports.
+| Rejected option | Drawback |
+|---|---|
+| Export the revision itself as a string | It changes the type for existing consumers. |
+| Let the string win | It silently undoes a program's `revision + 1`. |
+| Reject each number that jq could have printed | It rejects valid files, such as revisions of whole seconds in nanoseconds. |
 
-**Test.** `TestRevisionsThatJQHasRoundedAreRejectedOrKeepTheirOrder`, marked as expected to fail.
+**Open for other files.** The rounded line is, byte for byte, a valid line that a crawler writes for another revision. A reader gives both the same result, so it can neither repair nor reject only one.
+
+**Tests.** `TestExportedRevisionIsRejectedOnlyIfItWasRounded`. `TestRevisionsThatJQHasRoundedAreRejectedOrKeepTheirOrder` is marked as expected to fail.
+
+**Cost.** About 40 bytes in such a line. A program that changes an exported revision to exactly its rounded form must remove the string.

@@ -8,6 +8,6 @@
 
 **Fix:** only a tombstone in the form of an earlier `expire` is rounded up: the reason `gone`, and revision 0.
 
-**Test:** `TestOtherTombstonesDoNotFollowTheirPageInParquet`.
+**Test:** `TestParquetRowKeepsExactRankOfPage`.
 
-**Cost:** a crawler's own deletion in that form cannot be told from an expiry. If it has nanoseconds, its Parquet copy beats a greater revision of the same fetch.
+**Cost:** a crawler's own deletion in that form cannot be told from an expiry. If it has nanoseconds, its Parquet copy beat a greater revision of the same fetch, until [the rounding was removed](bug-parquet-rounds-deletion-up.md).

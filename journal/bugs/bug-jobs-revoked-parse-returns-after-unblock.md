@@ -10,4 +10,4 @@
 
 **Test:** `TestRevokedParseDoesNotReturnAfterUnblock`, `TestRevertedPageReturnsAfterUnblockIfVersionsHaveSameFetchTime`.
 
-**Cost:** one permanent cell for each page that is both reverted and blocked. A tombstone from an export, from v0.4.0 or from the target of a revert has no digest, so the two fields still decide there.
+**Cost:** one permanent cell for each page that is both reverted and blocked. A tombstone from an export or from the target of a revert had no digest, so [it later moved into the tombstone](bug-second-revert-under-block-revokes-no-parse.md).

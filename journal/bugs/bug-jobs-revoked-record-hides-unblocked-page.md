@@ -10,4 +10,4 @@
 
 **Test:** `TestRevertedPageReturnsAfterUnblockFromBatchWithBothVersions`.
 
-**Cost:** none for other pages. An initial load has no such rule, so the page must be ingested after it.
+**Cost:** none for other pages. An initial load got that rule [later](bug-second-revert-under-block-revokes-no-parse.md).

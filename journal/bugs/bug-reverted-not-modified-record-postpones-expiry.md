@@ -2,12 +2,16 @@
 
 **Who found it:** a model reading the code.
 
-**How it showed:** a page that only the bad crawl had seen is not expired.
+**How it showed:** a page that only the bad crawl had seen was not expired.
 
-**Cause:** `revert` compares only the source versions, and a not-modified record has no revocation.
+**Cause:** `revert` compared only the source versions, and a not-modified record had no revocation.
 
-**Fix:** none; open. Restoring the cell is not enough, since a replay would write it again. It needs a revocation in that cell, which was not tried.
+**Fix:** `revert` also restores that cell. Its header, which the stores compare, gets the first microsecond after the revoked record, and the restored time follows. A replay therefore loses without a tie. Exports carry the header time as `not_modified_revoked_before`.
 
-**Test:** `TestRevertedNotModifiedRecordDoesNotPostponeExpiry`, expected to fail.
+Using the page's `revoked_through` was rejected. It would hide the good records before it, also of pages that v0.4.0 has reverted, and `expire` would delete those pages.
 
-**Cost:** none.
+**Compatibility:** v0.4.0 reads only the header, and so postpones the expiry as it did. A cluster that was rolled back to it verified, exported and replayed such a cell. By its code, it fails a record of exactly the header's time. Its gateways ignore a backup's records. Its command sends none, which leaves them unchanged.
+
+**Test:** `TestRevertedNotModifiedRecordDoesNotPostponeExpiry`, `TestRevertOfNotModifiedRecordsSpansSteps`, `TestRevertRequestOfEarlierReleaseKeepsNotModifiedRecords`, `TestVersionsFollowModelThroughRevertsBlocksExpiriesAndExports`.
+
+**Cost:** `revert --to` scans the changes of all columns, and `--from-backup` sends the records. A page that was only seen again counts as restored. Good records since the target are revoked like good fetches. An export has no record of a deleted page, and so no revocation of one.

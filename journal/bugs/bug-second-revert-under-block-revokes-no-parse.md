@@ -2,10 +2,18 @@
 
 **Who found it:** a model testing the fixes of reverts.
 
-**How it showed:** after `block`, `revert` and `unblock`, a replay made a bad parse live that had the fetch time and revision of the good one. A second revert, to a snapshot under the block, also lets a revoked parse return, because its tombstone has no digest.
+**How it showed:** after `block`, `revert` and `unblock`, a replay made a bad parse live that had the fetch time and revision of the good one. A revoked parse also returned, or the page stayed deleted, if the tombstone came from an export or from the target of a revert, or in an initial load.
 
-**Cause:** `isSameFetch` compares two block tombstones by those two fields, so `buildReplacement` writes no revocation.
+**Cause:** a tombstone identified the erased version only by those two fields. [The digest](bug-jobs-revoked-parse-returns-after-unblock.md) existed only for pages that were reverted before, in a table that exports and reverts do not carry.
 
-**Fix:** none; it is the known issue `revert-under-block-revokes-no-parse`. The tombstone does not show which parse the block erased. Revoking whenever the target has a live version would also rewrite and count blocked pages that the bad crawl never changed. That was not tried.
+**Fix:** every tombstone of a block has the digest, and exports write it as `erased_digest`. The table's cells are no longer used. `revert` compares digests, and revokes if the current tombstone has none. The erased version replaces a revoking tombstone whichever arrives first, also in an initial load.
 
-**Test:** `TestRevertUnderBlockRevokesParseOfSameFetch`, marked as expected to fail. It does not cover the second revert.
+The digest is in the field of the content hash, which v0.4.0 accepts in a tombstone, so it needs no gate. A cluster that was rolled back verified, exported and backed it up. v0.4.0 shows it as `content_hash`, with the prefix `erased:`.
+
+Revoking every blocked page of the target was rejected: it rewrites pages that the bad crawl never changed, and a revert to a tombstone would still have no digest.
+
+**Test:** `TestRevertUnderBlockRevokesParseOfSameFetch`, `TestRevertToTombstoneOfBlockRevokesParseOfSameFetch`, `TestExportedTombstoneAdmitsOnlyItsErasedVersion`, `TestInitialLoadFindsErasedVersionInAnotherBatch`. `TestVersionsFollowModelThroughRevertsBlocksExpiriesAndExports` has four seeds, and passed once with 120.
+
+**Cost:** a block hashes each page, and its tombstone has 23 more bytes, or 39 with hidden links. An ingested tombstone with a revision or a revocation takes a transaction.
+
+Two cases stay open: [an unrecognized record](bug-unblocked-reverted-page-is-not-recognized.md), and [a late tombstone](bug-late-tombstone-misses-erased-version.md).

@@ -1,0 +1,13 @@
+# An exported tombstone that arrives last misses its erased version
+
+**Who found it:** a model fixing [reverts under blocks](bug-second-revert-under-block-revokes-no-parse.md).
+
+**How it shows:** a new cluster ingests a page's good record, then the revoked one, and then the export with the block's tombstone. The page is deleted. With the tombstone first or second, it is live.
+
+**Cause:** the revoked version has replaced the good one before anything says that it is revoked.
+
+**Attempt:** the tombstone is compared with the stored version, with all of its batch, and in an initial load with all stored candidates. That leaves this order, and an initial load in which both records share a batch without the tombstone.
+
+**Open:** a fix must keep every version that has ever lost, and the index keeps one.
+
+**Test:** `TestErasedVersionReturnsIfExportedTombstoneArrivesLast`, marked as expected to fail.
