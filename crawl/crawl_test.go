@@ -145,7 +145,7 @@ func TestCompareVersionsOrder(t *testing.T) {
 
 // A field added to Change must be added to CompareVersions.
 func TestCompareVersionsCoversEveryField(t *testing.T) {
-	require.Equal(t, 15, reflect.TypeFor[Change]().NumField())
+	require.Equal(t, 17, reflect.TypeFor[Change]().NumField())
 	links := rapid.SliceOfN(rapid.Make[Link](), 1, 2)
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := Change{Links: links.Draw(t, "a")}, Change{Links: links.Draw(t, "b")}
