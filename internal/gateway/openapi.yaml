@@ -1807,6 +1807,13 @@ components:
         revoked_revision: {type: integer, format: int64}
         revert_generation: {type: integer, format: int64, description: Orders the reverts of a page that have revoked the same version.}
         revision: {type: integer, format: int64, description: "Of two changes with one `fetched_at`, the greater revision wins. The default is 0."}
+        not_modified_revoked_before: {type: string, format: date-time, description: "A revert has revoked the not-modified records before this time, and has restored `last_seen_at`."}
+        erased_digest: {type: string, description: Identifies the version that a block has replaced by this tombstone.}
+        fetched_at_remainder_ns: {type: integer, minimum: -999, maximum: 999, description: Added to `fetched_at` if that is a whole microsecond.}
+        last_seen_at_remainder_ns: {type: integer, minimum: -999, maximum: 999}
+        revoked_through_remainder_ns: {type: integer, minimum: -999, maximum: 999}
+        revision_digits: {type: string, description: "The exact `revision`, which counts if that is absent. A line whose `revision` is this value rounded to floating point is rejected."}
+        revoked_revision_digits: {type: string}
         truncated: {type: boolean, description: Links past the limit per page were dropped.}
         omits_links: {type: boolean, description: "A block hid further links, so this line loses a tie against the complete one."}
       oneOf:
@@ -1906,7 +1913,7 @@ components:
       type: object
       required: [restored, removed, kept, blocked, snapshot, complete, already_complete, start_row, next_row, end_row]
       properties:
-        restored: {type: integer, format: int64, description: Pages of all steps so far that have their earlier version again.}
+        restored: {type: integer, format: int64, description: Pages of all steps so far that have their earlier version or not-modified record again.}
         removed: {type: integer, format: int64, description: Pages that had no earlier version.}
         kept: {type: integer, format: int64, description: Pages that were crawled again after the revert began.}
         blocked: {type: integer, format: int64, description: Pages whose earlier version a block keeps out.}
@@ -1945,6 +1952,15 @@ components:
               row: {type: string, description: In base64.}
               sha256: {type: string, description: "That of the value, in base64."}
               value: {type: string, description: In base64. Needed only for `missing_rows`.}
+        not_modified_records:
+          type: array
+          description: All such cells of column `t`. Without this field, the not-modified records of the index stay.
+          items:
+            type: object
+            required: [row, value]
+            properties:
+              row: {type: string, description: In base64.}
+              value: {type: string, description: In base64.}
 
     ExpireResponse:
       type: object
