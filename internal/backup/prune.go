@@ -50,7 +50,7 @@ type PruneDecision struct {
 	removedManifest *Manifest
 	// These are set once checkCountedBackups has proved them.
 	hasIntactFiles, isConsistent bool
-	// bases has the directory of the base, or all copies of a base that was moved.
+	// bases has the directory of the base and then its identical copies, or all copies of a base that was moved.
 	bases []*PruneDecision
 	// chainLength is zero if the backup cannot be restored.
 	chainLength int
@@ -102,7 +102,7 @@ func selectActions(decisions []*PruneDecision, keptCount int) (counted [][]*Prun
 	for _, decision := range decisions {
 		copies := slices.DeleteFunc(copiesByID[decision.ID], func(candidate *PruneDecision) bool { return candidate.isExternal })
 		if indexID := decision.member.IndexID; len(copies) > 0 && indexID != 0 && keptCountByIndexID[indexID] < keptCount {
-			if partitions := keepShortestChains(copies); partitions != nil {
+			if partitions := keepCopies(copies); partitions != nil {
 				keptCountByIndexID[indexID]++
 				counted = append(counted, partitions)
 			}
@@ -162,16 +162,13 @@ func (d *PruneDecision) keepIfNeeded(ctx context.Context, removed []*PruneDecisi
 
 // linkBases sets d.bases and d.chainLength, given the directories with the ID of its base.
 func (d *PruneDecision) linkBases(candidates []*PruneDecision) {
-	for _, candidate := range candidates {
-		// An unfinished backup may have neither a partition nor a snapshot yet.
-		if d.ID != "" && !candidate.member.isBaseOf(d.member) {
-			continue
-		}
-		if d.refersToBase(candidate) {
-			d.bases = []*PruneDecision{candidate}
-			break
-		}
-		d.bases = append(d.bases, candidate)
+	// An unfinished backup may have neither a partition nor a snapshot yet.
+	d.bases = slices.DeleteFunc(slices.Clone(candidates), func(candidate *PruneDecision) bool { return d.ID != "" && !candidate.member.isBaseOf(d.member) })
+	if index := slices.IndexFunc(d.bases, d.refersToBase); index >= 0 {
+		base := d.bases[index]
+		d.bases[0], d.bases[index] = base, d.bases[0]
+		// A directory with an equal manifest may be another path to the same files.
+		d.bases = slices.DeleteFunc(d.bases, func(candidate *PruneDecision) bool { return candidate.BaseID != base.BaseID })
 	}
 	switch {
 	case d.Action == ActionKeepUnusable:
@@ -188,17 +185,15 @@ func (d *PruneDecision) refersToBase(candidate *PruneDecision) bool {
 	return err == nil && reference == d.member.Base.Location
 }
 
-// keepShortestChains keeps one restorable copy of each partition of a backup, or else all copies.
-// It returns the former if the whole backup can be restored.
-func keepShortestChains(copies []*PruneDecision) []*PruneDecision {
+// keepCopies keeps all copies of a backup, since two may share their files, or one may replace another
+// meanwhile. If the whole backup can be restored, it returns the shortest chain of each partition.
+func keepCopies(copies []*PruneDecision) []*PruneDecision {
 	shortestByPartition := map[client.Partition]*PruneDecision{}
 	for _, candidate := range copies {
 		if shortest := shortestByPartition[candidate.member.Partition]; candidate.chainLength > 0 && (shortest == nil || candidate.chainLength < shortest.chainLength) {
 			shortestByPartition[candidate.member.Partition] = candidate
 		}
-	}
-	for _, candidate := range copies {
-		if shortest := shortestByPartition[candidate.member.Partition]; candidate.Action != ActionKeepUnusable && (shortest == nil || shortest == candidate) {
+		if candidate.Action != ActionKeepUnusable {
 			candidate.Action = ActionKeep
 		}
 	}

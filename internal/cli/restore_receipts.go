@@ -23,8 +23,10 @@ const (
 	beginPollInterval = 250 * time.Millisecond
 )
 
+// getFileReceiptName identifies the content of file, since each run of a backup's partition gives
+// the same names to other rows. A file of a chain has no checksum, and its name identifies its rows.
 func (r *restoreRun) getFileReceiptName(file backup.File) string {
-	return r.reader.Partition.String() + "/" + file.Name
+	return fmt.Sprintf("%s/%s/%.32s", r.reader.Partition, file.Name, file.SHA256)
 }
 
 // getPartitionReceiptName is that of partition if it is restored from the same copy of the backup.

@@ -94,10 +94,11 @@ func TestS3ServesAllCommands(t *testing.T) {
 
 		server.SetInterceptor(nil)
 		runCommand(t, "backup", "merge", "--input-dir", increment, "--output-dir", testBucketURL+"/backups/merged").requireExitCode(t, exitSuccess)
+		gateway.writeBackupTo(t, testBucketURL+"/backups/2", "--base", testBucketURL+"/backups/merged")
 		runCommand(t, "backup", "prune", "--input-dir", testBucketURL+"/backups", "--keep", "1").requireExitCode(t, exitSuccess)
 		entries, err := bucket.GetSubdirectory("backups").ListEntries(t.Context())
 		require.NoError(t, err)
-		require.Len(t, entries, 1)
+		require.Len(t, entries, 2)
 		gateway.requireRevert(t, [4]int64{}, "--from-backup", testBucketURL+"/backups/merged")
 	})
 

@@ -91,11 +91,12 @@ func TestPruneOfSourceReleasesItsMergedCopies(t *testing.T) {
 	mergeBackup(t, filepath.Join(root, "increment"), filepath.Join(archive, "archived"))
 	mergeBackup(t, filepath.Join(root, "increment"), filepath.Join(root, "temporary"))
 	require.NoError(t, os.Rename(filepath.Join(root, "temporary"), filepath.Join(root, "renamed")))
-	require.Equal(t, map[string]string{"full": backup.ActionRemove, "increment": backup.ActionRemove, "renamed": backup.ActionKeep}, pruneToNewest(t, root))
+	source.writeBackupTo(t, filepath.Join(root, "next"), "--base", filepath.Join(root, "renamed"))
+	require.Equal(t, map[string]string{"full": backup.ActionRemove, "increment": backup.ActionRemove, "renamed": backup.ActionKeepBase, "next": backup.ActionKeep}, pruneToNewest(t, root))
 	require.NoDirExists(t, filepath.Join(root, "increment"))
 	for directory, name := range map[string]string{root: "renamed", archive: "archived"} {
 		source.writeBackupTo(t, filepath.Join(directory, "newer"))
-		require.Equal(t, map[string]string{name: backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, directory))
+		require.Equal(t, backup.ActionRemove, pruneToNewest(t, directory)[name])
 		require.NoDirExists(t, filepath.Join(directory, name))
 	}
 }

@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"errors"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/backup"
+	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/location"
+)
+
+func TestPruneKeepsIncrementOfPartitionWhoseCopyIsDamaged(t *testing.T) {
+	t.Parallel()
+	source, _ := startSpreadIndex(t)
+	root := t.TempDir()
+	full, increment, merged := filepath.Join(root, "0"), filepath.Join(root, "1"), filepath.Join(root, "1-full")
+	source.writeBackupTo(t, full, "--partition", "1/2", "--min-snapshot", source.waitForSnapshot(t), "--retain-changes", "1h")
+	source.writeBackupTo(t, increment, "--partition", "1/2", "--min-snapshot", source.takeSnapshot(t).Token().String(), "--base", full)
+	mergeBackup(t, increment, merged)
+	editFile(t, filepath.Join(merged, "rows*"), flipLastBit)
+	pruneToNewest(t, root)
+	requireReadableChain(t, increment)
+}
+
+// Links to the files stand for a second mount of a directory.
+func TestPruneKeepsBackupThatHasTwoPaths(t *testing.T) {
+	t.Parallel()
+	source := startGateway(t)
+	for _, linkedName := range []string{"full", "increment"} {
+		root := t.TempDir()
+		source.writeBackupTo(t, filepath.Join(root, "full"), "--retain-changes", "1h")
+		source.writeBackupTo(t, filepath.Join(root, "increment"), "--base", filepath.Join(root, "full"))
+		linked, original := filepath.Join(root, linkedName), filepath.Join(root, "original")
+		require.NoError(t, errors.Join(os.Rename(linked, original), os.Mkdir(linked, 0o777)))
+		for name := range readDirectory(t, original) {
+			if strings.HasPrefix(name, "NEEDED-BY-") {
+				require.NoError(t, os.Rename(filepath.Join(original, name), filepath.Join(linked, name)))
+			} else {
+				require.NoError(t, os.Symlink(filepath.Join(original, name), filepath.Join(linked, name)))
+			}
+		}
+		require.NotEqual(t, backup.ActionRemove, pruneToNewest(t, root)["original"], linkedName)
+		requireReadableChain(t, filepath.Join(root, "increment"))
+	}
+}
+
+func TestRunningPruneKeepsMergedCopyThatReplacesItsSource(t *testing.T) {
+	t.Parallel()
+	source, root := startGateway(t), t.TempDir()
+	full, increment, merged := filepath.Join(root, "0"), filepath.Join(root, "1"), filepath.Join(root, "1-full")
+	source.writeBackupTo(t, full, "--retain-changes", "1h")
+	source.writeBackupTo(t, increment, "--base", full)
+	mergeBackup(t, increment, merged)
+	decisions, err := backup.PlanPruning(t.Context(), location.Local(root), 1, true)
+	require.NoError(t, errors.Join(err, os.RemoveAll(increment), os.Rename(merged, increment)))
+	require.NoError(t, backup.ApplyPruning(t.Context(), decisions))
+	requireReadableChain(t, increment)
+}
+
+// Each run of a partition cuts its rows into files anew.
+func TestRestoreContinuesFromRepeatedPartition(t *testing.T) {
+	t.Parallel()
+	source, target := startSystem(t, clustertest.Options{}), startSystem(t, clustertest.Options{})
+	source.writeCells(t, func(transaction client.ReadWriter) {
+		for _, row := range []string{"a", "b", "c"} {
+			transaction.Set(client.Key{Table: "zz", Row: row, Column: "value"}, []byte(row))
+			transaction.Add(client.Key{Table: "zz", Row: row, Column: "count"}, 1)
+		}
+	})
+	minimum, directories := source.takeSnapshot(t).Token().String(), []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	require.NoError(t, source.client.Split(t.Context(), "zz", ""))
+	source.writeBackupTo(t, directories[0], "--partition", "1/2", "--min-snapshot", minimum)
+	source.writeBackupTo(t, directories[1], "--partition", "2/2", "--min-snapshot", minimum)
+	require.NoError(t, source.client.Split(t.Context(), "zz", "b"))
+	source.writeBackupTo(t, directories[2], "--partition", "2/2", "--min-snapshot", minimum)
+
+	// The first restore has only the file with row "a", whose name the other run gave to all three rows.
+	finer, err := backup.Open(t.Context(), location.Local(directories[2]))
+	require.NoError(t, err)
+	target.requireSuccess(t, "restore", "--input-dir", directories[0])
+	var hasLastFile atomic.Bool
+	partial := copyBackup(t, finer, finer.Files[len(finer.Files)-1], func([]byte) []byte { hasLastFile.Store(true); return nil })
+	require.True(t, hasLastFile.Load())
+	target.interceptRequests(t, "/v1/restore/receipt", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.URL.Query().Get("name") == "2/2" {
+			writeErrorResponse(response, api.Error{Code: api.CodeInvalidRequest})
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	}).runCommand(t, "restore", "--input-dir", partial).requireExitCode(t, exitFailure)
+	target.requireSuccess(t, "restore", "--input-dir", directories[1])
+	require.Equal(t, readTable(t, source.takeSnapshot(t), "zz"), readTable(t, target.takeSnapshot(t), "zz"))
+}
