@@ -35,6 +35,9 @@ type Manifest struct {
 	ChainID string           `json:"chain_id,omitempty"`
 	// RecordsIncrements is set if only a release that writes a dependentRecord accepts the backup as a base.
 	RecordsIncrements bool `json:"-"`
+	// HasVerifiedChunks is set if all chunks of the chain, also of one that was merged, arrived with
+	// checksums. Any other backup may lack rows although its files are intact.
+	HasVerifiedChunks bool `json:"verified_chunks,omitempty"`
 	// Base is set in an increment.
 	Base BaseReference `json:"base,omitzero"`
 	// Range has the rows of the partition, and is the same throughout a chain.

@@ -68,9 +68,10 @@ func (p PageReader) GetRows() (startRow, endRow string) {
 }
 
 // CheckFiles verifies the checksums of the files that ReadPages reads, and adds its progress to checkedBytes.
-func (p PageReader) CheckFiles(ctx context.Context, parallelism int, checkedBytes *atomic.Int64) error {
-	if p.reader.ChainID == "" {
-		// An earlier release may have lost chunks in transit, whose pages would count as absent.
+// Unless acceptsUnverified is set, it makes the checks of a restore on a backup without HasVerifiedChunks.
+func (p PageReader) CheckFiles(ctx context.Context, parallelism int, acceptsUnverified bool, checkedBytes *atomic.Int64) error {
+	if !p.reader.HasVerifiedChunks && !acceptsUnverified {
+		// The pages of lost chunks would count as absent.
 		_, err := p.reader.CheckContent(ctx, parallelism, checkedBytes)
 		return err
 	}

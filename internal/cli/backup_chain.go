@@ -69,6 +69,7 @@ func (r *backupRun) buildManifest(checkpoint *backup.Checkpoint, observers []api
 		Snapshot: api.BackupSnapshot{Token: plan.Snapshot}, SchemaVersion: plan.SchemaVersion, Observers: observers, PinID: r.selectPinID(checkpoint.ID),
 		// Until the upgrade is finalized, v0.4.0 must be able to continue the chain.
 		RecordsIncrements: plan.ClusterVersion >= migration.ClusterVersion8,
+		HasVerifiedChunks: plan.ClusterVersion >= migration.ClusterVersion8 && (r.base == nil || r.base.HasVerifiedChunks),
 	}
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/base64"
 	"errors"
 	"net/http"
 	"os"
@@ -12,10 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func TestPruneKeepsIncrementOfPartitionWhoseCopyIsDamaged(t *testing.T) {
@@ -99,4 +102,32 @@ func TestRestoreContinuesFromRepeatedPartition(t *testing.T) {
 	}).runCommand(t, "restore", "--input-dir", partial).requireExitCode(t, exitFailure)
 	target.requireSuccess(t, "restore", "--input-dir", directories[1])
 	require.Equal(t, readTable(t, source.takeSnapshot(t), "zz"), readTable(t, target.takeSnapshot(t), "zz"))
+}
+
+func TestRevertChecksBackupOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	gateway, root := startSystem(t, clustertest.Options{}), t.TempDir()
+	gateway.startWorker(t)
+	gateway.indexLines(t, sampleLines...)
+	full, increment, merged, partition := filepath.Join(root, "0"), filepath.Join(root, "1"), filepath.Join(root, "1-full"), filepath.Join(root, "partition")
+	require.NoError(t, gateway.client.Split(t.Context(), linkindex.PageTable, ""))
+	earlier := gateway.omitBackupClusterVersion(t)
+	lossy := earlier.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		cursor, _ := base64.RawURLEncoding.DecodeString(request.URL.Query().Get("cursor"))
+		if rows, _ := admin.DecodeBackupCursor(cursor); strings.HasPrefix(rows.Start, linkindex.PageTable) {
+			sendEmptyChunk(response, request, forward)
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	})
+	lossy.writeBackupTo(t, full, "--retain-changes", "1h")
+	gateway.writeBackupTo(t, increment, "--base", full)
+	mergeBackup(t, increment, merged)
+	earlier.writeBackupTo(t, partition, "--partition", "1/2", "--min-snapshot", gateway.waitForSnapshot(t))
+	for _, directory := range []string{full, increment, merged, partition} {
+		require.Contains(t, gateway.runCommand(t, "revert", "--from-backup", directory).requireExitCode(t, exitFailure).stderr, "--accept-unverified", directory)
+	}
+	gateway.requireRevert(t, [4]int64{}, "--from-backup", partition, "--accept-unverified")
+	intact, _ := earlier.writeBackup(t)
+	gateway.requireRevert(t, [4]int64{}, "--from-backup", intact)
 }

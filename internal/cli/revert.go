@@ -31,6 +31,7 @@ type revertRun struct {
 	source            backupSource
 	partition         client.Partition
 	acceptsOtherIndex bool
+	acceptsUnverified bool
 	// state is the last response.
 	state                       atomic.Pointer[api.RevertResponse]
 	checkedBytes, comparedCount atomic.Int64
@@ -83,6 +84,7 @@ One command handles one shard at a time. On a large index, run up to 32 with
 	command.Flags().BoolVar(&run.options.IsDryRun, "dry-run", false, "print the pages and change nothing")
 	command.Flags().BoolVar(&restarts, "restart", false, "begin again, and so also revoke what was crawled since this revert first began")
 	command.Flags().BoolVar(&run.acceptsOtherIndex, "accept-other-index", false, "use a backup from which this index does not descend")
+	command.Flags().BoolVar(&run.acceptsUnverified, "accept-unverified", false, "use a backup of an earlier release that may lack pages, and remove those")
 	addPartitionFlag(command, &run.partition, maxPinnedPartitionCount, "revert only share I, from 1, of N of the pages")
 	return command
 }
@@ -130,6 +132,9 @@ func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 		return nil, fmt.Errorf("the backup has link index schema version %.20q; this release reads versions up to %q", reader.SchemaVersion, linkindex.SchemaVersion)
 	case !reader.Partition.IsWhole() && reader.Range == "":
 		return nil, errors.New("a partition from an earlier release does not say which pages it covers; restore the backup into a new cluster, and back that up")
+	case !reader.Partition.IsWhole() && !reader.HasVerifiedChunks && !r.acceptsUnverified:
+		return nil, errors.New("a partition of a chain from before cluster version 8 may lack pages, which the revert would remove; " +
+			"restore all partitions into an empty cluster to check them, and then pass --accept-unverified")
 	case reader.IndexID == 0 && !r.acceptsOtherIndex:
 		return nil, errors.New("a backup from a release before v0.4.0 does not say which index it is of; " +
 			"if it is of this one, pass --accept-other-index, which removes all selected pages that the backup lacks")
@@ -144,7 +149,9 @@ func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 }
 
 func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) error {
-	if err := pages.CheckFiles(ctx, defaultBackupParallelism, &r.checkedBytes); err != nil {
+	if err := pages.CheckFiles(ctx, defaultBackupParallelism, r.acceptsUnverified, &r.checkedBytes); errors.Is(err, backup.ErrInconsistent) {
+		return fmt.Errorf("%w; use another backup, or pass --accept-unverified, which removes all selected pages that this one lacks", err)
+	} else if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
