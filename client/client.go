@@ -157,7 +157,7 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 				contendedKey = conflict.Keys[0]
 			}
 			request := &pb.AwaitRetryRequest{FirstStartTimestamp: uint64(firstStart), AttemptMicroseconds: uint64(time.Since(startTime).Microseconds())}
-			isReserved := reservation.addLoss(ctx, conflict.Keys, firstStart)
+			isReserved := reservation.addLoss(ctx, conflict.Keys, firstStart, time.Since(startTime))
 			if request.ReservesCell = reservesCell && !isReserved; c.awaitRetry(ctx, contendedKey, request) == nil {
 				continue
 			}

@@ -14,11 +14,13 @@ import (
 const (
 	// maxLossCount is the number of conflicts after which an Update reserves its cells.
 	maxLossCount        = 4
-	maxReservedKeyCount = 64
+	maxReservedKeyCount = 1024
 	// A reservation ends with the transaction's lock, or timing.LockTTL after its last renewal.
 	reservationRenewalInterval = timing.RenewalInterval
-	// maxRenewalDuration bounds what an attempt that blocks costs the other writers.
-	maxRenewalDuration = time.Minute
+	// An attempt is expected to take at most attemptDurationFactor times as long as the previous one. Renewals end
+	// after that time or minRenewalDuration, which bounds what an attempt that blocks costs the other writers.
+	attemptDurationFactor = 2
+	minRenewalDuration    = time.Minute
 )
 
 // cellReservation makes younger transactions yield on the cells on which an Update keeps losing.
@@ -27,29 +29,39 @@ type cellReservation struct {
 	client    *Client
 	keys      []Key
 	lossCount int
-	// reservedKeys is the value of keys at the last reservation.
+	// reservedKeys is the value of keys at the last reservation, or nil after its release.
 	reservedKeys []Key
-	firstStart   Timestamp
+	// isExpired is set if the attempt has outlasted the renewals.
+	isExpired  bool
+	firstStart Timestamp
 	// stopped is nil unless renewal runs.
 	stopped chan struct{}
 	renewal sync.WaitGroup
 }
 
-// addLoss records a conflict on keys, and reports whether the cells are reserved from now until stopRenewal.
-func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Timestamp) bool {
+// addLoss records a conflict on keys after attemptDuration, and reports whether the cells are reserved from
+// now until stopRenewal. It blocks no writer for an attempt that is unlikely to commit.
+func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Timestamp, attemptDuration time.Duration) bool {
 	for _, key := range keys {
 		if len(r.keys) < maxReservedKeyCount && !slices.Contains(r.keys, key) {
 			r.keys = append(r.keys, key)
 		}
 	}
-	if r.lossCount++; r.lossCount < maxLossCount {
+	// The reservation has failed, and the next one would have no more cells and no more time.
+	if len(r.reservedKeys) >= len(r.keys) && !r.isExpired {
+		r.lossCount = 0
+	}
+	expectedDuration := attemptDurationFactor * attemptDuration
+	deadline, hasDeadline := ctx.Deadline()
+	if r.lossCount++; r.lossCount < maxLossCount || hasDeadline && time.Until(deadline) < expectedDuration {
+		r.releaseCells(ctx)
 		return false
 	}
-	r.reservedKeys, r.firstStart = slices.Clone(r.keys), firstStart
+	r.reservedKeys, r.firstStart, r.isExpired = slices.Clone(r.keys), firstStart, false
 	r.sendRequests(ctx, false)
 	r.stopped = make(chan struct{})
 	r.renewal.Go(func() {
-		for startTime := time.Now(); time.Since(startTime) < maxRenewalDuration; {
+		for startTime := time.Now(); !r.isExpired; r.isExpired = time.Since(startTime) >= max(expectedDuration, minRenewalDuration) {
 			select {
 			case <-r.stopped:
 				return
@@ -65,8 +77,9 @@ func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Ti
 
 // releaseCells ends the reservations, also of cells that the last attempt has not locked.
 func (r *cellReservation) releaseCells(ctx context.Context) {
-	if r.stopRenewal(); len(r.reservedKeys) > 0 && ctx.Err() == nil {
-		r.sendRequests(ctx, true)
+	if r.stopRenewal(); len(r.reservedKeys) > 0 {
+		r.sendRequests(context.WithoutCancel(ctx), true)
+		r.reservedKeys = nil
 	}
 }
 
@@ -94,6 +107,8 @@ func (r *cellReservation) stopRenewal() {
 // removeUnusedKeys forgets the cells that an attempt with writes does not lock.
 func (r *cellReservation) removeUnusedKeys(writes *writeBuffer) {
 	r.keys = slices.DeleteFunc(r.keys, func(key Key) bool {
-		return !writes.hasMutation(key, func(rowcodec.Mutation) bool { return true })
+		row := rowcodec.EncodeRowKey(key.Table, key.Row)
+		next := writes.listWritesFrom(row, []byte(key.Column))
+		return len(next) == 0 || writes.compareRow(next[0], row) != 0 || string(writes.getColumn(next[0])) != key.Column
 	})
 }

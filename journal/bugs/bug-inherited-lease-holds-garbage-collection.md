@@ -1,6 +1,6 @@
 # A lease from an earlier leader held garbage collection after its release
 
-**Found by** `TestShortFaultRun`, in one of three runs.
+**Found by** `TestShortFaultRun`, in one of three runs. A model testing leases showed two of its defects on real processes, as `core-summary-lease-stops-collection` and `core-lease-of-running-client-ends-after-failover`.
 
 **Symptom.** A minute after the last fault, the safe point was still at the start of the run.
 

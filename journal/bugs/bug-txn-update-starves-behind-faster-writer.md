@@ -10,4 +10,4 @@
 
 **Tests.** `TestSlowUpdateCommitsBesideFasterWriters`.
 
-**Cost.** A call that dies or gives up with such a reservation delays younger writers of that cell by twice its last attempt plus 0.2 s, at most a minute. `SetIfNewer` does not yield to it.
+**Cost.** A call that dies or gives up with such a reservation delays younger writers of that cell by twice its last attempt plus 0.2 s, at most a minute. `SetIfNewer` [did not yield to it](bug-core-timed-out-updates-block-cell.md) at first.

@@ -120,13 +120,16 @@ func (w *ConditionalWrite) setWaiting(m *Manager, isWaiting bool) {
 	}
 }
 
-// lockFreeRows locks the rows that are free. It waits only if there are none.
+// lockFreeRows locks the rows that are free, and not reserved by an older writer. It waits only if there are none.
 func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 	var awaited *Lock
+	var reservedQueue *retryQueue
 	cells := w.requested.writtenCells
 	w.admittedIndexes = make([]int, 0, len(cells))
 	for index := range cells {
 		switch holder := m.locks.findHolder(w.requested.RowSpan, lockedCells{writtenCells: cells[index : index+1]}); {
+		case holder == nil && len(m.retryQueues) > 0 && m.mustYield(cells[index], true, w.request.StartTimestamp):
+			reservedQueue = m.retryQueues[cells[index]]
 		case holder == nil:
 			w.admittedIndexes = append(w.admittedIndexes, index)
 		case awaited == nil || holder.isDecided || holder.IsConditionalWrite():
@@ -135,8 +138,10 @@ func (w *ConditionalWrite) lockFreeRows(m *Manager, inputs Inputs) Step {
 		}
 	}
 	w.admitted = selectRows(w.requested, w.admittedIndexes)
-	if w.setWaiting(m, w.admitted == nil); w.admitted == nil {
+	if w.setWaiting(m, w.admitted == nil); w.admitted == nil && awaited != nil {
 		return newWaitStep(awaited.released)
+	} else if w.admitted == nil {
+		return newWaitStep(reservedQueue.addRetry(&pb.AwaitRetryRequest{FirstStartTimestamp: w.request.StartTimestamp}).admitted)
 	}
 	w.admitted.Bound = max(m.timestamps.Confirmed, inputs.LastTimestamp)
 	m.locks.add(w.admitted)

@@ -78,6 +78,18 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 		}
 		q.reservedUntil, q.reservedBy, q.excludesWriters = now.Add(duration), request.FirstStartTimestamp, request.ExcludesWriters
 	}
+	retry := q.addRetry(request)
+	if request.ExcludesWriters {
+		return retry
+	}
+	if !exists && !m.hasUndecidedLock(cell) {
+		m.admitFromQueue(cell, 1, now)
+	}
+	return retry
+}
+
+// addRetry admits a request that only changes the reservation at once.
+func (q *retryQueue) addRetry(request *pb.AwaitRetryRequest) *Retry {
 	retry := &Retry{request: request, queue: q, admitted: make(chan struct{})}
 	if request.ExcludesWriters {
 		close(retry.admitted)
@@ -87,9 +99,6 @@ func (m *Manager) EnqueueRetry(row []byte, request *pb.AwaitRetryRequest, now ti
 		return cmp.Compare(first.request.FirstStartTimestamp, second.request.FirstStartTimestamp)
 	})
 	q.retries = slices.Insert(q.retries, index, retry)
-	if !exists && !m.hasUndecidedLock(cell) {
-		m.admitFromQueue(cell, 1, now)
-	}
 	return retry
 }
 

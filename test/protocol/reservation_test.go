@@ -1,0 +1,104 @@
+package protocol_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+)
+
+// repeatInBackground calls each of actions in a loop until the test ends.
+func repeatInBackground(t *testing.T, actions ...func(context.Context)) {
+	var loops sync.WaitGroup
+	t.Cleanup(loops.Wait)
+	for _, action := range actions {
+		loops.Go(func() {
+			for t.Context().Err() == nil {
+				action(t.Context())
+			}
+		})
+	}
+}
+
+func TestUpdatesWithTimeoutsKeepCommitting(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var commitCount atomic.Int64
+		for range 16 {
+			repeatInBackground(t, func(ctx context.Context) {
+				ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+				defer cancel()
+				if f.appendToCells(ctx, func() { time.Sleep(200 * time.Millisecond) }, "t:a") == nil {
+					commitCount.Add(1)
+				}
+			})
+		}
+		for range 15 {
+			time.Sleep(time.Second)
+			require.Positive(t, commitCount.Swap(0))
+		}
+	})
+}
+
+func TestSlowUpdateCommitsBesideSetIfNewer(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		var writtenVersion atomic.Int64
+		repeatInBackground(t, func(ctx context.Context) {
+			values := []client.RowValue{{Row: "a", Value: []byte(encodeVersioned(int(writtenVersion.Load() + 1)))}}
+			f.client.SetIfNewer(ctx, client.VersionedColumn{Table: "t", Column: column}, values, func(results []client.SetResult) {
+				if results[0].Outcome == client.SetWritten {
+					writtenVersion.Add(1)
+				}
+			})
+			time.Sleep(300 * time.Millisecond)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		require.NoError(t, f.appendToCells(ctx, func() { time.Sleep(time.Second) }, "t:a"))
+		version := writtenVersion.Load()
+		time.Sleep(time.Second)
+		require.Greater(t, writtenVersion.Load(), version)
+	})
+}
+
+func TestUpdateOfManyContendedCellsCommits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, keys := startFixture(t, clustertest.Options{}), make([]string, 100)
+		for index := range keys {
+			keys[index] = fmt.Sprintf("t:%03d", index)
+			repeatInBackground(t, func(ctx context.Context) {
+				_ = f.appendToCells(ctx, func() {}, keys[index])
+				time.Sleep(time.Second)
+			})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		require.NoError(t, f.appendToCells(ctx, func() { time.Sleep(1200 * time.Millisecond) }, keys...))
+	})
+}
+
+func TestUpdateWithAttemptsOfOverAMinuteCommits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, attemptCount := startFixture(t, clustertest.Options{}), 0
+		repeatInBackground(t, func(ctx context.Context) {
+			_ = f.appendToCells(ctx, func() {}, "t:a")
+			time.Sleep(500 * time.Millisecond)
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+		defer cancel()
+		require.NoError(t, f.appendToCells(ctx, func() {
+			if attemptCount++; attemptCount > 4 {
+				time.Sleep(64 * time.Second)
+			}
+			time.Sleep(time.Second)
+		}, "t:a"))
+	})
+}
