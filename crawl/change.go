@@ -52,8 +52,8 @@ type Change struct {
 	Kind       Kind
 	// DeletionReason is zero unless Kind is KindDeleted.
 	DeletionReason DeletionReason
-	// ErasedDigest identifies the version that a block has replaced by this tombstone. It is empty for
-	// other changes, and in the tombstones of releases before v0.5.0.
+	// ErasedDigest identifies the version that a block has replaced by this tombstone, or the complete
+	// version of a reverted page with OmitsLinks. Releases before v0.5.0 did not record it.
 	ErasedDigest string
 	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.
 	LastSeenAt time.Time

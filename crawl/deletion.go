@@ -54,14 +54,14 @@ func ParseDeletionReason(name string) (_ DeletionReason, isValid bool) {
 	return DeletionReverted + DeletionReason(index), index >= 0
 }
 
-// ValidateErasedDigest checks that only the tombstone of a block has an ErasedDigest, and that it has
-// one or two digests. The second is that of the exported form of a page with hidden links.
+// ValidateErasedDigest checks that only a page with OmitsLinks or the tombstone of a block has an ErasedDigest,
+// of one or two digests. The second is that of the exported form of a page with hidden links.
 func (c *Change) ValidateErasedDigest() error {
 	switch digest := c.ErasedDigest; {
 	case digest == "":
 		return nil
-	case c.DeletionReason != DeletionBlocked || c.ContentHash != "":
-		return fmt.Errorf("the erased digest %.40q requires the deletion reason blocked, and no content hash", digest)
+	case !c.OmitsLinks && (c.DeletionReason != DeletionBlocked || c.ContentHash != ""):
+		return fmt.Errorf("the erased digest %.40q requires omitted links, or the deletion reason blocked and no content hash", digest)
 	case (len(digest) != VersionDigestLength && len(digest) != 2*VersionDigestLength) || strings.Trim(digest, VersionDigestAlphabet) != "":
 		return fmt.Errorf("the erased digest is %.40q, expected %d or %d letters from a to p", digest, VersionDigestLength, 2*VersionDigestLength)
 	default:

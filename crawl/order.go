@@ -11,9 +11,9 @@ import (
 // two are identical. The order is part of the stored format.
 //
 // The first difference decides, and the greater value wins: CompareRanks, FetchedAt at nanosecond
-// precision, Revision, Kind, DeletionReason, ErasedDigest, RedirectTo, ContentHash, !OmitsLinks, the
+// precision, Revision, Kind, DeletionReason, RedirectTo, ContentHash, !OmitsLinks, the
 // number of links if both omit some, Links, Truncated, Noindex, DeclaredCanonicalURL, Metadata,
-// LastSeenAt, NotModifiedRevokedBefore, URL. True is greater, and strings compare bytewise.
+// ErasedDigest, LastSeenAt, NotModifiedRevokedBefore, URL. True is greater, and strings compare bytewise.
 // Links compare one by one on URL, Anchor and Rel, and a list beats its own prefix.
 // The deletion reasons, in descending order, are blocked, non_html, gone, expired and reverted.
 func CompareVersions(a, b *Change) int {
@@ -24,7 +24,6 @@ func CompareVersions(a, b *Change) int {
 		cmp.Compare(a.Revision, b.Revision),
 		cmp.Compare(a.Kind, b.Kind),
 		cmp.Compare(a.DeletionReason.getPrecedence(), b.DeletionReason.getPrecedence()),
-		strings.Compare(a.ErasedDigest, b.ErasedDigest),
 		strings.Compare(a.RedirectTo, b.RedirectTo),
 		strings.Compare(a.ContentHash, b.ContentHash),
 		compareFlags(!a.OmitsLinks, !b.OmitsLinks),
@@ -42,6 +41,7 @@ func CompareVersions(a, b *Change) int {
 		compareFlags(a.Noindex, b.Noindex),
 		strings.Compare(a.DeclaredCanonicalURL, b.DeclaredCanonicalURL),
 		strings.Compare(a.Metadata, b.Metadata),
+		strings.Compare(a.ErasedDigest, b.ErasedDigest),
 		a.LastSeenAt.Compare(b.LastSeenAt),
 		a.NotModifiedRevokedBefore.Compare(b.NotModifiedRevokedBefore),
 		strings.Compare(a.URL, b.URL),

@@ -147,7 +147,7 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 			if erasedIndex, inherited, err := findErasedVersion(version, winner, versions, cell.Value); err != nil {
 				return fmt.Errorf("source version of page %s: %w", version.url, err)
 			} else if inherited != nil {
-				// If the stored version inherits the revocation, the tombstone counts as written.
+				// If the stored version inherits the revocation, the given one counts as written.
 				if version.value, order = inherited, 1; erasedIndex >= 0 {
 					versionIndex = erasedIndex
 				}
@@ -168,11 +168,11 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 	return result, nil
 }
 
-// findErasedVersion takes the greatest version of the cell of page. If that is a block's tombstone that has
-// erased one of versions, or stored, it returns that version with the tombstone's revocation. The index of
+// findErasedVersion takes the greatest version of the cell of page. If that is what a block has left of
+// one of versions, or of stored, it returns that version with the winner's revocation. The index of
 // stored, which may be empty, is -1.
 func findErasedVersion(page Version, winner []byte, versions []Version, stored []byte) (erasedIndex int, inherited []byte, _ error) {
-	if !schema.MayBeRevokingBlockTombstone(winner) {
+	if !schema.MayPassRevocationOn(winner) {
 		return 0, nil, nil
 	}
 	search := schema.ErasedVersionSearch{URL: page.url, Winner: winner}
@@ -204,7 +204,7 @@ func readComparableCells(ctx context.Context, reader client.Reader, keys []clien
 	}
 	return cells, completeCells(ctx, reader, cells, func(index int) bool {
 		stored, candidate := cells[index].Value, getCandidateVersion(index)
-		return schema.HasEqualFetchTime(stored, candidate) || schema.MayBeRevokingBlockTombstone(stored) || (cells[index].Exists && schema.MayBeRevokingBlockTombstone(candidate))
+		return schema.HasEqualFetchTime(stored, candidate) || schema.MayPassRevocationOn(stored) || (cells[index].Exists && schema.MayPassRevocationOn(candidate))
 	})
 }
 

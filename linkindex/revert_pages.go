@@ -91,8 +91,10 @@ func newRevertedTombstone(page *crawl.Change) *crawl.Change {
 // version whose content a block had erased in earlier.
 func isSameFetch(earlier, current *crawl.Change) bool {
 	if earlier.DeletionReason == crawl.DeletionBlocked {
-		if !schema.HasSameFetch(earlier, current) || earlier.ErasedDigest == "" {
-			return schema.HasSameFetch(earlier, current)
+		if !schema.HasSameFetch(earlier, current) || (current.Kind == crawl.KindDeleted && current.DeletionReason != crawl.DeletionBlocked) {
+			return false
+		} else if earlier.ErasedDigest == "" {
+			return true
 		}
 		// A current tombstone without a digest may have erased another parse of the fetch.
 		blocked, err := schema.BuildBlockTombstone(current.URL, schema.EncodePage(current))

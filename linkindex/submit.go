@@ -61,8 +61,8 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 	}
 	s := &pageSubmission{index: x, options: options, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}
 	s.pages = slices.DeleteFunc(s.pages, func(page submittedPage) bool {
-		// The stores would let such a tombstone replace the version that it has erased.
-		needsTransaction := schema.MayBeRevokingBlockTombstone(page.winner.value)
+		// The stores would let it replace the version of which it is the blocked form.
+		needsTransaction := schema.MayPassRevocationOn(page.winner.value)
 		if needsTransaction {
 			s.startTransaction(ctx, page)
 		}

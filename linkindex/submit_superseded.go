@@ -15,7 +15,7 @@ func (p *submittedPage) mayReplaceBlockTombstone(result client.SetResult) bool {
 }
 
 // checkSupersededPages reads the stored headers of setResults, and runs a transaction for each that
-// may be such a tombstone. It reports the other pages as not written.
+// may pass its revocation on. It reports the other pages as not written.
 func (s *pageSubmission) checkSupersededPages(ctx context.Context, setResults []client.SetResult) {
 	keys := make([]client.Key, len(setResults))
 	var lastCommit client.Timestamp
@@ -34,7 +34,7 @@ func (s *pageSubmission) checkSupersededPages(ctx context.Context, setResults []
 	results := make([]PageResult, 0, len(setResults))
 	for index, result := range setResults {
 		page := &s.pages[result.Index]
-		if err == nil && schema.MayBeRevokingBlockTombstone(headers[index].Value) {
+		if err == nil && schema.MayPassRevocationOn(headers[index].Value) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
 		} else {
 			results = page.appendResults(results, PageResult{Timestamp: s.index.getReadableTimestamp(result.Timestamp), Err: err})

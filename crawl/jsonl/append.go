@@ -47,9 +47,6 @@ func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 		if isExport || change.DeletionReason != crawl.DeletionGone {
 			writeStringAfter(writer, `,"deletion_reason":`, change.GetDeletionReasonName())
 		}
-		if change.ErasedDigest != "" {
-			writeStringAfter(writer, `,"erased_digest":`, change.ErasedDigest)
-		}
 	case crawl.KindRedirect:
 		writeStringAfter(writer, `,"redirect_to":`, change.RedirectTo)
 	case crawl.KindLive:
@@ -72,6 +69,9 @@ func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 		if change.OmitsLinks {
 			writer.RawStr(`,"omits_links":true`)
 		}
+	}
+	if change.ErasedDigest != "" {
+		writeStringAfter(writer, `,"erased_digest":`, change.ErasedDigest)
 	}
 	if isExport {
 		writePrecisionFields(writer, change)

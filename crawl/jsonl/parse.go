@@ -353,13 +353,7 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 				`field "deletion_reason" is %.40q, expected "gone", "non_html", "expired", "blocked" or "reverted"`, p.deletionReason)
 		}
 		change.Kind, change.DeletionReason = crawl.KindDeleted, reason
-		if reason == crawl.DeletionBlocked {
-			change.ErasedDigest = p.erasedDigest
-		}
-		if err := change.ValidateErasedDigest(); err != nil {
-			return crawl.Change{}, stats, crawl.NewRejection(crawl.ReasonInvalidField, `field "erased_digest": %w`, err)
-		}
-		return change, stats, nil
+		return p.addErasedDigest(change, stats)
 	case fieldRedirectTo:
 		change.Kind = crawl.KindRedirect
 		if change.RedirectTo, err = urlnorm.NewBase(p.url, nil).Resolve(p.redirectTo); err != nil {
@@ -378,6 +372,17 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		change.OmitsLinks = p.fields&fieldOmitsLinks != 0
 		change.Noindex, change.Metadata = change.Noindex || p.fields&fieldNoindex != 0, p.metadata
 		change.DeclaredCanonicalURL = cmp.Or(p.resolveCanonicalURL(), change.DeclaredCanonicalURL)
+	}
+	return p.addErasedDigest(change, stats)
+}
+
+// addErasedDigest ignores the field unless change can have it.
+func (p *Parser) addErasedDigest(change crawl.Change, stats crawl.LinkStats) (crawl.Change, crawl.LinkStats, error) {
+	if change.OmitsLinks || change.DeletionReason == crawl.DeletionBlocked {
+		change.ErasedDigest = p.erasedDigest
+	}
+	if err := change.ValidateErasedDigest(); err != nil {
+		return crawl.Change{}, stats, crawl.NewRejection(crawl.ReasonInvalidField, `field "erased_digest": %w`, err)
 	}
 	return change, stats, nil
 }

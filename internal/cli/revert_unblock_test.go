@@ -100,20 +100,61 @@ func TestRevokedParseDoesNotReturnAfterUnblock(t *testing.T) {
 func TestExportWithHiddenLinksRestoresRevertedPageAfterUnblock(t *testing.T) {
 	t.Parallel()
 	const hiddenTarget = "https://hidden.example/"
+	complete := formatDatedLine(revertedURL, 1, strings.Replace(goodFields, "[", `[{"url":"`+hiddenTarget+`"},`, 1))
+	revokedParse := strings.Replace(complete, "[", `["`+spamTarget+`",`, 1)
 	gateway := startIndex(t)
-	gateway.indexLines(t, formatDatedLine(revertedURL, 1, strings.Replace(goodFields, "[", `[{"url":"`+hiddenTarget+`"},`, 1)))
+	gateway.indexLines(t, complete)
 	gateway.requireSuccess(t, "block", hiddenTarget)
-	target := gateway.getSnapshot(t)
-	directory := t.TempDir()
-	gateway.requireSuccess(t, "export", "--output-dir", directory, "--files", "pages")
-	exported := readExportedFiles(t, directory)["pages.jsonl"]
+	target, exported := gateway.getSnapshot(t), gateway.exportSortedLines(t)[api.FilePages][0]
 	require.Contains(t, exported, "omits_links")
 	gateway.indexLines(t, formatDatedLine(revertedURL, 2, badFields))
 	gateway.requireSuccess(t, "revert", "--to", target)
+	exportedAfterRevert := gateway.exportSortedLines(t)[api.FilePages][0]
 	gateway.requireSuccess(t, "block", revertedURL)
 	gateway.requireSuccess(t, "unblock", revertedURL)
-	gateway.indexLines(t, strings.TrimSpace(exported))
+	gateway.indexLines(t, exported)
 	require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+	gateway.requireSuccess(t, "unblock", hiddenTarget)
+
+	// The complete record adds the hidden link, in any order of arrival, and the revocation stays.
+	for name, test := range map[string]struct {
+		gateway testGateway
+		lines   []string
+	}{
+		"same cluster": {gateway, []string{revokedParse, complete, exported}},
+		"export first": {startIndex(t), []string{exportedAfterRevert, revokedParse, complete}},
+		"export last":  {startIndex(t), []string{complete, exportedAfterRevert}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, line := range append(test.lines, revokedParse, formatDatedLine(revertedURL, 2, badFields)) {
+				test.gateway.indexLines(t, line)
+				require.Zero(t, test.gateway.getCount(t, spamTarget))
+			}
+			require.EqualValues(t, 1, test.gateway.getCount(t, hiddenTarget))
+			test.gateway.requireSuccess(t, "verify")
+		})
+	}
+}
+
+func TestRevertIsUndoneUnderBlock(t *testing.T) {
+	t.Parallel()
+	for name, fields := range map[string]string{"live target": goodFields, "target blocked by v0.4.0": `"deleted":true,"deletion_reason":"blocked"`} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			gateway := startIndex(t)
+			beforeCrawl := gateway.getSnapshot(t)
+			gateway.indexLines(t, formatDatedLine(revertedURL, 1, fields))
+			start := gateway.requireRevert(t, [4]int64{0, 1}, "--to", beforeCrawl).Snapshot.String()
+			gateway.requireSuccess(t, "block", revertedURL)
+			gateway.requireSuccess(t, "revert", "--to", start)
+			require.Equal(t, "blocked", gateway.getPage(t, revertedURL).DeletionReason)
+			if fields == goodFields {
+				gateway.requireSuccess(t, "unblock", revertedURL)
+				gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
+				require.EqualValues(t, 1, gateway.getCount(t, goodTarget))
+			}
+		})
+	}
 }
 
 func TestRevertUnderBlockRevokesParseOfSameFetch(t *testing.T) {

@@ -1808,7 +1808,7 @@ components:
         revert_generation: {type: integer, format: int64, description: Orders the reverts of a page that have revoked the same version.}
         revision: {type: integer, format: int64, description: "Of two changes with one `fetched_at`, the greater revision wins. The default is 0."}
         not_modified_revoked_before: {type: string, format: date-time, description: "A revert has revoked the not-modified records before this time, and has restored `last_seen_at`."}
-        erased_digest: {type: string, description: Identifies the version that a block has replaced by this tombstone.}
+        erased_digest: {type: string, description: Identifies the version that a block has deleted or removed links from.}
         fetched_at_remainder_ns: {type: integer, minimum: -999, maximum: 999, description: Added to `fetched_at` if that is a whole microsecond.}
         last_seen_at_remainder_ns: {type: integer, minimum: -999, maximum: 999}
         revoked_through_remainder_ns: {type: integer, minimum: -999, maximum: 999}

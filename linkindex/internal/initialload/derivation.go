@@ -75,11 +75,11 @@ func (l *Load) fillBatch(ctx context.Context, b *batch, rows client.Range) (resu
 	return "", l.finishCell(ctx, b)
 }
 
-// finishCell writes the winner of the current cell. If that is the tombstone of a reverted and blocked
-// page, it reads the candidates again, since the erased version replaces it.
+// finishCell writes the winner of the current cell. If that is what a block has left of a reverted
+// page, it reads the candidates again, since the complete version replaces it.
 func (l *Load) finishCell(ctx context.Context, b *batch) error {
 	hasLosers := b.hasLosers
-	if b.hasLosers = false; !hasLosers || !schema.MayBeRevokingBlockTombstone(b.winner.Value) {
+	if b.hasLosers = false; !hasLosers || !schema.MayPassRevocationOn(b.winner.Value) {
 		return b.writeWinner()
 	}
 	search := schema.ErasedVersionSearch{URL: schema.GetRowURL(b.winner.Row), Winner: b.winner.Value}

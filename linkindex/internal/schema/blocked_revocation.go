@@ -3,6 +3,7 @@ package schema
 import (
 	"cmp"
 	"crypto/sha256"
+	"slices"
 	"strings"
 
 	"github.com/cutwater/cutwater/crawl"
@@ -10,15 +11,16 @@ import (
 
 // The tombstone of a block has the rank of the version that it has erased, and loses the tie. If that
 // version was reverted, its record has a lower rank. The tombstone then recognizes it by a digest.
+// So does the exported form of a reverted page, which lacks its hidden links.
 
 // erasedDigestPrefix precedes the digest in the field of the content hash. v0.4.0 accepts a tombstone
 // with a content hash, and derives nothing from it.
 const erasedDigestPrefix = "erased:"
 
-// MayBeRevokingBlockTombstone reports whether the version that starts with header is the tombstone
-// of a block, and may have a revocation.
-func MayBeRevokingBlockTombstone(header []byte) bool {
-	return len(header) >= FixedHeaderBytes && header[1]&(kindMask|rewrittenFlag|extensionFlag) == byte(crawl.KindDeleted)|rewrittenFlag|extensionFlag
+// MayPassRevocationOn reports whether the version that starts with header may have both a revocation
+// and an ErasedDigest.
+func MayPassRevocationOn(header []byte) bool {
+	return GetKind(header) != 0 && header[1]&(rewrittenFlag|extensionFlag) == rewrittenFlag|extensionFlag
 }
 
 // computeVersionDigest covers all of a version with a valid header but its rank. It is part of the stored format.
@@ -35,6 +37,13 @@ func computeVersionDigest(value []byte) string {
 		digest = append(digest, crawl.VersionDigestAlphabet[bits>>4], crawl.VersionDigestAlphabet[bits&0x0f])
 	}
 	return string(digest)
+}
+
+// computeOriginalDigest takes the last result of ReadPage, and includes the hidden links.
+func (d *PageDecoder) computeOriginalDigest(page crawl.Change) string {
+	page.Links = slices.Clone(page.Links)
+	d.restoreHiddenLinks(&page)
+	return computeVersionDigest(EncodePage(&page))
 }
 
 // BuildBlockTombstone returns the form under a block of a version of the page url. That of a deletion
@@ -55,10 +64,14 @@ func BuildBlockTombstone(url string, value []byte) (*crawl.Change, error) {
 	if !decoder.HasHiddenLinks() {
 		return tombstone, nil
 	}
-	if visible, err := decoder.ReadPage(url, value); err == nil && len(decoder.HiddenLinks) > 0 {
-		exportedDigest := computeVersionDigest(EncodePage(visible))
-		decoder.restoreHiddenLinks(visible)
-		tombstone.ErasedDigest = computeVersionDigest(EncodePage(visible)) + exportedDigest
+	if visible, err := decoder.ReadPage(url, value); err == nil {
+		originalDigest := getOriginalDigest(visible)
+		if visible.ErasedDigest = ""; originalDigest == "" {
+			originalDigest = decoder.computeOriginalDigest(*visible)
+		}
+		if tombstone.ErasedDigest = computeVersionDigest(EncodePage(visible)); tombstone.ErasedDigest != originalDigest {
+			tombstone.ErasedDigest = originalDigest + tombstone.ErasedDigest
+		}
 	}
 	return tombstone, nil
 }
@@ -68,31 +81,35 @@ func HasSameFetch(a, b *crawl.Change) bool {
 	return a.FetchedAt.Equal(b.FetchedAt) && a.Revision == b.Revision
 }
 
-// HasSameErasedDigest reports whether the digests of two block tombstones identify the same version,
-// or one identifies the exported form of the other.
-func HasSameErasedDigest(a, b *crawl.Change) bool {
-	hasOriginalOf := func(digests, other string) bool {
-		original := other[:min(len(other), crawl.VersionDigestLength)]
-		return original != "" && (strings.HasPrefix(digests, original) || strings.HasSuffix(digests, original))
-	}
-	return hasOriginalOf(a.ErasedDigest, b.ErasedDigest) || hasOriginalOf(b.ErasedDigest, a.ErasedDigest)
+// getOriginalDigest omits the digest of the exported form.
+func getOriginalDigest(page *crawl.Change) string {
+	return page.ErasedDigest[:min(len(page.ErasedDigest), crawl.VersionDigestLength)]
 }
 
-// inheritBlockedRevocation returns loser with the revocation of winner, if that is the tombstone by which
-// a block has replaced the same version after a revert restored it. Otherwise it returns nil.
+// HasSameErasedDigest reports whether the digests of a and b identify the same version, or one
+// identifies the exported form of the other.
+func HasSameErasedDigest(a, b *crawl.Change) bool {
+	hasDigest := func(page *crawl.Change, digest string) bool {
+		return digest != "" && (strings.HasPrefix(page.ErasedDigest, digest) || strings.HasSuffix(page.ErasedDigest, digest))
+	}
+	return hasDigest(a, getOriginalDigest(b)) || hasDigest(b, getOriginalDigest(a))
+}
+
+// inheritBlockedRevocation returns loser with the revocation of winner, if that is the same version after a
+// revert restored it and a block removed it or some of its links. Otherwise it returns nil.
 func inheritBlockedRevocation(url string, loser, winner []byte) ([]byte, error) {
-	if !MayBeRevokingBlockTombstone(winner) {
+	if !MayPassRevocationOn(winner) || GetKind(loser) == crawl.KindDeleted {
 		return nil, nil
 	}
-	tombstone, winnerErr := DecodeOriginalPage(url, winner)
+	reduced, winnerErr := DecodeOriginalPage(url, winner)
 	blockedLoser, loserErr := BuildBlockTombstone(url, loser)
-	if err := cmp.Or(winnerErr, loserErr); err != nil || !HasSameFetch(blockedLoser, tombstone) || GetKind(loser) == crawl.KindDeleted {
+	if err := cmp.Or(winnerErr, loserErr); err != nil || !HasSameFetch(blockedLoser, reduced) {
 		return nil, err
 	}
-	isErased := HasSameErasedDigest(tombstone, blockedLoser)
-	if tombstone.ErasedDigest == "" {
+	isErased := HasSameErasedDigest(reduced, blockedLoser)
+	if reduced.ErasedDigest == "" && reduced.Kind == crawl.KindDeleted {
 		// If the revoked version had this fetch time and revision too, loser may be that version.
-		isErased = !tombstone.FetchedAt.Equal(tombstone.Revocation.FetchedAt) || tombstone.Revision != tombstone.Revocation.Revision
+		isErased = !reduced.FetchedAt.Equal(reduced.Revocation.FetchedAt) || reduced.Revision != reduced.Revocation.Revision
 	}
 	if !isErased {
 		return nil, nil
@@ -101,7 +118,13 @@ func inheritBlockedRevocation(url string, loser, winner []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	page.InheritRevocation(tombstone)
+	if page.InheritRevocation(reduced); page.OmitsLinks && len(reduced.ErasedDigest) > crawl.VersionDigestLength {
+		// The complete version can still replace its exported form.
+		page.ErasedDigest = getOriginalDigest(reduced)
+	}
+	if crawl.CompareVersions(page, reduced) <= 0 {
+		return nil, nil
+	}
 	return EncodePage(page), nil
 }
 

@@ -47,7 +47,12 @@ func DecodePageCell(cell client.Cell) (*crawl.Change, error) {
 	if !ok {
 		return nil, &MalformedRowError{Key: cell.Key}
 	}
-	change, err := decodePage(url, cell.Value)
+	var decoder PageDecoder
+	change, err := decoder.ReadPage(url, cell.Value)
+	if err == nil && change.OmitsLinks && !decoder.originalOmitsLinks && !change.Revocation.IsZero() {
+		// An export of the page outranks the record that has the hidden links.
+		change.ErasedDigest = decoder.computeOriginalDigest(*change)
+	}
 	if err != nil {
 		return nil, &MalformedRowError{Key: cell.Key, Cause: err}
 	}

@@ -34,7 +34,8 @@ import (
 //	uvarint    anchor length << relBitCount | crawl.Rel
 //	bytes      anchor
 //	bytes    with rewrittenFlag, in a live page: an encoded page that has the hidden links,
-//	         and truncatedFlag if the version was ingested with crawl.Change.OmitsLinks
+//	         and truncatedFlag if the version was ingested with crawl.Change.OmitsLinks.
+//	         Its content hash is then the ErasedDigest.
 const (
 	PageFormat    = 1
 	truncatedFlag = 0x80
@@ -72,7 +73,7 @@ func EncodePageWithHiddenLinks(change *crawl.Change, hiddenLinks []crawl.Link) [
 // appendHiddenLinks completes value, which has the header and the links of change.
 func appendHiddenLinks(value []byte, change *crawl.Change, hiddenLinks []crawl.Link) []byte {
 	if change.OmitsLinks || len(hiddenLinks) > 0 {
-		value = appendPage(value, &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks})
+		value = appendPage(value, &crawl.Change{URL: change.URL, FetchedAt: change.FetchedAt, Kind: crawl.KindLive, Links: hiddenLinks, Truncated: change.OmitsLinks, ContentHash: change.ErasedDigest})
 		value[1] |= rewrittenFlag
 	}
 	return value
@@ -118,7 +119,7 @@ func appendHeader(value []byte, change *crawl.Change) []byte {
 		value = appendExtension(value, change)
 	}
 	value = appendString(value, change.RedirectTo)
-	if change.ErasedDigest == "" {
+	if change.ErasedDigest == "" || change.Kind != crawl.KindDeleted {
 		value = appendString(value, change.ContentHash)
 	} else {
 		value = appendString(value, erasedDigestPrefix+change.ErasedDigest)
@@ -346,7 +347,7 @@ func (d *PageDecoder) readHiddenLinks() {
 	} else if hidden, err := decodePage(d.url, d.unread); err != nil {
 		d.setError("hidden links: %v", err)
 	} else {
-		d.HiddenLinks, d.originalOmitsLinks, d.unread = hidden.Links, hidden.Truncated, nil
+		d.HiddenLinks, d.originalOmitsLinks, d.erasedDigest, d.unread = hidden.Links, hidden.Truncated, []byte(hidden.ContentHash), nil
 	}
 }
 
@@ -429,6 +430,7 @@ func (d *PageDecoder) ReadPage(url string, value []byte) (*crawl.Change, error) 
 	if d.Err != nil {
 		return nil, d.Err
 	}
+	change.ErasedDigest = string(d.erasedDigest)
 	return change, nil
 }
 

@@ -37,7 +37,9 @@ var anyChange = rapid.Custom(func(t *rapid.T) *crawl.Change {
 		change.RedirectTo = anyURL.Draw(t, "redirectTo")
 	case crawl.KindLive:
 		change.ContentHash, change.Truncated = anyContentHash.Draw(t, "contentHash"), rapid.Bool().Draw(t, "truncated")
-		change.OmitsLinks = rapid.Bool().Draw(t, "omitsLinks")
+		if change.OmitsLinks = rapid.Bool().Draw(t, "omitsLinks"); change.OmitsLinks && rapid.Bool().Draw(t, "hasDigest") {
+			change.ErasedDigest = crawl.VersionDigestAlphabet
+		}
 		targets := rapid.SliceOfDistinct(anyURL, rapid.ID).Draw(t, "targets")
 		slices.Sort(targets)
 		for _, target := range targets {
