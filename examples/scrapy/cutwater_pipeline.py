@@ -7,14 +7,15 @@ the environment has a write token in CUTWATER_TOKEN, and a path in CUTWATER_CA_F
 before the gateway must accept a request of the size of a page.
 
 The statistics cutwater/committed, cutwater/skipped and cutwater/rejected count the items. A
-rejected item is dropped with its cause. So is one whose URL Scrapy cannot request exactly, such
-as "/m;" or "/e?".
+rejected item is dropped with its cause.
 
 Downloads:
 
 - A compressed body is sent as it was downloaded, without the changes of any middleware.
 - Twisted is patched so that a body without a length or chunks is a failed download if it ends
   with a connection reset before any TLS close_notify, or inside a TLS record.
+- Twisted and Scrapy are patched to request each URL exactly, such as "/m;" or "/e?". Request keeps
+  the empty query of the latter only with meta={"verbatim_url": True}.
 - The pipeline does not start with a download handler that derives from neither
   HTTP11DownloadHandler nor H2DownloadHandler, as with TWISTED_REACTOR_ENABLED=False.
 
@@ -48,13 +49,15 @@ from collections.abc import Callable, Mapping
 from contextvars import ContextVar
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from importlib.util import find_spec
 from pathlib import Path
 from typing import Any, Self
-from urllib.parse import urlparse, urlsplit
+from urllib.parse import urlsplit
 from weakref import WeakKeyDictionary, WeakSet
 
 import urllib3
 from scrapy import Request, Spider, signals
+from scrapy.core.downloader.handlers import http11
 from scrapy.crawler import Crawler
 from scrapy.downloadermiddlewares.httpcache import HttpCacheMiddleware
 from scrapy.exceptions import DropItem
@@ -68,6 +71,7 @@ from twisted.internet.error import ConnectionDone
 from twisted.protocols.tls import TLSMemoryBIOProtocol
 from twisted.python.failure import Failure
 from twisted.web._newclient import HTTPClientParser
+from twisted.web.client import URI
 
 DEFAULT_ENDPOINT = "http://127.0.0.1:7400"
 # A replay has no effect, so POST is safe to retry. A proxy answers 408 and 502.
@@ -115,15 +119,46 @@ revalidated_requests: WeakSet[Request] = WeakSet()
 is_tls_end_of_file: ContextVar[bool] = ContextVar("is_tls_end_of_file", default=False)
 
 
+def get_request_target(url: str) -> str:
+    """Return the path and the query of url. urlunsplit would omit a '?' without a query."""
+    parts = urlsplit(url)
+    return (parts.path or "/") + (f"?{parts.query}" if "?" in url.partition("#")[0] else "")
+
+
 def normalize_url(url: str) -> str:
     parts = urlsplit(url)
-    return parts._replace(netloc=parts.netloc.lower(), path=parts.path or "/", fragment="").geturl()
+    return f"{parts.scheme}://{parts.netloc.lower()}{get_request_target(url)}"
 
 
-def has_empty_url_component(url: str) -> bool:
-    """Report whether url has a ';' without parameters or a '?' without a query. Twisted omits these from its request."""
-    parts = urlparse(url)
-    return (not parts.params and urlsplit(url).path.endswith(";")) or (not parts.query and url.partition("#")[0].endswith("?"))
+def needs_exact_target(url: str) -> bool:
+    """Report whether url has a ';' in its last segment or an empty query, which a download handler of Scrapy omits."""
+    path, separator, query = get_request_target(url).partition("?")
+    return ";" in path.rpartition("/")[2] or bool(separator and not query)
+
+
+@functools.cache
+def request_exact_targets() -> None:
+    """Patch Twisted and Scrapy once. They assemble the target from the parts of urlparse, and so request another URL."""
+    parse_uri = URI.fromBytes
+
+    def parse_uri_exactly(uri: bytes, *arguments: Any, **options: Any) -> URI:
+        parsed: URI = parse_uri(uri, *arguments, **options)
+        if needs_exact_target(url := uri.strip().decode("latin-1")):
+            parsed.path, parsed.params, parsed.query = get_request_target(url).encode("latin-1"), b"", b""
+        return parsed
+
+    URI.fromBytes = staticmethod(parse_uri_exactly)  # type: ignore[method-assign, assignment]
+    http11.urldefrag = lambda url: url.partition("#")[::2]  # type: ignore[assignment]
+    if find_spec("h2") is None:
+        return
+    stream_class = load_object("scrapy.core._http2.stream.Stream")
+    get_headers = stream_class._get_request_headers
+
+    def get_headers_with_exact_target(stream: Any) -> list[tuple[bytes, bytes]]:
+        url = stream._request.url
+        return [(name, get_request_target(url).encode() if name == b":path" and needs_exact_target(url) else value) for name, value in get_headers(stream)]
+
+    stream_class._get_request_headers = get_headers_with_exact_target
 
 
 class ExactURLFingerprinter:
@@ -283,6 +318,9 @@ def require_entry_digests(storage: FilesystemCacheStorage | DbmCacheStorage) -> 
 
 def encode_request_variant(request: Request) -> bytes:
     values = [request.headers.getlist(name) for name in FORWARDED_REQUEST_HEADERS]
+    if needs_exact_target(request.url):
+        # An entry that was stored without request_exact_targets may be the response for another URL.
+        values.append([b"exact target"])
     return hashlib.sha256(repr(values).encode()).hexdigest().encode() if any(values) else PAGE_VARIANT
 
 
@@ -434,6 +472,7 @@ class CutwaterPipeline:
         )
         check_download_handlers(crawler.settings)
         report_resets_as_data_loss()
+        request_exact_targets()
         self.job_marker_path = create_job_marker(crawler.settings)
         crawler.signals.connect(retain_encoded_body, signals.response_downloaded)
         crawler.signals.connect(record_revalidation, signals.response_downloaded)
@@ -450,9 +489,6 @@ class CutwaterPipeline:
     async def process_item(self, item: Any) -> Any:
         if not isinstance(item, FetchedPage):
             return item
-        if has_empty_url_component(item.url):
-            self.crawler.stats.inc_value("cutwater/rejected")
-            raise DropItem(f"The response for {item.url} is that of another URL, since Twisted omits its empty ';' or '?' component")
         try:
             result = await asyncio.to_thread(self.post_record, format_warc_record(item))
         except (urllib3.exceptions.HTTPError, ValueError):

@@ -3,6 +3,7 @@
     scrapy runspider site_spider.py -a url_file=urls.txt
 """
 
+import codecs
 import contextlib
 import math
 import re
@@ -12,7 +13,7 @@ from typing import Any
 from urllib.parse import quote, unquote, urljoin, urlsplit
 
 import scrapy
-from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, has_empty_url_component
+from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage
 from scrapy.exceptions import StopDownload
 from scrapy.http import Headers, HtmlResponse, Response
 from scrapy.linkextractors import IGNORED_EXTENSIONS
@@ -26,6 +27,9 @@ MAX_FILE_BYTES = 64 << 10
 REFRESH_HEADER_PATTERN = re.compile(rb"""\s*[\d.]+[\s;,]+(?:url\s*=\s*)?(["'])?(.+?)(?(1)\1|$)""", re.IGNORECASE)
 ASCII_BYTES = bytes(range(128))
 UNESCAPED_CHARACTERS = "!$%&'()*+,/:;=?@[\\]^`{|}"
+# urljoin and Request omit an empty segment, and a ';' or '?' that nothing follows. This text fills those while they run.
+PLACEHOLDER = "cutwater-placeholder-5f0c1e9a"
+EMPTY_PATH_COMPONENT_PATTERN = re.compile(r"(?P<authority>^(?:[A-Za-z][\w+.-]*:)?//[^/]*)|/(?=/)|;$")
 
 
 def get_host_key(request: scrapy.Request) -> tuple[str, int | None]:
@@ -49,12 +53,44 @@ def stop_file_download(data: bytes, request: scrapy.Request) -> None:
         raise StopDownload(fail=False)
 
 
+def fill_empty_components(reference: str) -> str:
+    """Return reference without its fragment, and with PLACEHOLDER in an empty segment or query, and after a final ';' of its path."""
+    path, separator, query = reference.partition("#")[0].partition("?")
+    path = EMPTY_PATH_COMPONENT_PATTERN.sub(lambda match: match[0] if match["authority"] else match[0] + PLACEHOLDER, path)
+    return path + separator + (query or (PLACEHOLDER if separator else ""))
+
+
+def encode_query(url: str, encoding: str) -> str:
+    """Percent-encode the non-ASCII characters in the query of url, which has no fragment, as a browser does for a page in encoding."""
+    if codecs.lookup(encoding).name.startswith(("utf-16", "utf-32")):
+        encoding = "utf-8"
+
+    def encode_characters(match: re.Match[str]) -> str:
+        encoded = quote(match[0], safe=UNESCAPED_CHARACTERS, encoding=encoding, errors="xmlcharrefreplace")
+        return re.sub(r"&%23(\d+);", r"%26%23\1%3B", encoded)
+
+    path, separator, query = url.partition("?")
+    return path + separator + re.sub(r"[^\x00-\x7f]+", encode_characters, query)
+
+
+def join_url(base_url: str, reference: str) -> str:
+    return urljoin(fill_empty_components(base_url), fill_empty_components(reference)).replace(PLACEHOLDER, "")
+
+
 def create_request(url: str, query_encoding: str = "utf-8") -> scrapy.Request:
+    """The request itself is UTF-8, since Scrapy applies its encoding to the headers too."""
+    request = create_unescaped_request(encode_query(fill_empty_components(url), query_encoding))
+    if PLACEHOLDER in request.url:
+        return scrapy.Request(request.url.replace(PLACEHOLDER, ""), meta={"verbatim_url": True})
+    return request
+
+
+def create_unescaped_request(url: str) -> scrapy.Request:
     """Scrapy escapes characters such as '[' and '|', and the index takes the result for another URL."""
-    request, parts = scrapy.Request(url, encoding=query_encoding), urlsplit(url)
+    request, parts = scrapy.Request(url), urlsplit(url)
     exact_parts = urlsplit(request.url)._replace(
         path=quote(parts.path.replace("\\", "/"), safe=UNESCAPED_CHARACTERS),
-        query=quote(parts.query, safe=UNESCAPED_CHARACTERS, encoding=query_encoding, errors="xmlcharrefreplace"),
+        query=quote(parts.query, safe=UNESCAPED_CHARACTERS),
     )
     if exact_parts.geturl() != request.url and unquote(exact_parts.geturl()) == unquote(request.url):
         return scrapy.Request(exact_parts._replace(fragment="").geturl(), meta={"verbatim_url": True})
@@ -90,18 +126,13 @@ class SiteSpider(scrapy.Spider):
         self.crawler.signals.connect(stop_file_download, scrapy.signals.bytes_received)
         # Unlike the default, these requests pass the duplicate filter, so a page is fetched once.
         for url in self.start_urls:
-            request = create_request(url)
-            # Request removes an empty '?' component, so the pipeline cannot reject url.
-            if has_empty_url_component(url) and not has_empty_url_component(request.url):
-                self.logger.warning("Cannot fetch %s: Scrapy requests %s instead", url, request.url)
-                self.crawler.stats.inc_value("cutwater/rejected")
-            yield request
+            yield create_request(url)
 
     def parse(self, response: Response) -> Iterator[FetchedPage | scrapy.Request]:
         yield FetchedPage.from_response(response)
         for reference in self.list_targets(response):
             try:
-                request = create_request(urljoin(response.url, reference), getattr(response, "encoding", "utf-8"))
+                request = create_request(join_url(response.url, reference), getattr(response, "encoding", "utf-8"))
                 host_key = get_host_key(request)
             except ValueError as error:
                 self.logger.debug("Ignoring the target %r of %s: %s", reference, response.url, error)
@@ -125,5 +156,5 @@ class SiteSpider(scrapy.Spider):
         # Scrapy's LinkExtractor would escape the targets.
         for reference in dict.fromkeys(response.xpath("//a/@href | //area/@href").getall()):
             with contextlib.suppress(ValueError):
-                targets.append(response.urljoin(strip_html5_whitespace(reference)))
+                targets.append(join_url(response.base_url, strip_html5_whitespace(reference)))
         return targets

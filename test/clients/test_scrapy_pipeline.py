@@ -73,6 +73,16 @@ class PlainSpider(scrapy.Spider):
     async def start(self):
         yield scrapy.Request(self.url, callback=lambda response: None)
 """
+# Stores cache entries as the pipeline did before it patched the request target.
+SPIDER_WITH_INEXACT_TARGETS = SPIDER_WITHOUT_PIPELINE + """
+import cutwater_pipeline
+
+cutwater_pipeline.needs_exact_target = lambda url: False
+PlainSpider.custom_settings |= {
+    "ITEM_PIPELINES": {cutwater_pipeline.CutwaterPipeline: 900},
+    "REQUEST_FINGERPRINTER_CLASS": cutwater_pipeline.ExactURLFingerprinter,
+}
+"""
 # Reads the start of a body, as during a write of another crawl that ends just after the read.
 RACING_STORAGE = """
 from pathlib import Path
@@ -353,10 +363,15 @@ class PipelineTest(unittest.TestCase):
         self.assertEqual((result.returncode, self.server.request_counts), (1, {}), result.stderr)
         self.assertIn("set TWISTED_REACTOR_ENABLED=True", result.stderr)
 
-    def test_start_url_with_empty_component_is_counted_as_rejected(self) -> None:
-        for path in ("/e?", "/m;", "/n;?"):
-            with self.subTest(path):
-                self.assertIn("'cutwater/rejected': 1,", self.run_site_spider(path).stderr)
+    def test_cache_entry_from_inexact_request_is_miss(self) -> None:
+        spider_path = self.work_directory / "plain_spider.py"
+        spider_path.write_text(SPIDER_WITH_INEXACT_TARGETS)
+        arguments = ["-s", "HTTPCACHE_ENABLED=True", "-s", f"HTTPCACHE_DIR={self.work_directory / 'cache'}"]
+        self.run_spider(spider_path, self.site_url, ["-a", f"url={self.site_url}/m;", *arguments], 0)
+        self.assertEqual(self.server.request_counts, {"/m": 1})
+        for _ in range(2):
+            self.run_site_spider("/m;", *arguments)
+            self.assertEqual(self.server.request_counts, {"/m": 1, "/m;": 1})
 
     def start_tls_site(self) -> str:
         certificate_path = self.work_directory / "site.pem"
@@ -399,15 +414,11 @@ class PipelineTest(unittest.TestCase):
         self.assertEqual(self.crawl_link_counts(urls), [LINK_COUNT] * len(urls))
         self.assertEqual(self.server.request_counts, Counter(paths))
 
-    def test_response_is_not_committed_under_url_that_was_not_requested(self) -> None:
-        expected_counts = {"/a;": None, "/b;?c": None, "/d;e": LINK_COUNT, "/f;g;": LINK_COUNT, "/h;/i": LINK_COUNT, "/j?k;": LINK_COUNT}
-        link_counts = self.crawl_link_counts([self.site_url + path for path in expected_counts])
-        self.assertEqual(self.server.request_counts, Counter(["/a", "/b?c", "/d;e", "/f;g;", "/h;/i", "/j?k;"]))
-        self.assertEqual(dict(zip(expected_counts, link_counts, strict=True)), expected_counts)
-
-    @unittest.expectedFailure  # Known bug "scrapy-omits-url-with-empty-component"
     def test_url_with_empty_component_is_indexed(self) -> None:
-        self.assertEqual(self.crawl_link_counts([self.site_url + "/a;"]), [LINK_COUNT])
+        paths = ["/a", "/a;", "/a?", "/a;?", "/b;?c", "/d;e", "/f;g;", "/h;/i", "/j?k;", "/l??", "/?"]
+        urls = [self.site_url + path for path in [*paths, "/m?#fragment"]]
+        self.assertEqual(self.crawl_link_counts(urls), [LINK_COUNT] * len(urls))
+        self.assertEqual(self.server.request_counts, Counter([*paths, "/m?"]))
 
     def test_json_of_another_service_fails_spider(self) -> None:
         self.server.ingest_result = {"status": "ok"}

@@ -212,6 +212,22 @@ class SiteSpiderTest(unittest.TestCase):
         self.run_spider(self.site_url)
         self.assert_page_states({"/gone[1]": "deleted"} | dict.fromkeys(["/list?tag[]=a", "/final|x", "/café|1?q=é{}", "/a b", "/c%C2%A0"], "live"))
 
+    def test_target_with_empty_component_is_crawled(self):
+        self.server.responses["/"] = 200, {}, format_links("/e?", "m;#top", "/moved", "d//e", f"{self.site_url}//f")
+        self.server.responses["/m;"] = 200, {}, format_links("?page=2")
+        self.server.responses["/moved"] = 301, {"Location": "/final;?"}, b""
+        self.run_spider(self.site_url)
+        self.assert_live_pages("/e?", "/m;", "/m;?page=2", "/final;?", "/d//e", "//f")
+        self.assertNotIn("/e", self.server.requested_paths)
+
+    def test_targets_of_page_in_another_charset_are_crawled(self):
+        self.server.responses["/"] = 200, {}, format_links("/utf-16", "/latin-1")
+        for charset in ("utf-16", "latin-1"):
+            headers = {"Content-Type": f"text/html; charset={charset.replace('latin-1', 'iso-8859-1')}"}
+            self.server.responses[f"/{charset}"] = 200, headers, f'<a href="/from-{charset}?q=é&#20013;">link</a>'.encode(charset)
+        self.run_spider(self.site_url)
+        self.assert_live_pages("/from-utf-16?q=%C3%A9%E4%B8%AD", "/from-latin-1?q=%E9%26%2320013%3B")
+
     def test_job_is_resumed_only_after_clean_end(self):
         job_arguments = ["-s", "JOBDIR=job"]
         self.run_spider(self.site_url + "/first", *job_arguments)
