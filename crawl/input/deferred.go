@@ -33,8 +33,9 @@ func (d *deferredResponses) Write(data []byte) (int, error) {
 	return len(data), d.spool.Append(func(buffer []byte) []byte { return append(buffer, data...) })
 }
 
-func (d *deferredResponses) addRecord(record Record, response *warc.Exchange) error {
-	stored := deferredResponse{Position: record.Position, Change: record.Change, LinkStats: record.LinkStats, Exchange: *response}
+// newDeferredResponse leaves Exchange empty.
+func newDeferredResponse(record Record) deferredResponse {
+	stored := deferredResponse{Position: record.Position, Change: record.Change, LinkStats: record.LinkStats}
 	if record.Err != nil {
 		stored.RejectionReason, stored.RejectionCause = crawl.GetReason(record.Err), record.Err.Error()
 	}
@@ -44,6 +45,12 @@ func (d *deferredResponses) addRecord(record Record, response *warc.Exchange) er
 	if record.AppendOriginal != nil {
 		stored.Original = record.AppendOriginal(nil)
 	}
+	return stored
+}
+
+func (d *deferredResponses) addRecord(record Record, response *warc.Exchange) error {
+	stored := newDeferredResponse(record)
+	stored.Exchange = *response
 	if d.encoder == nil {
 		d.encoder = gob.NewEncoder(d)
 	}

@@ -23,9 +23,10 @@ type delivery struct {
 	findRequest func(*warc.Exchange) (warc.RequestKinds, error)
 	onWait      func()
 	assumesGET  bool
-	window      pairing.Window[Record]
-	// index and deferred are used only for a stream.
+	window      pairing.Window[*queuedRecord]
+	// index, spill and deferred are used only for a stream.
 	index             *pairing.Index
+	spill             recordSpill
 	deferred          deferredResponses
 	hasLinkedResponse bool
 	// discardCount is the number of further records that are paired but not delivered.
@@ -34,14 +35,21 @@ type delivery struct {
 	timeout <-chan time.Time
 }
 
-func (d *delivery) addRecord(record Record) error {
+func (d *delivery) addRecord(record Record) (err error) {
 	record.isDiscarded = d.discardCount > 0
 	d.discardCount--
 	if record.Position.Line > 0 && d.window.IsEmpty() {
 		return d.handleRecord(record)
 	}
-	d.window.PushItem(record, record.countBytes(), record.exchange, record.dependsOnMethod())
-	err := d.handleRecords(d.window.PopItems())
+	// The first record of the queue usually leaves it at once, or with the next.
+	queued := queuedRecord{record: record}
+	if d.findRequest == nil && !d.window.IsEmpty() {
+		if queued, err = d.spill.storeRecord(record); err != nil {
+			return err
+		}
+	}
+	d.window.PushItem(&queued, record.countBytes(), record.exchange, record.dependsOnMethod())
+	err = d.handleRecords(d.window.PopItems())
 	if d.window.IsEmpty() {
 		d.timeout = nil
 	} else if d.timeout == nil && d.findRequest == nil {
@@ -84,9 +92,13 @@ func (d *delivery) releaseAll(ctx context.Context, isInterrupted bool) error {
 	return d.handleRecords(d.window.PopItems())
 }
 
-func (d *delivery) handleRecords(records iter.Seq[Record]) error {
-	for record := range records {
-		if err := d.handleRecord(record); err != nil {
+func (d *delivery) handleRecords(records iter.Seq[*queuedRecord]) error {
+	for queued := range records {
+		record, err := d.spill.takeRecord(queued)
+		if err == nil {
+			err = d.handleRecord(record)
+		}
+		if err != nil {
 			return err
 		}
 	}

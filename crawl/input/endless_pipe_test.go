@@ -39,3 +39,11 @@ func TestOpenPipeDeliversResponseWithoutLinkedRequest(t *testing.T) {
 		knownbug.ExpectFailure(t, "endless-pipe-holds-unlinked-responses", func(t require.TestingT) { require.Positive(t, countWhileOpen) })
 	})
 }
+
+// The stream of the test above can continue with this request, so an earlier delivery would commit a wrong page.
+func TestLateRequestChangesOutcomeOfFirstResponse(t *testing.T) {
+	const prefix = "GET/a -/a GET/b@600 -/b@600 GET/c@1200 -/c@1200"
+	for description, expected := range map[string]string{prefix: "live", prefix + " POST/a": "request_ambiguous"} {
+		require.Equal(t, expected, listResponseOutcomes(readWithPauses(t, formatDatedFetches(t, description)...))[0], description)
+	}
+}

@@ -49,6 +49,7 @@ type Budget struct {
 	parallelism   int
 	parserSlots   *semaphore.Weighted
 	inFlightBytes *semaphore.Weighted
+	queuedBytes   *semaphore.Weighted
 }
 
 // NewBudget returns a Budget of parallelism parsing goroutines. Zero means GOMAXPROCS.
@@ -60,6 +61,7 @@ func NewBudget(parallelism int) *Budget {
 		parallelism:   parallelism,
 		parserSlots:   semaphore.NewWeighted(int64(parallelism)),
 		inFlightBytes: semaphore.NewWeighted(maxInFlightBytes),
+		queuedBytes:   semaphore.NewWeighted(maxQueuedBytes),
 	}
 }
 
@@ -193,8 +195,10 @@ func countLinkBytes(change *crawl.Change) (byteCount int) {
 // deliverRecords calls handle for every record until p.batches is closed.
 func (p *pipeline) deliverRecords(ctx context.Context, handle func(Record) error) error {
 	output := &delivery{handle: handle, findRequest: p.findRequest, onWait: p.onWait, discardCount: p.contextCount, assumesGET: p.overrides.AssumesGET}
+	output.spill = recordSpill{budget: p.queuedBytes, files: map[*spillFile]bool{}}
+	defer output.spill.releaseAll()
 	if p.findRequest == nil {
-		output.index = pairing.NewIndex()
+		output.index = pairing.NewIndexWithSharedMemory(p.queuedBytes)
 		defer output.index.Close()
 		output.window.VisitUnlinked = output.index.AddUnlinked
 	}

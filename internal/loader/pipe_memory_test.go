@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func measureLiveHeapBytes() int64 {
@@ -46,7 +44,5 @@ func TestOpenPipesShareTheirPairingMemory(t *testing.T) {
 		heldBytes <- measureLiveHeapBytes() - initialBytes
 	}()
 	newTestLoad(paths...).runLoad(t, nil)
-	knownbug.ExpectFailure(t, "many-pipes-exceed-ingest-memory", func(t require.TestingT) {
-		require.LessOrEqual(t, <-heldBytes, int64(maxParallelFiles*windowBytes))
-	})
+	require.LessOrEqual(t, <-heldBytes, int64(maxParallelFiles*windowBytes))
 }

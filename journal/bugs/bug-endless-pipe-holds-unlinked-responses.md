@@ -6,6 +6,6 @@
 
 **Cause:** a later request of that URL can still show that the response answered a POST, or make it ambiguous.
 
-**Status:** open. No fix was tried, since a time limit would again commit wrong pages.
+**Status:** open, and no fix keeps the pages right. Records have no order by date, so any open stream can continue with such a request. `TestLateRequestChangesOutcomeOfFirstResponse` appends one to the stream of the expected failure, and the first page becomes `request_ambiguous`. A reader that had committed it would be wrong, and an ingest cannot be withdrawn. `ingest` reports the wait and its remedy.
 
 **Test:** `TestOpenPipeDeliversResponseWithoutLinkedRequest`.

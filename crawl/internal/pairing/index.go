@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cutwater/cutwater/crawl/internal/tempfile"
 	"github.com/cutwater/cutwater/crawl/warc"
 )
@@ -34,7 +36,12 @@ type Index struct {
 }
 
 // NewIndex returns an empty Index. Close frees its temporary files.
-func NewIndex() *Index { return &Index{table: tempfile.Table{MaxMemoryBytes: maxIndexMemoryBytes}} }
+func NewIndex() *Index { return NewIndexWithSharedMemory(nil) }
+
+// NewIndexWithSharedMemory returns an Index that also moves to temporary files once sharedMemory is exhausted.
+func NewIndexWithSharedMemory(sharedMemory *semaphore.Weighted) *Index {
+	return &Index{table: tempfile.Table{MaxMemoryBytes: maxIndexMemoryBytes, SharedMemory: sharedMemory}}
+}
 
 // Close makes later calls of FindRequest fail.
 func (x *Index) Close() { x.table.Close() }

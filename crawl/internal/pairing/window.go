@@ -48,6 +48,10 @@ type entry[Item any] struct {
 	fallbackRequest warc.RequestKinds
 	// isTaken is set once the item has been returned.
 	isHeld, isLinked, isTaken bool
+	// hasNoSlot is set if no later record can be linked to it, so that takeItem frees exchange.
+	// freedBytes is the size of that, which still counts towards the window.
+	hasNoSlot  bool
+	freedBytes int
 }
 
 // linkID is the record ID of a request or of a response. Two records share one if either names the other.
@@ -132,7 +136,7 @@ func (w *Window[Item]) linkEntry(current *entry[Item]) {
 			w.linkByID(other.entry, current, id)
 		}
 	}
-	if current.isLinked {
+	if current.hasNoSlot = current.isLinked; current.hasNoSlot {
 		return
 	}
 	for _, id := range ids {
@@ -230,6 +234,9 @@ func (e *entry[Item]) takeItem() (item Item) {
 	if response := e.exchange; response != nil && response.Role == warc.RoleResponse {
 		response.Request, response.ExpectsRequest = cmp.Or(response.Request, e.fallbackRequest), e.file.expectsRequest(response)
 	}
+	if e.hasNoSlot {
+		e.exchange, e.freedBytes = nil, countExchangeBytes(e.exchange)
+	}
 	item, e.item, e.isTaken = e.item, item, true
 	return item
 }
@@ -238,10 +245,9 @@ func (w *Window[Item]) evictEntry() {
 	oldest := w.entries[0]
 	w.entries[0] = nil
 	w.entries, w.poppedCount = w.entries[1:], w.poppedCount-1
-	if oldest.exchange == nil {
+	if w.byteCount -= oldest.freedBytes + countExchangeBytes(oldest.exchange); oldest.exchange == nil {
 		return
 	}
-	w.byteCount -= countExchangeBytes(oldest.exchange)
 	for _, id := range listLinkIDs(oldest.exchange) {
 		if key := (slotKey{id, oldest.exchange.Role}); w.slotByKey[key].entry == oldest {
 			delete(w.slotByKey, key)

@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 type Table struct {
 	// MaxMemoryBytes is the size up to which the content stays in memory, and no file is created.
 	MaxMemoryBytes int
+	// SharedMemory, unless nil, must also have the bytes of that content.
+	SharedMemory *semaphore.Weighted
 
 	mutex           sync.RWMutex
 	valueByHash     map[keyHash][]byte
@@ -125,7 +129,9 @@ func (t *Table) bufferValue(hash keyHash, value []byte) error {
 		t.valueByHash = map[keyHash][]byte{}
 	}
 	t.valueByHash[hash] = value
-	if t.memoryBytes += mapEntryBytes + len(value); t.memoryBytes <= t.MaxMemoryBytes {
+	byteCount := mapEntryBytes + len(value)
+	if t.memoryBytes+byteCount <= t.MaxMemoryBytes && (t.SharedMemory == nil || t.SharedMemory.TryAcquire(int64(byteCount))) {
+		t.memoryBytes += byteCount
 		return nil
 	}
 	if err := t.createFiles(); err != nil {
@@ -136,8 +142,15 @@ func (t *Table) bufferValue(hash keyHash, value []byte) error {
 			return err
 		}
 	}
-	t.valueByHash = nil
+	t.releaseMemory()
 	return nil
+}
+
+func (t *Table) releaseMemory() {
+	if t.SharedMemory != nil {
+		t.SharedMemory.Release(int64(t.memoryBytes))
+	}
+	t.valueByHash, t.memoryBytes = nil, 0
 }
 
 func wrapStorageError(err error) error {
@@ -212,5 +225,5 @@ func (t *Table) Close() {
 	defer t.mutex.Unlock()
 	// The content is not needed, and closing a nil file is harmless.
 	_, _, t.err = t.buckets.Close(), t.values.Close(), os.ErrClosed
-	t.valueByHash = nil
+	t.releaseMemory()
 }
