@@ -56,6 +56,8 @@ type storeStream struct {
 	uploadedBytes atomic.Int64
 	// downloadBytes is the size of the next batch, if the store has announced it.
 	downloadBytes atomic.Int64
+	// sentID is that of the last request that has been written to the connection.
+	sentID atomic.Uint64
 
 	// The mutex of the storeClient guards these fields.
 	lastID    uint64
@@ -65,6 +67,8 @@ type storeStream struct {
 	unsentIDs []uint64
 	// countedRequests is the stream's part of Router.unansweredCount.
 	countedRequests int
+	// isLinkBusy is nil until the stream is open.
+	isLinkBusy func() bool
 }
 
 // exchange is one request to one store, and its result.
@@ -153,6 +157,9 @@ func (c *storeClient) runStream(stream *storeStream) error {
 	}
 	// On a slow link, one batch may take longer than any fixed timeout.
 	rpc.ObserveReceivedBytes(transport.Context(), func() { stream.hasReceived.Store(true) })
+	c.mutex.Lock()
+	stream.isLinkBusy = func() bool { return rpc.IsConnectionBusy(transport.Context()) }
+	c.mutex.Unlock()
 	go c.sendRequests(stream, transport)
 	var answered []*exchange
 	var timelineID []byte
@@ -223,6 +230,7 @@ func (c *storeClient) sendRequests(s *storeStream, transport grpc.BidiStreamingC
 			if transport.Send(c.router.newRequestBatch(batch)) != nil {
 				return
 			}
+			s.sentID.Store(batch[len(batch)-1].Id)
 		}
 		c.mutex.Lock()
 		unansweredCount := c.countUnanswered(s)
@@ -316,6 +324,9 @@ func (c *storeClient) enforceIdleTimeout(stream *storeStream) {
 		isWaiting := len(stream.pending) > 0 || c.lastError != nil
 		stream.isWatched = isWaiting
 		hasReceived := stream.hasReceived.Swap(false)
+		if hasReceived {
+			stream.reportUploadProgress()
+		}
 		c.mutex.Unlock()
 		if !isWaiting {
 			return

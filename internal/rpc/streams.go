@@ -56,6 +56,12 @@ func ObserveReceivedBytes(streamContext context.Context, onReceive func()) {
 	}
 }
 
+// IsConnectionBusy calls IsBusy on the connection of the stream whose context is streamContext.
+func IsConnectionBusy(streamContext context.Context) bool {
+	connection := findConnection(streamContext)
+	return connection != nil && connection.IsBusy()
+}
+
 // sendMessage returns io.EOF if the stream has ended.
 func sendMessage(stream *framing.Stream, value any) error {
 	source := value.(message)

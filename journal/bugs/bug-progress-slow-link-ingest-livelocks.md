@@ -12,4 +12,4 @@
 
 **Cost:** while other shards commit slowly, a page of an unavailable shard gets its 503 later. Below about 4 Mbit/s (calculated), a long queue can still time out.
 
-**Still open:** `ingest-times-out-on-slow-link`. At a simulated 2 Mbit/s, 11 of 30 pages time out in `TestPagesWaitBehindBacklogThatDrainsSlowly`, although the queue keeps draining. A 16 MiB page was also reported never to be indexed below about 5 Mbit/s; the test does not cover that. No further fix was tried.
+That cost was [`ingest-times-out-on-slow-link`](bug-ingest-times-out-on-slow-link.md).

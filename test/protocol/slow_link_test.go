@@ -13,6 +13,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const (
@@ -79,6 +80,22 @@ func TestLiveTransactionOnSlowLinkIsNotRolledBack(t *testing.T) {
 			_, err = transaction.Commit(f.ctx)
 			require.NoError(t, err)
 		}
+	})
+}
+
+// The link needs 32 s for these rows. At half of its rate, so does a worker for a page of 16 MiB.
+func TestLargeTransactionPassesSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		transaction, err := f.newSlowClient().Begin(f.ctx)
+		require.NoError(t, err)
+		for index := range 32 {
+			transaction.Set(parseKey(fmt.Sprintf("t:%03d", index)), make([]byte, 1<<20))
+		}
+		if _, err = transaction.Commit(f.ctx); err != nil {
+			require.ErrorContains(t, err, "could not lock its rows")
+		}
+		knownbug.ExpectFailure(t, "large-transaction-times-out-on-slow-link", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

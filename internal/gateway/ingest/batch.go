@@ -2,12 +2,15 @@ package ingest
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/singlecore"
 	"github.com/cutwater/cutwater/linkindex"
@@ -17,8 +20,7 @@ import (
 // That is far above a write's latency, and below the time of a failover.
 const blockedPageAge = time.Second
 
-// minUploadBytesPerSecond extends the timeout of a batch by the transfer of its largest page,
-// and bounds its wait behind earlier pages.
+// minUploadBytesPerSecond extends the timeout of a batch by the transfer of its largest page.
 const minUploadBytesPerSecond = 512 << 10
 
 // Sorting, encoding and sending a batch of minBurstBytes would delay the queries of a gateway on one
@@ -32,15 +34,25 @@ type batch struct {
 	// own pages in memory.
 	pages     []*pendingPage
 	startTime time.Time
-	// backlogBytes is the size of the batcher's pages without an outcome at startTime.
-	backlogBytes int64
-	hasCommit    bool
+	// element is in Batcher.runningBatches.
+	element *list.Element
+	// lastLateCommit is when a page of this batch or an earlier one last committed after blockedPageAge.
+	lastLateCommit time.Time
+	// lastUpload is when a request of the batch last waited for the bandwidth of its link, as an offset from startTime.
+	lastUpload atomic.Int64
+	hasCommit  bool
 }
 
 func (b *batch) writePages(isPaced bool) {
 	config := &b.batcher.config
+	defer func() {
+		b.batcher.mutex.Lock()
+		defer b.batcher.mutex.Unlock()
+		b.batcher.runningBatches.Remove(b.element)
+	}()
 	ctx, cancel := context.WithCancelCause(b.batcher.ctx)
 	defer cancel(nil)
+	ctx = routing.WithUploadObserver(ctx, func() { b.lastUpload.Store(int64(time.Since(b.startTime))) })
 	versions := make([]linkindex.Version, len(b.pages))
 	timeout, byteCount := config.WriteTimeout, int64(0)
 	for index, page := range b.pages {
@@ -69,15 +81,14 @@ func (b *batch) writePages(isPaced bool) {
 	config.SubmitPages(ctx, client.WriteOptions{IsBulk: config.IsBulk, IsPaced: isPaced}, versions, func(results []linkindex.PageResult) { b.handleResults(results, context.Cause(ctx)) })
 }
 
-// waitWhileBacklogDrains postpones the timeout while other late pages commit. Behind a slow
-// link, the last pages of a large request would otherwise time out in every attempt.
+// waitWhileBacklogDrains postpones the timeout while the batch is being uploaded, or late pages of it
+// or of earlier batches commit. Behind a slow link, the last pages of a large request would otherwise
+// time out in every attempt. Later batches do not count, so the wait ends under any load.
 func (b *batch) waitWhileBacklogDrains(ctx context.Context) {
 	batcher := b.batcher
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(b.backlogBytes/minUploadBytesPerSecond)*time.Second)
-	defer cancel()
 	for {
 		batcher.mutex.Lock()
-		delay := time.Until(batcher.lastLateCommit.Add(batcher.config.WriteTimeout))
+		delay := batcher.config.WriteTimeout - min(time.Since(b.lastLateCommit), time.Since(b.startTime)-time.Duration(b.lastUpload.Load()))
 		batcher.mutex.Unlock()
 		if delay <= 0 || rpc.Sleep(ctx, delay) != nil {
 			return
@@ -112,6 +123,7 @@ func (b *batch) handleResults(results []linkindex.PageResult, cause error) {
 	defer batcher.mutex.Unlock()
 	now := time.Now()
 	isLate := now.Sub(b.startTime) >= blockedPageAge
+	hasLateCommit := false
 	var refused []*pendingPage
 	for _, result := range results {
 		page := b.pages[result.Index]
@@ -125,14 +137,15 @@ func (b *batch) handleResults(results []linkindex.PageResult, cause error) {
 				result.Err = fmt.Errorf("%w: %s", cause, call)
 			}
 		}
-		if result.Err == nil && isLate {
-			batcher.lastLateCommit = now
-		}
+		hasLateCommit = hasLateCommit || (result.Err == nil && isLate)
 		if result.Err == nil && !b.hasCommit {
 			b.hasCommit = true
 			batcher.counters.Transactions++
 		}
 		batcher.finishPage(page, result)
+	}
+	for element := b.element; hasLateCommit && element != nil; element = element.Next() {
+		element.Value.(*batch).lastLateCommit = now
 	}
 	if len(refused) > 0 {
 		batcher.runAfter(retryDelay, func() {

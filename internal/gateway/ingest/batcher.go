@@ -7,6 +7,7 @@
 package ingest
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"fmt"
@@ -81,8 +82,8 @@ type Batcher struct {
 	queuedBytes, blockedBytes int64
 	// lastPromptAnswer is when a shard last answered within blockedPageAge.
 	lastPromptAnswer time.Time
-	// lastLateCommit is when a page last committed after blockedPageAge.
-	lastLateCommit time.Time
+	// runningBatches has each *batch that has been sent and has not ended, oldest first.
+	runningBatches list.List
 	// overloads is keyed by shard ID.
 	overloads map[uint64]*shardOverload
 	// counters has Committed, Unchanged and Transactions.
@@ -174,13 +175,14 @@ func (b *Batcher) sendIfDue() {
 		b.timer.Reset(sendTime.Sub(now))
 		return
 	}
-	next := &batch{batcher: b, pages: b.unsent, startTime: now, backlogBytes: b.queuedBytes + b.blockedBytes}
+	next := &batch{batcher: b, pages: b.unsent, startTime: now}
 	b.unsent, b.unsentBytes, b.pacer.schedule = nil, 0, b.config.GetSchedule()
 	if isEarly {
 		// A tick limits the throughput only of full batches that are less than a tick apart.
 		isPaced = now.Sub(b.pacer.lastSend) >= b.pacer.schedule.GetTick()
 	}
 	if b.pacer.recordSend(now, len(next.pages), isPaced); cause == nil {
+		next.element = b.runningBatches.PushBack(next)
 		b.batches.Go(func() { next.writePages(isPaced) })
 		return
 	}

@@ -1,0 +1,72 @@
+package gateway
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/tunnel"
+	"github.com/cutwater/cutwater/linkindex"
+)
+
+// throttledConnection sends 0.5 Mbit/s.
+type throttledConnection struct{ net.Conn }
+
+func (c throttledConnection) Write(data []byte) (int, error) {
+	const bytesPerSecond, packetBytes = 64 << 10, 4 << 10
+	for packet := range slices.Chunk(data, packetBytes) {
+		time.Sleep(time.Duration(len(packet)) * time.Second / bytesPerSecond)
+		if _, err := c.Conn.Write(packet); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+// formatLargePage returns a page with 8 MB of links, which either share a prefix or are stored in full.
+func formatLargePage(pageIndex int, hasSharedPrefix bool) string {
+	links, path, random := make([]string, 2000), make([]byte, 2000), rand.NewChaCha8([32]byte{})
+	for index := range links {
+		if !hasSharedPrefix {
+			_, _ = random.Read(path)
+		}
+		links[index] = fmt.Sprintf(`"https://example.com/%s/%d"`, hex.EncodeToString(path), index)
+	}
+	return formatLine(fmt.Sprintf("https://large.example/%d", pageIndex), 1, `"links":[`+strings.Join(links, ",")+"]")
+}
+
+func TestIngestOutlastsUploadOnSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := new(memnet.Network)
+		cluster, host := clustertest.Start(t, clustertest.Options{Network: network}), network.NewHost("gateway")
+		// The last packets of the closed connections must leave before the virtual time ends.
+		t.Cleanup(func() { time.Sleep(time.Second) })
+		slowClient := cluster.NewClient(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := host.Dial(ctx, address)
+			return throttledConnection{connection}, err
+		}))
+		index, err := linkindex.Open(t.Context(), slowClient)
+		require.NoError(t, err)
+		startWorker(t, cluster)
+		f := &rollbackFixture{t: t, service: newService(t.Context(), t.Context(), slowClient, index, 0, defaultIngestLimits, slog.New(slog.DiscardHandler))}
+
+		// Each message of the small pages takes 16 s, and the large page two minutes.
+		var smallPages strings.Builder
+		for pageIndex := range 1000 {
+			smallPages.WriteString(formatLine(fmt.Sprintf("https://a.example/%d", pageIndex), 1, fmt.Sprintf(`"links":["https://b.example/%04000d"]`, pageIndex)))
+		}
+		require.Contains(t, f.serveRequest("POST /v1/ingest", strings.NewReader(smallPages.String()), nil), `"committed":1000,`)
+		require.Contains(t, f.serveRequest("POST /v1/ingest", strings.NewReader(formatLargePage(0, false)), nil), `"committed":1,`)
+	})
+}

@@ -1,0 +1,29 @@
+package routing
+
+import "context"
+
+type uploadObserverKey struct{}
+
+// WithUploadObserver returns a context whose requests call onProgress, which must not block, several
+// times a second while they wait for the bandwidth of the link to a store that responds. A stream
+// sends in order, so that wait ends under any load.
+func WithUploadObserver(ctx context.Context, onProgress func()) context.Context {
+	return context.WithValue(ctx, uploadObserverKey{}, onProgress)
+}
+
+// reportUploadProgress runs at each silence check that follows a sign of life. The caller holds the
+// mutex of the storeClient.
+func (s *storeStream) reportUploadProgress() {
+	if s.isLinkBusy == nil || !s.isLinkBusy() {
+		return
+	}
+	sentID := s.sentID.Load()
+	for id, e := range s.pending {
+		if id <= sentID {
+			continue
+		}
+		if onProgress, exists := e.ctx.Value(uploadObserverKey{}).(func()); exists {
+			onProgress()
+		}
+	}
+}
