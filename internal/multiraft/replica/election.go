@@ -34,6 +34,7 @@ type election struct {
 	*raftState
 	termBackoff termBackoff
 	candidacy   candidacy
+	preVotes    preVoteTimer
 	// onMissingCommit takes the record that has rejected a candidacy for the position of its log.
 	onMissingCommit func(record *pb.ShardCommit)
 	// heldVoteRequests wait for the registration of the membership and the candidacy.
@@ -63,14 +64,14 @@ type termBackoff struct {
 }
 
 // skipTick reports whether a tick in term belongs to the extension of its timeout.
-func (b *termBackoff) skipTick(term uint64, syncDuration time.Duration) bool {
+func (b *termBackoff) skipTick(term uint64, voteDelay time.Duration) bool {
 	if term != b.term {
 		// The random part separates two candidates whose pre-votes wait for fsyncs too.
 		extensionTicks := electionTicks<<min(b.termCount, maxTermDoublings) - electionTicks
 		b.term, b.remainingTicks, b.voteWaitTicks, b.syncWaitTicks = term, extensionTicks+rand.N(extensionTicks+1), 0, 0
 		b.termCount++
 	}
-	if b.syncWaitTicks < int(min(syncsPerVote*syncDuration, maxSyncExtension)/timing.RaftTick) {
+	if b.syncWaitTicks < int(min(syncsPerVote*voteDelay, maxSyncExtension)/timing.RaftTick) {
 		b.syncWaitTicks++
 		return true
 	}
@@ -95,7 +96,9 @@ func (e *election) advanceTimers(hasHeldMessages bool) {
 	}
 	status := e.node.BasicStatus()
 	if status.Lead != raft.None {
-		e.lateRegistrationCount, e.termBackoff = 0, termBackoff{term: status.GetTerm()}
+		e.lateRegistrationCount, e.termBackoff, e.preVotes = 0, termBackoff{term: status.GetTerm()}, preVoteTimer{}
+	} else if status.RaftState == raft.StatePreCandidate {
+		e.preVotes.elapsedTicks++
 	}
 	if status.RaftState == raft.StateFollower && status.Lead != raft.None {
 		e.campaignTicks = 0
@@ -114,7 +117,7 @@ func (e *election) advanceTimers(hasHeldMessages bool) {
 	}
 	// While registrations are late, a term without this replica's vote may have a candidate that awaits its own.
 	if status.Lead == raft.None && len(e.heldVoteRequests) == 0 && (status.GetVote() != raft.None || e.lateRegistrationCount > 0) {
-		isSkipped := e.termBackoff.skipTick(status.GetTerm(), e.syncDuration)
+		isSkipped := e.termBackoff.skipTick(status.GetTerm(), e.getVoteDelay(status.RaftState))
 		if status.RaftState == raft.StateCandidate {
 			e.termBackoff.voteWaitTicks++
 		}

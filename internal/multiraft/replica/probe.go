@@ -52,6 +52,12 @@ func (r *Replica) StepProbeReply(fromNodeID, roundID uint64, entry pb.ProbeEntry
 	if hasReturned {
 		r.markChanged()
 	}
+	// Raft sends no heartbeat while its ticks are skipped. On a delayed link, its check for a
+	// quorum would precede the response to the next one.
+	if !r.config.HasRegistry && r.membership.FindReplica(entry.FollowerID) != nil && !l.getFollowerProgress(entry.FollowerID).RecentActive {
+		r.markChanged()
+		_ = r.node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &entry.FollowerID, Term: &entry.Term})
+	}
 	l.confirmProbedReads(readIndex)
 }
 

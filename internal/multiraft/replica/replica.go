@@ -195,6 +195,9 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 	if l := r.findLeader(message.Term); l != nil && l.rejectsAcknowledgedIndex(message) {
 		r.restartElection(message.Term + 1)
 	}
+	if r.election.takePrecedence(message) {
+		return
+	}
 	if message.Type == int32(raftpb.MsgTransferLeader) {
 		if l := r.findLeader(message.Term); l != nil {
 			l.receiveTransferRequest(message.From)

@@ -1,6 +1,8 @@
 package leadership
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -10,7 +12,6 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -24,7 +25,7 @@ func TestOracleServesOverDelayedQuorumWithTwoCandidates(t *testing.T) {
 		time.Sleep(20 * time.Second)
 
 		_, err := f.Client.AllocateTimestamp(f.NewDeadline(30 * time.Second))
-		knownbug.ExpectFailure(t, "delayed-only-quorum-stops-oracle", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }
 
@@ -49,11 +50,40 @@ func TestFailoverOverDelayedQuorumSplitsNoVote(t *testing.T) {
 		leader.Kill()
 
 		_, err := f.Client.AllocateTimestamp(f.NewDeadline(50 * time.Second))
-		knownbug.ExpectFailure(t, "delayed-only-quorum-stops-oracle", func(t require.TestingT) {
-			for term := range splitTerms.Range {
-				require.Fail(t, "split vote", "term %d has two candidates", term)
-			}
-			require.NoError(t, err)
-		})
+		for term := range splitTerms.Range {
+			require.Fail(t, "split vote", "term %d has two candidates", term)
+		}
+		require.NoError(t, err)
 	})
+}
+
+// Failure: candidates split the votes or time out, and each leader steps down before its heartbeats are
+// answered. The links to the store are delayed too, so no tunnel avoids the delay.
+func TestCoordinatorsElectLeaderPromptlyWhileEveryPathIsDelayed(t *testing.T) {
+	t.Parallel()
+	for _, coordinatorCount := range []int{3, 6} {
+		t.Run(fmt.Sprint("coordinatorCount=", coordinatorCount), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				network := new(memnet.Network)
+				f := fixture.Start(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: 1, Network: network})
+				f.WaitForCoordinatorRecovery()
+				leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+				followers := fixture.ExcludeNode(f.CoordinatorNodes, leader)
+				quorum := followers[:coordinatorCount/2+1]
+				fixture.StopNodes(followers[len(quorum):])
+				delayLinks(t, network, quorum[:len(quorum)/2], slices.Concat(quorum[len(quorum)/2:], f.StoreNodes), 2200*time.Millisecond)
+				leader.Kill()
+				_, err := f.Client.AllocateTimestamp(f.NewDeadline(40 * time.Second))
+				require.NoError(t, err)
+				voteCount := f.CountMessages(func(m fixture.Message) bool { return m.IsInGroup(fixture.CoordinatorGroupID) && m.HasType(raftpb.MsgVote) })
+				// The leader is quiescent between the requests.
+				for range 3 {
+					time.Sleep(10 * time.Second)
+					_, err := f.Client.AllocateTimestamp(f.NewDeadline(20 * time.Second))
+					require.NoError(t, err)
+				}
+				require.Zero(t, voteCount.Load())
+			})
+		})
+	}
 }
