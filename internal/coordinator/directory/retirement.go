@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"strconv"
 
 	"google.golang.org/grpc/codes"
@@ -22,7 +25,7 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var target *pb.StoreRecord
-	otherLiveCount := 0
+	var otherLiveStores []*pb.StoreRecord
 	for _, store := range m.term.State.GetDirectory().GetStores() {
 		isNamed := store.Name == request.Name || metadata.FormatNodeID(store.NodeId) == request.Name
 		switch {
@@ -32,7 +35,7 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 			return status.Errorf(codes.FailedPrecondition, "the stores %016x at %s and %016x at %s are both named %q; give the ID instead",
 				target.NodeId, target.Address, store.NodeId, store.Address, request.Name)
 		case m.stores.getPlacementState(store) == placement.StoreLive:
-			otherLiveCount++
+			otherLiveStores = append(otherLiveStores, store)
 		}
 	}
 	if target == nil && request.IsLost {
@@ -45,13 +48,42 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 		return status.Errorf(codes.FailedPrecondition, "store %q is running; drain it instead", request.Name)
 	case request.IsLost:
 		target.IsLost = true
-	case otherLiveCount < m.replicaCount:
+	case len(otherLiveStores) < m.replicaCount:
 		return status.Errorf(codes.FailedPrecondition, "draining store %q would leave %d live stores for %d replicas of each shard; add a store first",
-			request.Name, otherLiveCount, m.replicaCount)
+			request.Name, len(otherLiveStores), m.replicaCount)
 	default:
+		if err := m.checkDrainSpace(target, otherLiveStores); err != nil {
+			return err
+		}
 		target.IsDraining = true
 	}
 	return m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{target}})
+}
+
+// checkDrainSpace fails if the replicas of a store that is not draining yet do not fit on targets.
+func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreRecord) error {
+	if store.IsDraining {
+		return nil
+	}
+	spareBytes := map[uint64]int64{}
+	for _, target := range targets {
+		// Placement also sets no limit for a store that has reported no disk.
+		spareBytes[target.NodeId] = cmp.Or(m.stores.GetHeartbeat(target.NodeId).Disk, &pb.DiskStatus{SpareBytes: math.MaxInt64}).SpareBytes
+	}
+	for _, shard := range m.stores.ListShardStatuses(nil, math.MaxInt) {
+		membership, diskBytes := shard.Report.Shard.Membership, shard.Report.DiskBytes
+		candidates := slices.DeleteFunc(slices.Clone(targets), func(target *pb.StoreRecord) bool { return membership.FindNode(target.NodeId) != nil })
+		if membership.FindNode(store.NodeId) == nil || len(targets)-len(candidates) >= m.replicaCount {
+			continue
+		}
+		// RetireStore has checked that there are at least replicaCount targets.
+		best := slices.MaxFunc(candidates, func(first, second *pb.StoreRecord) int { return cmp.Compare(spareBytes[first.NodeId], spareBytes[second.NodeId]) })
+		if spareBytes[best.NodeId] -= diskBytes; spareBytes[best.NodeId] < 0 {
+			return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d; add a store or disk space first",
+				store.Name, shard.Report.Shard.Id)
+		}
+	}
+	return nil
 }
 
 // describeUnknownStore returns nil unless name is the ID of a store that has not returned

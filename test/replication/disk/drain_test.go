@@ -1,0 +1,45 @@
+package disk
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/replication/fixture"
+)
+
+func restartWithFullDisk(store *clustertest.Node) {
+	store.Stop()
+	store.Disk.TestingSetDiskUsage(vfs.DiskUsage{AvailBytes: fixture.OneCopyAvailableBytes, TotalBytes: 1 << 40})
+	store.Start()
+}
+
+// Failure: the drain is accepted, which cannot be undone, and no replica moves.
+func TestDrainNeedsStoreWithSpaceForEachReplica(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SetCell(fixture.LeftRow, "value")
+		drained := f.StoreNodes[0]
+		requestDrain := func() error {
+			f.AdvanceTime(10 * time.Second)
+			_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: drained.Name})
+			return err
+		}
+		f.GetStoreID(f.AddStore())
+		restartWithFullDisk(f.StoreNodes[3])
+		require.ErrorContains(t, requestDrain(), "no other live store has disk space")
+
+		// A full store that has the shard already needs no space.
+		restartWithFullDisk(f.StoreNodes[1])
+		f.GetStoreID(f.AddStore())
+		require.NoError(t, requestDrain())
+		f.EnableBalancer()
+		drainedID := f.GetStoreID(drained)
+		f.WaitUntil("the replica has moved", func() bool { return f.GetShard(fixture.LeftRow).Membership.FindNode(drainedID) == nil })
+	})
+}
