@@ -73,8 +73,20 @@ func (r *Replica) Propose(term uint64, proposal *Proposal) {
 		proposal.Done(ErrNotLeader)
 		return
 	}
-	l.queued = append(l.queued, proposal)
-	r.markChanged()
+	if r.config.HasRegistry || !r.membership.ToleratesRollback() {
+		l.queued = append(l.queued, proposal)
+		r.markChanged()
+		return
+	}
+	// Of the two runs of a leader that resumes from a snapshot, only one confirms rounds of its own. So
+	// their logs cannot diverge, which could leave each half of the group without the votes of the other.
+	r.ConfirmTerm(term, func(err error) {
+		if err != nil {
+			proposal.Done(err)
+		} else {
+			l.queued = append(l.queued, proposal)
+		}
+	})
 }
 
 // submitRequests passes Raft the queued proposals and confirmations.

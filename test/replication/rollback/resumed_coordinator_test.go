@@ -109,6 +109,23 @@ func TestResumedLeadingCoordinatorRespondsOnlyInLaterTerm(t *testing.T) {
 	}
 }
 
+// Failure: the leader and the lagging followers, which are half of the group, take other entries than
+// the holders have at those indexes. No candidate then gets a quorum.
+func TestResumedLeadingCoordinatorAppendsNothingInItsTerm(t *testing.T) {
+	runForGroupSizes(t, []int{4, 6}, func(g coordinatorGroup) {
+		// The proposal must precede all other rounds.
+		g.StoreNodes[0].Stop()
+		g.AdvanceTime(10 * time.Second)
+		term := g.term.Load()
+		g.forkRounds()
+		appendCount := g.CountMessages(func(m fixture.Message) bool {
+			return m.IsInGroup(fixture.CoordinatorGroupID) && m.Raft.Term == term && len(m.Raft.Entries) > 0
+		})
+		g.AllocateShardID()
+		require.Zero(g.T, appendCount.Load())
+	})
+}
+
 // Failure: the only reachable follower that had the forgotten round has lost it in a restart.
 func TestRestartedFollowerConfirmsNoResumedLeader(t *testing.T) {
 	runForGroupSizes(t, []int{4, 6}, func(g coordinatorGroup) {
