@@ -110,6 +110,8 @@ type Config struct {
 	// TakeLongestRead, if not nil, returns the longest read of the disk since its last call.
 	TakeLongestRead func() time.Duration
 	DialOptions     []grpc.DialOption
+	// CheckConnection is as in transport.Config.
+	CheckConnection func(*grpc.ClientConn)
 	Logger          *slog.Logger
 }
 
@@ -175,7 +177,7 @@ func NewHost(config Config) *Host {
 	}
 	h.transport = transport.New(transport.Config{
 		ClusterID: config.ClusterID, NodeID: config.NodeID, MemoryBudget: config.MemoryBudget, DialOptions: config.DialOptions,
-		ResolveAddress: config.Owner.ResolveAddress, ReportUnreachable: h.reportUnreachable,
+		ResolveAddress: config.Owner.ResolveAddress, ReportUnreachable: h.reportUnreachable, CheckConnection: config.CheckConnection,
 	})
 	h.updateRetention()
 	h.loops.Go(h.runEventLoop)

@@ -82,6 +82,8 @@ type Node struct {
 	// IOBudget follows the syncs of the Raft log.
 	IOBudget *iobudget.Budget
 
+	// checkConnection is nil before AttachLinks.
+	checkConnection func(*grpc.ClientConn)
 	// identity is replaced under identityMutex, never modified.
 	identity        atomic.Pointer[pb.NodeIdentity]
 	identityMutex   queue.LongMutex
@@ -226,7 +228,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.CommitRegistry,
 		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, LogSpace: logSpace{n.Disk},
 		MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: registry, FailWithLostWrites: n.FailWithLostWrites,
-		HasProtobufCommands: true, IOBudget: n.IOBudget,
+		HasProtobufCommands: true, IOBudget: n.IOBudget, CheckConnection: n.checkConnection,
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
@@ -17,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // requireFreshWithin repeats observeChange until it succeeds.
@@ -107,6 +109,58 @@ func TestSlowConnectionIsReplaced(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Failure: no call of a Raft connection times out, so it stays on the congested route.
+func TestSlowRaftConnectionIsReplaced(t *testing.T) {
+	for _, names := range [][]string{{"coordinator-1", "coordinator-2", "coordinator-3"}, {"store-1", "store-2", "store-3"}} {
+		t.Run(names[0], func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				network := &memnet.Network{}
+				// The hosts stand for two routes of each node.
+				var route atomic.Pointer[memnet.Host]
+				route.Store(network.NewHost("congested"))
+				cluster := clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: network, GetDialOptions: func(name string) []grpc.DialOption {
+					if !slices.Contains(names, name) {
+						return nil
+					}
+					return []grpc.DialOption{tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) { return route.Load().Dial(ctx, address) })}
+				}})
+				// The last packets of the closed connections must arrive before the virtual time ends.
+				t.Cleanup(func() { time.Sleep(4 * time.Second) })
+				cluster.StartWorker(runCounter)
+				c := cluster.NewClient()
+				requireFreshWithin(t, c, recoveryDuration)
+				route.Store(network.NewHost("uncongested"))
+				network.AddDelay([]string{"congested"}, names, 2*time.Second)
+				time.Sleep(40 * time.Second)
+				for range 5 {
+					require.NoError(t, observeChange(t.Context(), c))
+				}
+			})
+		})
+	}
+}
+
+// A new store knows only the addresses of the coordinators, so no peer can forward its first call.
+func TestNewStoreReachesCoordinatorsThroughPeer(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		network := &memnet.Network{}
+		cluster := clustertest.Start(t, clustertest.Options{CoordinatorCount: 1, StoreCount: 3, Network: network})
+		c, ends := cluster.NewClient(), []string{"store-4", "coordinator-1"}
+		countStoresAfterDelay := func() int {
+			time.Sleep(4 * recoveryDuration)
+			status, err := admin.New(c).GetStatus(t.Context())
+			require.NoError(t, err)
+			return len(status.Stores)
+		}
+		unblock := network.Block(ends, ends)
+		cluster.AddStore()
+		storeCount := countStoresAfterDelay()
+		unblock()
+		require.Equal(t, 4, countStoresAfterDelay())
+		knownbug.ExpectFailure(t, "new-node-needs-direct-coordinator", func(t require.TestingT) { require.Equal(t, 4, storeCount) })
+	})
 }
 
 // throttledConnection transfers packetBytes in each packetInterval, in each direction.

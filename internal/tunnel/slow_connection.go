@@ -14,8 +14,8 @@ import (
 // that resumes, and answers both at once, keeps its connection. Twice this is below the timeouts of calls.
 const pingMargin = 500 * time.Millisecond
 
-// CheckConnection notes that a call of client has timed out. It closes client's transport if a new
-// connection on the same path overtakes a ping on it, as when one of several routes is congested.
+// CheckConnection closes client's transport if a new connection on the same path overtakes a ping on it, as
+// when one of several routes is congested. It follows a timeout, or is repeated for a client without calls.
 // A transport on which the ping waits behind a large message stays open.
 func (t *Table) CheckConnection(client *grpc.ClientConn) {
 	l := t.findLink(rpc.GetAddress(client))

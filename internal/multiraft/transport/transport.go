@@ -21,6 +21,9 @@ import (
 // memory budget. Raft tolerates the loss of the excess.
 const maxQueuedBytes = 128 << 20
 
+// connectionCheckInterval is the least time between two calls of Config.CheckConnection for one connection.
+const connectionCheckInterval = 10 * time.Second
+
 // Config configures a Transport. Its functions run on the senders' goroutines.
 type Config struct {
 	ClusterID, NodeID uint64
@@ -28,6 +31,8 @@ type Config struct {
 	DialOptions       []grpc.DialOption
 	// ResolveAddress returns the address of a node, or "".
 	ResolveAddress func(nodeID uint64) string
+	// CheckConnection, if not nil, closes a connection that is much slower than a new one. It must not block.
+	CheckConnection func(*grpc.ClientConn)
 	// ReportUnreachable gets the messages that could not be sent.
 	ReportUnreachable func(messages []*pb.RaftMessage)
 }
@@ -149,6 +154,8 @@ type peerStream struct {
 	address    string
 	connection *grpc.ClientConn
 	stream     grpc.ClientStreamingClient[pb.RaftBatch, pb.RaftReceipt]
+	// checkTime is that of the last check of the connection, or of the start of stream.
+	checkTime time.Time
 }
 
 func (p *peerStream) send(messages []*pb.RaftMessage) (err error) {
@@ -164,6 +171,11 @@ func (p *peerStream) send(messages []*pb.RaftMessage) (err error) {
 		if p.stream, err = pb.NewRaftClient(p.connection).Deliver(p.transport.ctx); err != nil {
 			return err
 		}
+		p.checkTime = time.Now()
+	} else if config.CheckConnection != nil && time.Since(p.checkTime) >= connectionCheckInterval {
+		// The stream has no call that could time out.
+		p.checkTime = time.Now()
+		config.CheckConnection(p.connection)
 	}
 	batch := &pb.RaftBatch{ClusterId: config.ClusterID, FromNodeId: config.NodeID, ToNodeId: p.nodeID, Messages: messages}
 	p.transport.getDelivery(p.nodeID).addAcknowledgement(batch)
