@@ -6,7 +6,7 @@
 
 **Cause:** only a new leader's first check for a quorum is postponed. Each later one needs a response within 1 s. Why the responses pause is not established.
 
-**Fix:** none. It is part of the known issue `delayed-only-quorum-stops-oracle`.
+**Fix:** none at the time. The pauses were [found and fixed later](bug-delayed-only-quorum-stops-oracle.md#the-remaining-causes).
 
 **Test:** `TestOracleServesOverDelayedQuorumWithTwoCandidates`, marked as expected to fail, does not force this loss.
 

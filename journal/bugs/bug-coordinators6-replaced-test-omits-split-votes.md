@@ -6,7 +6,7 @@
 
 **Cause:** the spacing of campaigns (400 ms) and Raft's random timeout (1 to 2 s) are shorter than the round trip. The pre-votes cross, both succeed, and the votes split until `termBackoff` has grown.
 
-**Fix:** none. The known issue `delayed-only-quorum-stops-oracle` is listed again.
+**Fix:** none at the time, so the known issue was listed again. It was [fixed later](bug-delayed-only-quorum-stops-oracle.md#the-remaining-causes).
 
 **Tests:** `TestOracleServesOverDelayedQuorumWithTwoCandidates` has the original scenario and limits. `TestFailoverOverDelayedQuorumSplitsNoVote` makes the pre-votes cross. Both are marked as expected to fail.
 

@@ -19,3 +19,27 @@ That test is less strict than the original, and the fix is partial: [votes split
 The election itself stays slow, since votes are often split on such a link. In virtual time, a timestamp that was requested 20 s after the delay began came within 6 s in 53 of 57 runs at 1.4 s, and otherwise within 56 s. At 2.2 s it took 2 to 97 s. A write then took 4 to 6 s.
 
 On real processes with four clients, from 60 s after the fault on, 50 of 50 ingests committed at 1.4 s, and 36 of 36 at 2.2 s. With aba2d07, 16 of 16 got HTTP 503 at 1.4 s. Each is one run.
+
+## The remaining causes
+
+The earlier tests delayed only the link between the coordinators, so a tunnel through the store could avoid it. With every path delayed by 2.2 s, no timestamp arrived in 150 s, in 20 of 20 runs with three and with six coordinators.
+
+| Cause | Fix |
+|---|---|
+| Two pre-votes cross, and both succeed. | For up to 5 s, a pre-candidate ignores the pre-votes of a greater ID with an equal log. That needs no measured delay. |
+| A candidate times out before its votes arrive. | Its timeout grows by twice the duration of its pre-votes, up to 5 s. |
+| Raft sends no heartbeat while a new or quiescent leader skips ticks, so its next check for a quorum precedes the first response. | A reply to a probe counts for that check. |
+
+The first two fixes alone changed nothing in that test: each leader was elected in 6 s, and stepped down 5 s later. All three apply only to coordinators.
+
+| Seconds from the kill of the leader | Before | After |
+|---|---|---|
+| First timestamp in virtual time, three and six coordinators, 20 runs each | None in 150 | 15 to 20 |
+| First ingest on real processes, round trip of 1.4 s | 29 and 24 | 24 |
+| The same at 2.2 s | None in 136, in two runs | 36, and all nine later ones committed |
+
+Each real run used a delaying TCP proxy, so the kernel's retransmissions and `TCP_USER_TIMEOUT` were not exercised. The kernel had no `netem`.
+
+**Tests:** `TestCoordinatorsElectLeaderPromptlyWhileEveryPathIsDelayed`, and the two that were marked as expected to fail.
+
+**Cost:** a pre-candidate that reaches no quorum can delay one that needs its vote by 5 s in each term. A failover still takes about ten round trips, and ingests get 503 until it ends.

@@ -25,7 +25,7 @@ Followers keep the round in memory. My first plan, a new term at each restart of
 
 **Cost.** Timestamps and registry reads have no further message. In an even group each commit waits for one more round trip among the coordinators, without an fsync. Odd groups skip it, since it would prove nothing. A lone one-row transaction took 14.0 ms with three or five coordinators, and 15.0 ms with four or six (virtual time, 2 ms fsyncs, 0.5 ms round trips, mean of 50). Throughput with six was not measured.
 
-**What remains a refusal.** A resumed leader may append to its own log before it learns anything. It then exits when a later leader's entry differs, and must be replaced. If lagging followers that make up half of the group with it take those entries, no candidate gets a quorum, and the log names the rebuild. A round before each append would prevent both, for a second round trip in each commit. That was not built.
+**What remains a refusal.** A resumed leader may append to its own log before it learns anything. It then exits when a later leader's entry differs, and must be replaced. If lagging followers that make up half of the group with it take those entries, no candidate gets a quorum, and the log names the rebuild. A round before each append would prevent both, for a second round trip in each commit. That was [built later](../bugs/bug-resumed-leader-leaves-even-group-without-leader.md).
 
 ## Resizing
 
