@@ -77,7 +77,9 @@ func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreReco
 			continue
 		}
 		// RetireStore has checked that there are at least replicaCount targets.
-		best := slices.MaxFunc(candidates, func(first, second *pb.StoreRecord) int { return cmp.Compare(spareBytes[first.NodeId], spareBytes[second.NodeId]) })
+		best := slices.MaxFunc(candidates, func(first, second *pb.StoreRecord) int {
+			return cmp.Compare(spareBytes[first.NodeId], spareBytes[second.NodeId])
+		})
 		if spareBytes[best.NodeId] -= diskBytes; spareBytes[best.NodeId] < 0 {
 			return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d; add a store or disk space first",
 				store.Name, shard.Report.Shard.Id)

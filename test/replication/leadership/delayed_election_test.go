@@ -75,7 +75,9 @@ func TestCoordinatorsElectLeaderPromptlyWhileEveryPathIsDelayed(t *testing.T) {
 				leader.Kill()
 				_, err := f.Client.AllocateTimestamp(f.NewDeadline(40 * time.Second))
 				require.NoError(t, err)
-				voteCount := f.CountMessages(func(m fixture.Message) bool { return m.IsInGroup(fixture.CoordinatorGroupID) && m.HasType(raftpb.MsgVote) })
+				voteCount := f.CountMessages(func(m fixture.Message) bool {
+					return m.IsInGroup(fixture.CoordinatorGroupID) && m.HasType(raftpb.MsgVote)
+				})
 				// The leader is quiescent between the requests.
 				for range 3 {
 					time.Sleep(10 * time.Second)
