@@ -60,7 +60,7 @@ func (r *run) checkBackup() error {
 		func() error {
 			ctx, cancel := r.withProgressTimeout()
 			defer cancel()
-			return runCommand(ctx, restored.getEndpoint(), "restore", "--input-dir", backupDirectory)
+			return runCommand(ctx, restored.getEndpoint(), io.Discard, "restore", "--input-dir", backupDirectory)
 		},
 		func() error {
 			return r.waitForProgress("read the restored state", func(ctx context.Context) error { return storage.RecordRestoredState(ctx, reader.Snapshot.Timestamp()) })
@@ -93,16 +93,16 @@ func (r *run) takeBackup(ctx context.Context, outputDirectory string) error {
 			Logger: r.logger, ShutdownTimeout: time.Second,
 		})
 	}()
-	err = runCommand(ctx, "http://"+listener.Addr().String(), "backup", "--output-dir", outputDirectory)
+	err = runCommand(ctx, "http://"+listener.Addr().String(), io.Discard, "backup", "--output-dir", outputDirectory)
 	cancel()
 	err = errors.Join(err, <-result)
 	return errors.Join(err, r.waitForProgress("release the leases of the backup", func(ctx context.Context) error { return leases.releaseLeases(ctx, r.router) }))
 }
 
 // runCommand runs a command of the cutwater binary.
-func runCommand(ctx context.Context, endpoint string, arguments ...string) error {
+func runCommand(ctx context.Context, endpoint string, stdout io.Writer, arguments ...string) error {
 	var stderr strings.Builder
-	if exitCode := cli.Run(ctx, append(arguments, "--endpoint", endpoint), nil, io.Discard, &stderr); exitCode != 0 {
+	if exitCode := cli.Run(ctx, append(arguments, "--endpoint", endpoint), nil, stdout, &stderr); exitCode != 0 {
 		return fmt.Errorf("%s exited with code %d: %s", arguments[0], exitCode, &stderr)
 	}
 	return nil

@@ -85,6 +85,7 @@ func (r *run) checkOneFullDisk() error {
 	return runSteps(
 		func() error { return r.restartStores(store) },
 		r.checkProgress,
+		func() error { return r.waitForStatus(`disk \w+ +` + name + " has") },
 		func() error {
 			return r.waitForProgress("move the replicas off "+name, func(ctx context.Context) error { return r.checkEvacuated(ctx, name) })
 		},
@@ -111,13 +112,16 @@ func (r *run) checkFailingWrites() error {
 		return err
 	}
 	defer limitDisks(0, r.cluster.processes[name])()
-	return r.checkProgress()
+	return runSteps(r.checkProgress, func() error { return r.waitForStatus(`(disk \w+|stalled) +` + name + "[ :]") })
 }
 
 // checkAllDisksFull expects refused ingest while all else goes on, and no need for an operator afterwards.
 func (r *run) checkAllDisksFull() error {
 	removeLimits := limitDisks(fullDiskBytes, r.cluster.listProcesses(roleStore)...)
 	if err := r.waitForRefusal("disks are full"); err != nil {
+		return err
+	}
+	if err := r.waitForStatus(`disk (full|exhausted) +store`); err != nil {
 		return err
 	}
 	timestamp, err := r.client.AllocateTimestamp(r.ctx)

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"regexp"
 )
 
 func listRestartsWhileDown() (faults []sustainedFault) {
@@ -31,11 +32,19 @@ func (r *run) checkRestartWhileDown(nodeRole role, kind faultKind) error {
 	down := r.cluster.processes[downName]
 	down.kill()
 	if err = r.injectProcessFault(r.ctx, fault{Kind: kind, Targets: []string{restartedName}}); err == nil {
-		err = r.checkProgress()
+		err = runSteps(r.checkProgress, func() error { return r.waitForStatus(getDownPattern(nodeRole, down)) })
 	}
 	if err = errors.Join(err, down.start()); err != nil {
 		return err
 	}
 	// The next sustained fault must be the only one.
 	return r.waitForProgress("repair stores", r.CheckStoresRepaired)
+}
+
+// getDownPattern returns the row of the status for a node that is not running.
+func getDownPattern(nodeRole role, down *process) string {
+	if nodeRole == roleCoordinator {
+		return regexp.QuoteMeta(down.config.Address) + " +down"
+	}
+	return down.config.Name + ` +\S+ +(suspect|dead) `
 }
