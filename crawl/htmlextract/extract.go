@@ -28,6 +28,9 @@ type Options struct {
 	AllowSelfRedirect bool
 	// MaxMemoryBytes is that of crawl.LinkBuilder.
 	MaxMemoryBytes int
+	// KeepsInvalidBytes percent-encodes the bytes of a link that are not UTF-8, and hashes those of the
+	// text as they are. Otherwise each is U+FFFD, as in a browser.
+	KeepsInvalidBytes bool
 }
 
 // ExtractPage sets the links, the content hash and the declarations of change from
@@ -109,6 +112,7 @@ type openLink struct {
 
 func (e *extractor) scanDocument(pageURL string, document []byte) {
 	e.builder.MaxMemoryBytes = e.options.MaxMemoryBytes
+	e.text.pending.keepsInvalidBytes = e.options.KeepsInvalidBytes
 	e.builder.Reset(pageURL)
 	e.tokenizer = tokenizer{unread: document}
 	for !e.needsRescan {
@@ -277,10 +281,17 @@ func (e *extractor) addSourceAttribute(element atom.Atom) {
 	}
 }
 
+func (e *extractor) escapeReference(reference string) string {
+	if e.options.KeepsInvalidBytes {
+		return urlnorm.EscapeInvalidUTF8(reference)
+	}
+	return reference
+}
+
 func (e *extractor) handleBase() {
 	values, hasHref := e.tokenizer.readAttributes("href")
 	if hasHref && !e.hasBase && e.templateDepth == 0 {
-		e.base, e.hasBase, e.needsRescan = e.base.Rebase(string(values[0])), true, e.hasLink
+		e.base, e.hasBase, e.needsRescan = e.base.Rebase(e.escapeReference(string(values[0]))), true, e.hasLink
 	}
 }
 
@@ -307,5 +318,5 @@ func (e *extractor) closeLink() {
 
 func (e *extractor) addLink(href, text, imageText string, rel crawl.Rel) {
 	e.hasLink = true
-	e.builder.AddElement(e.base, href, text, imageText, rel)
+	e.builder.AddElement(e.base, e.escapeReference(href), text, imageText, rel)
 }

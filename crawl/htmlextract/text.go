@@ -21,6 +21,8 @@ var space = []byte{' '}
 type collapsedText struct {
 	text            []byte
 	hasPendingSpace bool
+	// keepsInvalidBytes copies a byte that is not UTF-8, instead of U+FFFD.
+	keepsInvalidBytes bool
 }
 
 // addText appends text, stopping once the result has at least byteLimit bytes.
@@ -38,7 +40,11 @@ func (c *collapsedText) addText(text []byte, byteLimit int) (rest []byte) {
 			if c.hasPendingSpace {
 				c.text, c.hasPendingSpace = append(c.text, ' '), false
 			}
-			c.text = utf8.AppendRune(c.text, character)
+			if c.keepsInvalidBytes {
+				c.text = append(c.text, text[:size]...)
+			} else {
+				c.text = utf8.AppendRune(c.text, character)
+			}
 		}
 		text = text[size:]
 	}
@@ -123,7 +129,7 @@ func (h *textHasher) isShort() bool {
 
 // addResource adds a title, an inline script or the URL of an embedded resource.
 func (h *textHasher) addResource(value []byte) {
-	var collapsed collapsedText
+	collapsed := collapsedText{keepsInvalidBytes: h.pending.keepsInvalidBytes}
 	if collapsed.addText(value, math.MaxInt); len(collapsed.text) == 0 {
 		return
 	}

@@ -242,6 +242,23 @@ func TestIndentedObjectMayHaveEmptyLines(t *testing.T) {
 	}
 }
 
+func TestLoneSurrogatesInHTMLStandForBytes(t *testing.T) {
+	parseHTML := func(html string) crawl.Change {
+		change, _, err := ParseLine([]byte(`{"url":"https://a.com/","fetched_at":"2020-01-01T00:00:00Z","html":"`+html+`"}`), time.Now())
+		require.NoError(t, err)
+		return change
+	}
+	page := parseHTML(`<base href=/d\udce0/><link rel=canonical href=c\udce1><a href=caf\udce9>\"\udce9\ud83d</a><area href=?\udce8><a href=\ufffd\ud83d\udce9></a>`)
+	require.Equal(t, "https://a.com/d%E0/c%E1", page.DeclaredCanonicalURL)
+	require.ElementsMatch(t, []crawl.Link{
+		{URL: "https://a.com/d%E0/caf%E9", Anchor: "\"\uFFFD\uFFFD"}, {URL: "https://a.com/d%E0/?%E8"}, {URL: "https://a.com/d%E0/%EF%BF%BD%F0%9F%93%A9"},
+	}, page.Links)
+	require.Equal(t, "https://a.com/r%E9", parseHTML(`<meta http-equiv=refresh content='0;url=r\udce9'>`).RedirectTo)
+	for _, html := range []string{"TEXT", "<title>TEXT</title>short", strings.Repeat("long ", 100) + "TEXT"} {
+		require.NotEqual(t, parseHTML(strings.Replace(html, "TEXT", `\udce8`, 1)).ContentHash, parseHTML(strings.Replace(html, "TEXT", `\udce9`, 1)).ContentHash)
+	}
+}
+
 // Python holds a byte that is not UTF-8 as a lone surrogate.
 func TestLoneSurrogatesKeepURLsDistinct(t *testing.T) {
 	for escaped, expected := range map[string]string{

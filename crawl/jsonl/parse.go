@@ -231,7 +231,7 @@ func (p *Parser) decodeField() error {
 	case fieldRedirectTo:
 		p.redirectTo, err = p.decodeKey("redirect_to")
 	case fieldHTML:
-		p.html, err = p.decodeBytes("html")
+		p.html, err = p.decodeDocument("html")
 	case fieldLinks:
 		if valueType != jx.Array {
 			err = p.rejectType("links", "array")
@@ -361,7 +361,7 @@ func (p *Parser) buildChange(now time.Time) (crawl.Change, crawl.LinkStats, erro
 		}
 		return change, stats, nil
 	case fieldHTML:
-		stats = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{MaxMemoryBytes: p.builder.MaxMemoryBytes})
+		stats = htmlextract.ExtractPage(&change, p.html, htmlextract.Options{MaxMemoryBytes: p.builder.MaxMemoryBytes, KeepsInvalidBytes: true})
 	default:
 		stats = p.builder.BuildInPlace(&change)
 	}

@@ -1,6 +1,7 @@
 package jsonl
 
 import (
+	"bytes"
 	"encoding/json"
 	"math"
 	"regexp"
@@ -47,6 +48,17 @@ func (p *Parser) decodeKey(fieldName string) (string, error) {
 	}
 	escaped := urlnorm.EscapeLoneSurrogates(start[:len(start)-len(p.scanner.unread)])
 	return decodeEmbeddedJSON(p, string(escaped), func() (string, error) { return p.decodeString(fieldName) })
+}
+
+// decodeDocument is decodeBytes for HTML, in which the lone surrogates of Python become the bytes for which they stand.
+func (p *Parser) decodeDocument(fieldName string) ([]byte, error) {
+	start := p.scanner.unread
+	value, err := p.decodeBytes(fieldName)
+	if err != nil || !bytes.Contains(value, []byte("\uFFFD")) {
+		return value, err
+	}
+	restored := urlnorm.RestoreEscapedBytes(start[:len(start)-len(p.scanner.unread)])
+	return decodeEmbeddedJSON(p, string(restored), func() ([]byte, error) { return p.decodeBytes(fieldName) })
 }
 
 // decodeOpaqueValue returns the content of a string, or the JSON text of any other value.

@@ -83,6 +83,28 @@ var unicodeEscapePattern = regexp.MustCompile(`\\\\|\\u(?i:d[89ab][0-9a-f]{2})\\
 // EscapeLoneSurrogates is EscapeInvalidUTF8 for JSON text with URLs, whose decoder would replace each lone
 // surrogate with U+FFFD. U+DC80 to U+DCFF stand for one byte, as in Python. Any other gets its three bytes.
 func EscapeLoneSurrogates(jsonText []byte) []byte {
+	return replaceLoneSurrogates(jsonText, func(code uint64) []byte {
+		if isEscapedByte(code) {
+			return appendEscape(nil, byte(code))
+		}
+		return appendEscape(appendEscape(appendEscape(nil, 0xED), 0x80|byte(code>>6)&0x3F), 0x80|byte(code)&0x3F)
+	})
+}
+
+// RestoreEscapedBytes replaces each of the lone surrogates U+DC80 to U+DCFF in JSON text with the byte
+// for which it stands, and any other with U+FFFD.
+func RestoreEscapedBytes(jsonText []byte) []byte {
+	return replaceLoneSurrogates(jsonText, func(code uint64) []byte {
+		if isEscapedByte(code) {
+			return []byte{byte(code)}
+		}
+		return []byte("\uFFFD")
+	})
+}
+
+func isEscapedByte(surrogate uint64) bool { return surrogate >= 0xDC80 && surrogate <= 0xDCFF }
+
+func replaceLoneSurrogates(jsonText []byte, replace func(code uint64) []byte) []byte {
 	if !bytes.Contains(jsonText, []byte(`\ud`)) && !bytes.Contains(jsonText, []byte(`\uD`)) {
 		return jsonText
 	}
@@ -91,10 +113,7 @@ func EscapeLoneSurrogates(jsonText []byte) []byte {
 			return escape
 		}
 		code, _ := strconv.ParseUint(string(escape[2:]), 16, 16) // The pattern has four digits.
-		if code >= 0xDC80 && code <= 0xDCFF {
-			return appendEscape(nil, byte(code))
-		}
-		return appendEscape(appendEscape(appendEscape(nil, 0xED), 0x80|byte(code>>6)&0x3F), 0x80|byte(code)&0x3F)
+		return replace(code)
 	})
 }
 
