@@ -39,6 +39,8 @@ type leader struct {
 	queued, appended []*Proposal
 	// hasAppendedInTick is set by an append, until the next tick.
 	hasAppendedInTick bool
+	// respondedIDs has the followers in StateProbe whose heartbeat response Raft has got since the last tick.
+	respondedIDs []uint64
 	// lastChecksum is that of the last proposal that was appended.
 	lastChecksum uint64
 	// pendingChange is the membership change that is appended and not applied, or nil.

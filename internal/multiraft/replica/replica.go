@@ -146,6 +146,7 @@ func (r *Replica) Tick(syncDuration time.Duration) {
 	r.droppedAppends.advanceTime()
 	if r.leader != nil {
 		r.leader.updateLaggingVoters()
+		r.leader.respondedIDs = r.leader.respondedIDs[:0]
 	}
 	r.SendDeferredMessages()
 	if r.probe.SkipTick() {
@@ -209,7 +210,9 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 	r.receiveSnapshotRequest(message)
 	r.election.postponeCampaign(message)
 	r.catchUp.leaderCommitIndex = max(r.catchUp.leaderCommitIndex, message.Commit)
-	r.stepRaft(decodeMessage(message))
+	if l := r.findLeader(message.Term); l == nil || l.admitHeartbeatResponse(message) {
+		r.stepRaft(decodeMessage(message))
+	}
 }
 
 // stepRaft gives Raft a message of a replica, this one included, unless that has to wait for the registry.
