@@ -6,10 +6,15 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
+
+// maxReadAheadBytes exceeds a page of a scan unless that has a large row. A larger page that
+// arrives before the caller needs it is dropped, and requested again.
+const maxReadAheadBytes = 3 << 20
 
 // SizedRange is a range with an estimate of its uncompressed size on disk.
 type SizedRange struct {
@@ -113,9 +118,17 @@ func (s *Snapshot) ScanRowPages(ctx context.Context, rows Range, kinds EntryKind
 			var response *pb.BulkScanResponse
 			var err error
 			var call sync.WaitGroup
-			call.Go(func() { response, err = s.sendBulkScan(ctx, start, end, request) })
+			var isAwaited atomic.Bool
+			call.Go(func() {
+				if response, err = s.sendBulkScan(ctx, start, end, request); len(response.GetContent()) > maxReadAheadBytes && !isAwaited.Load() {
+					response = nil
+				}
+			})
 			return func() (*pb.BulkScanResponse, error) {
-				call.Wait()
+				isAwaited.Store(true)
+				if call.Wait(); response == nil && err == nil {
+					return s.sendBulkScan(ctx, start, end, request)
+				}
 				return response, err
 			}
 		}
@@ -125,7 +138,7 @@ func (s *Snapshot) ScanRowPages(ctx context.Context, rows Range, kinds EntryKind
 				yield(RowPage{}, err)
 				return
 			}
-			if awaitPage = requestPage(response.End); !yield(RowPage{response.Content}, nil) {
+			if awaitPage = requestPage(bytes.Clone(response.End)); !yield(RowPage{response.Content}, nil) {
 				return
 			}
 		}

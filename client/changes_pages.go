@@ -29,6 +29,8 @@ type changeRange struct {
 
 	// The request's goroutine sets these.
 	changes rowcodec.Batch
+	// isLarge is set once a page has been dropped. The subrange is then requested only as the first.
+	isLarge bool
 	// remainingStarts cut the rows that the page lacks into subranges.
 	remainingStarts [][]byte
 	// resumeColumn is the startColumn of the first of them.
@@ -37,7 +39,7 @@ type changeRange struct {
 }
 
 // readPage reads from whichever shard holds the start of the subrange by now.
-func (p *changeRange) readPage(ctx context.Context, source *reader, request *pb.ReadRequest) {
+func (p *changeRange) readPage(ctx context.Context, source *reader, request *pb.ReadRequest, isReadAhead bool) {
 	if p.startColumn != nil {
 		request = request.CloneVT()
 		request.StartColumn = p.startColumn
@@ -47,7 +49,10 @@ func (p *changeRange) readPage(ctx context.Context, source *reader, request *pb.
 		err = checkToken(ctx, source.router, source.checkedToken)
 	}
 	page := response.GetRead()
-	p.changes, p.resumeColumn, p.err = page.GetChanges(), page.GetResumeColumn(), err
+	if p.isLarge = err == nil && isReadAhead && len(page.GetChanges()) > maxReadAheadBytes; p.isLarge {
+		return
+	}
+	p.changes, p.resumeColumn, p.err = page.GetChanges(), page.GetResumeColumn().CloneVT(), err
 	if previous := page.GetResumeRow(); len(previous) > 0 {
 		p.remainingStarts = append(p.remainingStarts, bytes.Clone(previous))
 		for _, row := range page.SplitRows {
@@ -80,7 +85,7 @@ func selectSubrangesToRequest(subranges []*changeRange, pageCount int) (selected
 	isBeyondUnbounded := false
 	for index, subrange := range subranges[:min(len(subranges), changeScanWindow)] {
 		isAllowed := pageCount+len(selected) < maxChangePages && (subrange.isUnbounded || !isBeyondUnbounded)
-		if !subrange.isRequested && (index == 0 || isAllowed) {
+		if !subrange.isRequested && (index == 0 || (isAllowed && !subrange.isLarge)) {
 			selected = append(selected, subrange)
 		}
 		isBeyondUnbounded = isBeyondUnbounded || (subrange.isUnbounded && !subrange.isDone)
@@ -112,8 +117,9 @@ func (r *reader) visitChangePages(ctx context.Context, start, end []byte, reques
 		}
 		for _, subrange := range selectSubrangesToRequest(subranges, pageCount) {
 			subrange.isRequested, pageCount = true, pageCount+1
+			isReadAhead := subrange != subranges[0]
 			requests.Go(func() {
-				subrange.readPage(ctx, r, request)
+				subrange.readPage(ctx, r, request, isReadAhead)
 				answered <- subrange
 			})
 		}
@@ -125,6 +131,10 @@ func (r *reader) visitChangePages(ctx context.Context, start, end []byte, reques
 			continue
 		}
 		subrange := <-answered
+		if subrange.isLarge {
+			subrange.isRequested, pageCount = false, pageCount-1
+			continue
+		}
 		subrange.isDone = true
 		if subrange.err != nil {
 			return subrange.err

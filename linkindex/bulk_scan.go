@@ -3,6 +3,7 @@ package linkindex
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -70,9 +71,45 @@ func decodeEntries[Row any](ctx context.Context, snapshot *client.Snapshot, rows
 }
 
 func scanPageRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[*crawl.Change, error] {
-	return joinNotModifiedRecords(decodeEntries(ctx, snapshot, rows, client.Cells, func(entry *client.Entry) (client.Cell, error) {
-		return client.Cell{Key: entry.GetKey(), Value: entry.Value, Exists: true}, nil
-	}))
+	return func(yield func(*crawl.Change, error) bool) {
+		for row, err := range groupPageCells(scanSmallValues(ctx, snapshot, rows)) {
+			isContinuing := false
+			if err == nil {
+				err = visitWithReservation(ctx, snapshot, row.indexed, func(indexed client.Cell) error {
+					isContinuing = yield(pageCells{indexed, row.notModified}.decodePage())
+					return nil
+				})
+			}
+			if err != nil {
+				yield(nil, err)
+			}
+			if !isContinuing {
+				return
+			}
+		}
+	}
+}
+
+// scanSmallValues yields the cells of rows as dropLargeValues leaves them.
+func scanSmallValues(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[client.Cell, error] {
+	return func(yield func(client.Cell, error) bool) {
+		var cells []client.Cell
+		for page, err := range snapshot.ScanRowPages(ctx, rows, client.Cells) {
+			if err != nil {
+				yield(client.Cell{}, err)
+				return
+			}
+			for entry := range page.All() {
+				cells = append(cells, client.Cell{Key: entry.GetKey(), Value: entry.Value, Exists: true})
+			}
+			for _, cell := range dropLargeValues(cells) {
+				if !yield(cell, nil) {
+					return
+				}
+			}
+			cells = slices.Delete(cells, 0, len(cells))
+		}
+	}
 }
 
 func scanInlinkRange(ctx context.Context, snapshot *client.Snapshot, rows client.Range) iter.Seq2[Inlink, error] {

@@ -135,33 +135,44 @@ func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*craw
 // joinNotModifiedRecords decodes the indexed versions in a scan of all columns of the page table.
 // The cells of one row may come in any order, as those of a client.RowPage do.
 func joinNotModifiedRecords(cells iter.Seq2[client.Cell, error]) iter.Seq2[*crawl.Change, error] {
-	return func(yield func(*crawl.Change, error) bool) {
-		var indexed, notModified client.Cell
-		finishRow := func() bool {
-			page, err := schema.DecodePageCell(indexed)
-			if err == nil && notModified.Row == indexed.Row {
-				err = applyNotModifiedRecord(page, notModified)
-			}
-			indexed = client.Cell{}
-			return yield(page, err)
-		}
+	return schema.DecodeRows(groupPageCells(cells), pageCells.decodePage)
+}
+
+// pageCells is what a row of the page table has of its indexed version.
+type pageCells struct{ indexed, notModified client.Cell }
+
+func (c pageCells) decodePage() (*crawl.Change, error) {
+	page, err := schema.DecodePageCell(c.indexed)
+	if err == nil && c.notModified.Row == c.indexed.Row {
+		err = applyNotModifiedRecord(page, c.notModified)
+	}
+	return page, err
+}
+
+// groupPageCells yields the rows that have an indexed version.
+func groupPageCells(cells iter.Seq2[client.Cell, error]) iter.Seq2[pageCells, error] {
+	return func(yield func(pageCells, error) bool) {
+		var row pageCells
 		for cell, err := range cells {
 			if err != nil {
-				yield(nil, err)
+				yield(pageCells{}, err)
 				return
 			}
-			if indexed.Exists && cell.Row != indexed.Row && !finishRow() {
-				return
+			if row.indexed.Exists && cell.Row != row.indexed.Row {
+				if !yield(row, nil) {
+					return
+				}
+				row = pageCells{}
 			}
 			switch cell.Column {
 			case schema.IndexedColumn:
-				indexed = cell
+				row.indexed = cell
 			case schema.NotModifiedColumn:
-				notModified = cell
+				row.notModified = cell
 			}
 		}
-		if indexed.Exists {
-			finishRow()
+		if row.indexed.Exists {
+			yield(row, nil)
 		}
 	}
 }

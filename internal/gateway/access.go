@@ -33,6 +33,8 @@ func (p accessPolicy) checkScope(incoming *request, required security.Scope) *ap
 	}
 	if granted > security.ScopePublic {
 		socket.ProtectConnection(incoming.Context())
+	} else {
+		socket.MarkConnectionAnonymous(incoming.Context())
 	}
 	incoming.grantedScope = granted
 	if granted >= required {

@@ -36,6 +36,8 @@ type changeStream struct {
 	options api.ChangeOptions
 	query   linkindex.ChangeQuery
 	output  *streamWriter
+	// memoryShare is that of the request's token in readMemory.
+	memoryShare tokenShare
 
 	// indexID is that of the first batch. In a later history, checkpoint is not readable.
 	indexID client.Timestamp
@@ -55,6 +57,7 @@ func (s *service) handleChanges(ctx context.Context, incoming *request) (any, er
 		return nil, err
 	}
 	stream := &changeStream{service: s, options: options, output: incoming.newStreamWriter(api.FormatJSONLines), query: buildChangeQuery(options), releasePin: func() {}}
+	stream.memoryShare = s.readMemory.getShare(incoming)
 	defer func() { stream.releasePin() }()
 	if err := stream.query.Validate(); err != nil {
 		return nil, newInvalidRequestError("parameters views, domain and url_prefix: %v", err)
@@ -174,8 +177,8 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		return err
 	}
 	var eventCount int64
-	err := c.feedMemory.SendBatch(ctx, c, func(output io.Writer) (err error) {
-		eventCount, err = changefeed.WriteEvents(ctx, output, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
+	err := c.feedMemory.SendBatch(ctx, c.memoryShare, c, func(output io.Writer, reservePage linkindex.PageReserver) (err error) {
+		eventCount, err = changefeed.WriteEvents(ctx, output, reservePage, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
 			return c.index.SplitChanges(ctx, until, c.checkpoint.Timestamp(), c.query)
 		}, c.options.HasTotals)
 		return err

@@ -41,7 +41,7 @@ func BenchmarkChangeBatch(b *testing.B) {
 	query := buildChangeQuery(api.ChangeOptions{Views: []string{api.FeedInlinks, api.FeedInlinkCounts, api.FeedClusters, api.FeedDomains}})
 	var eventCount int64
 	for b.Loop() {
-		eventCount, err = changefeed.WriteEvents(b.Context(), io.Discard, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
+		eventCount, err = changefeed.WriteEvents(b.Context(), io.Discard, nil, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
 			return index.SplitChanges(ctx, until, since, query)
 		}, false)
 		require.NoError(b, err)

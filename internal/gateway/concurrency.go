@@ -1,14 +1,10 @@
 package gateway
 
-import (
-	"golang.org/x/sync/semaphore"
-)
-
 // concurrencyLimit refuses requests of one kind past a fixed number.
 type concurrencyLimit struct {
 	kind  string
 	limit int64
-	slots *semaphore.Weighted
+	slots *sharedSemaphore
 	// memoryBytes is what each request reserves.
 	memoryBytes int64
 	// waiting, if not nil, applies instead to requests that have indexed_through, so
@@ -17,7 +13,7 @@ type concurrencyLimit struct {
 }
 
 func newConcurrencyLimit(kind string, limit int64) *concurrencyLimit {
-	return &concurrencyLimit{kind: kind, limit: limit, slots: semaphore.NewWeighted(limit)}
+	return &concurrencyLimit{kind: kind, limit: limit, slots: newSharedSemaphore(limit)}
 }
 
 // newBufferingLimit is newConcurrencyLimit for requests that each buffer about memoryBytes.

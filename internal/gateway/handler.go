@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -106,6 +107,9 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		incoming.writer.Header().Set("Allow", r.method)
 		return nil, newError(api.CodeMethodNotAllowed, "%s takes method %s, not %s", r.path, r.method, incoming.Method)
 	}
+	if err := transfer.CheckStreaming(incoming.Request); err != nil && slices.Contains(streamPaths, r.path) {
+		return nil, newError(api.CodeInvalidRequest, "%v", err)
+	}
 	timeout, err := incoming.parseQueryString(r.parameters, r.timeout)
 	if err != nil {
 		return nil, classifyError(incoming.Context(), err)
@@ -124,10 +128,11 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		if limit.waiting != nil && incoming.parameters.Has("indexed_through") {
 			limit = limit.waiting
 		}
-		if !limit.slots.TryAcquire(1) {
-			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s", limit.limit, limit.kind)
+		share := limit.slots.getShare(incoming)
+		if !share.TryAcquire(1) {
+			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s%s", limit.limit, limit.kind, share.describeLimit())
 		}
-		defer limit.slots.Release(1)
+		defer share.Release(1)
 		if err := s.reserveMemory(incoming, limit.memoryBytes); err != nil {
 			return nil, classifyError(incoming.Context(), err)
 		}

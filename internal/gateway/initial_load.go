@@ -42,10 +42,10 @@ func (s *service) waitForMemory(ctx context.Context, byteCount int64) (release f
 	byteCount = min(byteCount, s.limits.maxReservedBytes)
 	waitContext, cancel := context.WithTimeout(ctx, bulkWaitTimeout)
 	defer cancel()
-	if s.readMemory.Acquire(waitContext, byteCount) != nil {
+	if s.readMemory.total.Acquire(waitContext, byteCount) != nil {
 		return nil, newError(api.CodeOverloaded, "gateway could not reserve %d bytes of its --memory within %s: earlier requests are not committed yet", byteCount, bulkWaitTimeout)
 	}
-	return func() { s.readMemory.Release(byteCount) }, nil
+	return func() { s.readMemory.total.Release(byteCount) }, nil
 }
 
 func (s *service) handleAdvanceLoad(ctx context.Context, incoming *request) (any, error) {

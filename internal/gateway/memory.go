@@ -29,6 +29,19 @@ func estimatePageMemory(linkCount int) int64 {
 	return copyCount * int64(min(linkCount*(crawl.MaxURLBytes+crawl.MaxAnchorBytes), crawl.MaxLinkBytesPerPage))
 }
 
+// getLargePageBytes returns the memory for the large pages of exports and feeds. It is no part of
+// maxReservedBytes, all of which the streams that wait for it may hold.
+func (l *ingestLimits) getLargePageBytes() int64 { return l.maxReservedBytes / 2 }
+
+// reservePage is the linkindex.PageReserver of exports and feeds. It waits, since a refusal would cut their responses.
+func (s *service) reservePage(ctx context.Context, pageBytes int64) (release func(), _ error) {
+	byteCount := min(readCopyCount*pageBytes, s.limits.getLargePageBytes())
+	if s.largePageMemory.Acquire(ctx, byteCount) != nil {
+		return nil, context.Cause(ctx)
+	}
+	return func() { s.largePageMemory.Release(byteCount) }, nil
+}
+
 // scaleTo returns the limits, which suit memory.DefaultBudget, for another budget.
 func (l ingestLimits) scaleTo(budget memory.Budget) ingestLimits {
 	for _, limit := range []*int64{&l.maxParsingRequests, &l.maxLargeRecordRequests, &l.AdmissionBytes, &l.MaxQueuedBytes, &l.MaxBlockedBytes, &l.maxReservedBytes} {
@@ -76,17 +89,17 @@ func (s *service) meterReads(ctx context.Context, incoming *request) context.Con
 // growReservation makes a request hold at least totalBytes. A refused request releases all that it
 // holds before any other is refused, so one of them always ends. The caller holds s.reservationMutex.
 func (s *service) growReservation(incoming *request, totalBytes int64) error {
-	reservation := &incoming.memory
+	reservation, share := &incoming.memory, s.readMemory.getShare(incoming)
 	if reservation.err != nil || totalBytes <= reservation.heldBytes {
 		return reservation.err
 	}
 	release := func(cause error) {
-		s.readMemory.Release(reservation.heldBytes)
+		share.Release(reservation.heldBytes)
 		reservation.heldBytes, reservation.err = 0, cause
 	}
-	if !s.readMemory.TryAcquire(totalBytes - reservation.heldBytes) {
-		release(newError(api.CodeOverloaded, "gateway cannot reserve %d bytes for the request: others hold its %d bytes for large reads, a share of --memory",
-			totalBytes, s.limits.maxReservedBytes))
+	if !share.tryGrow(reservation.heldBytes, totalBytes) {
+		release(newError(api.CodeOverloaded, "gateway cannot reserve %d bytes for the request: others hold its %d bytes for large reads, a share of --memory%s",
+			totalBytes, s.limits.maxReservedBytes, share.describeLimit()))
 		return reservation.err
 	}
 	if reservation.heldBytes == 0 {

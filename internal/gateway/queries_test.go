@@ -224,7 +224,7 @@ func TestWaitingQueriesLeaveSlotsForOthers(t *testing.T) {
 		if route.path != "/v1/count" && route.path != "/v1/lookup" {
 			continue
 		}
-		require.True(t, route.concurrency.waiting.slots.TryAcquire(route.concurrency.waiting.limit))
+		require.True(t, route.concurrency.waiting.slots.total.TryAcquire(route.concurrency.waiting.limit))
 		route.handle = func(*service, context.Context, *request) (any, error) { return nil, nil }
 		serve := func(query string) *api.Error {
 			_, failure := route.serveRequest(&service{index: new(linkindex.Index)}, accessPolicy{}, nil, &request{Request: httptest.NewRequest(route.method, route.path+query, nil)})

@@ -28,6 +28,11 @@ const maxUnreservedLinkBytes = 256 << 10
 // read. Such a body may never end, and its client must learn that it is no longer ingested.
 const rejectedStreamTimeout = time.Minute
 
+// canDiscardMore reports whether to continue reading a body that has been discarded since startTime.
+func canDiscardMore(contentLength int64, startTime time.Time) bool {
+	return contentLength > 0 || time.Since(startTime) < rejectedStreamTimeout
+}
+
 // sequentialParser parses lines in its read buffer. input.ReadRecords copies each
 // line twice and passes it between goroutines.
 type sequentialParser struct {
@@ -81,7 +86,7 @@ func (s *service) readRecords(ctx context.Context, body io.ReadCloser, contentLe
 // sending it would see a reset connection instead of the response.
 func discardRejectedRest(reader io.Reader, contentLength int64) error {
 	buffer := make([]byte, 32<<10)
-	for startTime := time.Now(); contentLength > 0 || time.Since(startTime) < rejectedStreamTimeout; {
+	for startTime := time.Now(); canDiscardMore(contentLength, startTime); {
 		if _, err := reader.Read(buffer); errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

@@ -37,7 +37,8 @@ type service struct {
 	parserSlots         chan struct{}
 	largeRecordSlots    *semaphore.Weighted
 	batchExpansionSlots *semaphore.Weighted
-	readMemory          *semaphore.Weighted
+	readMemory          *sharedSemaphore
+	largePageMemory     *semaphore.Weighted
 	reservationMutex    sync.Mutex
 	feedMemory          *changefeed.Memory
 	counters            ingestCounters
@@ -58,7 +59,8 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 		running:          running,
 		limits:           limits,
 		bulkBodyBytes:    semaphore.NewWeighted(limits.MaxQueuedBytes),
-		readMemory:       semaphore.NewWeighted(limits.maxReservedBytes),
+		readMemory:       newSharedSemaphore(limits.maxReservedBytes),
+		largePageMemory:  semaphore.NewWeighted(limits.getLargePageBytes()),
 		ingestSlots:      semaphore.NewWeighted(limits.maxParsingRequests),
 		largeRecordSlots: semaphore.NewWeighted(limits.maxLargeRecordRequests),
 	}
@@ -81,7 +83,7 @@ func newService(ctx, running context.Context, cluster *client.Client, index *lin
 	}
 	s.parserSlots, s.batchExpansionSlots = newParserSlots(), semaphore.NewWeighted(limits.maxLargeRecordRequests)
 	s.liveBatcher, s.bulkBatcher = ingest.NewBatcher(ctx, newConfig()), newBulkBatcher(ctx, newConfig())
-	s.feedMemory = changefeed.NewMemory(s.readMemory, limits.maxReservedBytes)
+	s.feedMemory = changefeed.NewMemory(limits.maxReservedBytes, s.reservePage)
 	s.watermarks.Store(&watermarks{timeline: cluster.GetTimeline()})
 	s.watermarks.Load().floor.Raise(floor)
 	s.sampler.readStatus = s.readStatus

@@ -3,15 +3,18 @@ package gateway
 import (
 	"encoding/json"
 	"net/http"
-	"sync"
 
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/gateway/transfer"
+	"github.com/cutwater/cutwater/internal/queue"
 )
+
+// streamPaths lists the routes that respond through a streamWriter.
+var streamPaths = []string{"/v1/export/{file}", "/v1/changes", "/v1/backup/chunk"}
 
 // streamWriter sends each write at once and in one piece. It is safe for concurrent use.
 type streamWriter struct {
-	mutex      sync.Mutex
+	mutex      queue.LongMutex
 	writer     http.ResponseWriter
 	format     api.ExportFormat
 	hasWritten bool

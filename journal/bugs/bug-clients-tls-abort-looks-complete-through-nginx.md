@@ -14,4 +14,4 @@ The first attempt closed the socket without `close_notify`. Its Go test passed, 
 
 **Cost:** RFC 9112 forbids chunks in answer to HTTP/1.0. A client that speaks TLS 1.3 but cannot decode them sees their length lines in exports and feeds.
 
-**Still open:** that cost is `http10-response-over-tls-is-chunked`, shown by `TestHTTP10ResponseOverTLSHasOnlyItsContent`. Removing the chunks would bring back the silent truncation through nginx, which is worse. No other fix was tried.
+That cost is [`http10-response-over-tls-is-chunked`](bug-http10-response-over-tls-is-chunked.md).

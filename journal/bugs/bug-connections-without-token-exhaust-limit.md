@@ -12,7 +12,4 @@
 
 **Cost:** during such a flood a new client has [2 s](bug-gateway-connection-limit-resets-waiting-clients.md) to send its token.
 
-**Still open,** with no fix tried:
-
-- `connections-without-token-evict-slow-client`: in `TestSlowClientIsServedAtConnectionLimit`, a client that needs 3 s for its headers is closed. The monitoring port has no tokens by which to prefer a client, and no test.
-- `read-token-fills-shared-limits`: each concurrency limit belongs to a route, not to a scope. In `TestWaitsOfReadTokenLeaveCapacityForAdminToken`, 1,024 waits give an administrator 429. The 40 export streams are shared in the same way.
+Two bugs remained: [a flood evicted slow clients](bug-connections-without-token-evict-slow-client.md), and [a read token could exhaust the limits](bug-read-token-fills-shared-limits.md).

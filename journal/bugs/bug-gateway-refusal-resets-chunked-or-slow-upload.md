@@ -12,4 +12,6 @@
 
 **Cost:** a refused request with a body closes its connection. An upload that continues for over a minute is still reset.
 
-**Still open:** that is `long-refused-upload-is-reset`. In `TestGatewayReadsRefusedUploadThatLastsTwoMinutes` the connection is open after 30 s and closed after 120 s. No fix was tried: without a limit, a refused client could hold a connection for good.
+**Later fix:** a body with `Content-Length` is read to its end, however long that takes. A client with a token can hold a connection anyway, and one without is replaced at the connection limit. `TestGatewayReadsRefusedUploadThatLastsTwoMinutes` shows it.
+
+**Still open:** `long-refused-upload-is-reset`, for a chunked body, in the last case of that test. Such a body may never end, and its client may not read while it sends. The reset is then the only sign that its records are discarded, so reading on would lose them silently.

@@ -20,7 +20,9 @@ type eventEncoder struct {
 	// targetField is the encoding of target.
 	target, targetField []byte
 	// chunks receives whole lines. Once it is closed, eventCount and err are final.
-	chunks     chan []byte
+	chunks chan []byte
+	// drained acknowledges a nil chunk.
+	drained    chan struct{}
 	eventCount int64
 	err        error
 }
@@ -47,10 +49,34 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 	}
 }
 
-func (e *eventEncoder) encodePart(part linkindex.ChangePart) {
+// waitUntilWritten returns once the chunks of this part so far, and of all earlier ones, are written.
+func (e *eventEncoder) waitUntilWritten() error {
+	if err := sendUnlessCanceled(e.ctx, e.chunks, nil); err != nil {
+		return err
+	}
+	select {
+	case <-e.drained:
+		return nil
+	case <-e.ctx.Done():
+		return context.Cause(e.ctx)
+	}
+}
+
+func (e *eventEncoder) encodePart(part linkindex.ChangePart, reservePage linkindex.PageReserver) {
 	defer close(e.chunks)
 	e.buffer = allocateEventChunk()
-	if e.err = part(e.ctx, e.getHandlers()); e.err == nil {
+	ctx := linkindex.WithPageReserver(e.ctx, func(ctx context.Context, pageBytes int64) (func(), error) {
+		// A later part must not hold the memory that an earlier one waits for.
+		if err := e.waitUntilWritten(); err != nil {
+			return nil, err
+		}
+		release, err := reservePage(ctx, pageBytes)
+		return func() {
+			_ = e.waitUntilWritten() // It fails only once the batch has failed.
+			release()
+		}, err
+	})
+	if e.err = part(ctx, e.getHandlers()); e.err == nil {
 		e.err = sendUnlessCanceled(e.ctx, e.chunks, e.buffer)
 	}
 }

@@ -10,14 +10,16 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func TestStalledConsumersDelayOnlyLargeBatches(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readMemoryBytes, consumerCount, largeBytes = 16 * feedBatchBytes, 20, maxSmallBatchBytes + 1
-		memory := NewMemory(semaphore.NewWeighted(readMemoryBytes), readMemoryBytes)
+		memory, readMemory := NewMemory(readMemoryBytes, nil), semaphore.NewWeighted(readMemoryBytes)
 		sendBatch := func(output io.Writer, byteCount int) error {
-			return memory.SendBatch(t.Context(), output, func(output io.Writer) error {
+			return memory.SendBatch(t.Context(), readMemory, output, func(output io.Writer, _ linkindex.PageReserver) error {
 				_, err := io.WriteString(output, strings.Repeat("x", byteCount))
 				return err
 			})
@@ -28,7 +30,7 @@ func TestStalledConsumersDelayOnlyLargeBatches(t *testing.T) {
 			feeds.Go(func() error { return sendBatch(stalled, largeBytes) })
 		}
 		synctest.Wait()
-		require.True(t, memory.readMemory.TryAcquire(readMemoryBytes/2))
+		require.True(t, readMemory.TryAcquire(readMemoryBytes/2))
 		var received bytes.Buffer
 		require.NoError(t, sendBatch(&received, 3))
 		require.Equal(t, "xxx", received.String())

@@ -23,8 +23,8 @@ const (
 var eventChunkPool = sync.Pool{New: func() any { return new([eventChunkCapacity]byte) }}
 
 // WriteEvents encodes the parts of split in parallel, writes their lines to output in order, and
-// returns the number of lines.
-func WriteEvents(ctx context.Context, output io.Writer, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], hasTotals bool) (eventCount int64, err error) {
+// returns the number of lines. It holds at most one reservation of reservePage.
+func WriteEvents(ctx context.Context, output io.Writer, reservePage linkindex.PageReserver, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], hasTotals bool) (eventCount int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -34,19 +34,21 @@ func WriteEvents(ctx context.Context, output io.Writer, split func(context.Conte
 	tasks.Go(func() {
 		defer close(encoders)
 		for part, err := range split(ctx) {
-			encoder := &eventEncoder{ctx: ctx, hasTotals: hasTotals, chunks: make(chan []byte, maxQueuedChunks)}
+			encoder := &eventEncoder{ctx: ctx, hasTotals: hasTotals, chunks: make(chan []byte, maxQueuedChunks), drained: make(chan struct{}, 1)}
 			if scanError = err; scanError == nil {
 				scanError = sendUnlessCanceled(ctx, encoders, encoder)
 			}
 			if scanError != nil {
 				return
 			}
-			tasks.Go(func() { encoder.encodePart(part) })
+			tasks.Go(func() { encoder.encodePart(part, reservePage) })
 		}
 	})
 	for encoder := range encoders {
 		for chunk := range encoder.chunks {
-			if _, err := output.Write(chunk); err != nil {
+			if chunk == nil {
+				encoder.drained <- struct{}{}
+			} else if _, err := output.Write(chunk); err != nil {
 				return 0, err
 			}
 			releaseEventChunk(chunk)

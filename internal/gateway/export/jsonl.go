@@ -15,6 +15,9 @@ import (
 // exportChunkBytes is the amount of buffered JSON Lines at which it is sent.
 const exportChunkBytes = 128 << 10
 
+// maxRetainedBytes bounds the buffer that an encoder keeps after a large row.
+const maxRetainedBytes = 2 << 20
+
 // lineEncoder is the rowEncoder of JSON Lines. It writes whole lines only.
 type lineEncoder[Row any] struct {
 	output     io.Writer
@@ -31,7 +34,9 @@ func (e *lineEncoder[Row]) addRow(row Row) error {
 
 func (e *lineEncoder[Row]) flushRows() error {
 	_, err := e.output.Write(e.buffer)
-	e.buffer = e.buffer[:0]
+	if e.buffer = e.buffer[:0]; cap(e.buffer) > maxRetainedBytes {
+		e.buffer = nil
+	}
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/internal/queue"
 	"github.com/cutwater/cutwater/linkindex"
 )
 
@@ -35,7 +35,7 @@ type parquetFile[Row, Record any] struct {
 	// newRecord also returns the number of bytes in the strings of the record.
 	newRecord func(Row) (Record, int)
 	// mutex serializes the commits of row groups.
-	mutex  sync.Mutex
+	mutex  queue.LongMutex
 	writer *parquet.GenericWriter[Record]
 }
 
@@ -50,9 +50,13 @@ func newParquetFile[Row, Record any](output io.Writer, snapshot client.Token, ne
 }
 
 func (f *parquetFile[Row, Record]) newEncoder() rowEncoder[Row] {
+	return &rowGroupEncoder[Row, Record]{file: f, rowGroup: f.beginRowGroup()}
+}
+
+func (f *parquetFile[Row, Record]) beginRowGroup() *parquet.GenericConcurrentRowGroupWriter[Record] {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return &rowGroupEncoder[Row, Record]{file: f, rowGroup: f.writer.BeginGenericRowGroup()}
+	return f.writer.BeginGenericRowGroup()
 }
 
 // rowGroupEncoder is the rowEncoder of Parquet.
@@ -69,6 +73,12 @@ func (e *rowGroupEncoder[Row, Record]) addRow(row Row) error {
 	if e.recordBytes += stringBytes + recordOverheadBytes; e.recordBytes < recordBatchBytes {
 		return nil
 	}
+	if stringBytes > maxRetainedBytes {
+		// The buffers of a row group never shrink.
+		err := e.flushRows()
+		e.rowGroup = e.file.beginRowGroup()
+		return err
+	}
 	if err := e.encodeRecords(); err != nil || e.rowGroup.Size() < rowGroupBytes {
 		return err
 	}
@@ -77,6 +87,7 @@ func (e *rowGroupEncoder[Row, Record]) addRow(row Row) error {
 
 func (e *rowGroupEncoder[Row, Record]) encodeRecords() error {
 	_, err := e.rowGroup.Write(e.records)
+	clear(e.records)
 	e.records, e.recordBytes = e.records[:0], 0
 	return err
 }

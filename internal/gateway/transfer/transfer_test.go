@@ -204,7 +204,7 @@ func testAbortedHTTP10Response(t *testing.T, usesTLS bool) {
 	for _, path := range []string{"/complete", "/aborted"} {
 		connection, err := dial("tcp", server.Listener.Addr().String())
 		require.NoError(t, err)
-		fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n\r\n", path)
+		fmt.Fprintf(connection, "GET %s HTTP/1.0\r\nConnection: close\r\n\r\n", path)
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 		if err == nil {
 			require.Equal(t, usesTLS, slices.Contains(response.TransferEncoding, "chunked"))
