@@ -2,7 +2,6 @@ package linkindex
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
@@ -20,7 +19,8 @@ const maxParallelLockWaits = 64
 var queriedTables = append([]string{schema.ClusterMemberTable, schema.ClusterSizeTable, schema.DomainTable, schema.BlockTable, schema.InlinkTable, schema.PageTable, schema.RedirectTable}, ranking.Tables...)
 
 // WaitForLocks returns once no query of the index at timestamp waits for a transaction, and no
-// client's View of the index is below timestamp. It passes over the shards that are unavailable.
+// client's View of the index is below timestamp. It fails with client.ErrUnavailable if a shard of the
+// views is unavailable, since that may return with an earlier lock.
 func (x *Index) WaitForLocks(ctx context.Context, timestamp client.Timestamp) error {
 	// No shard would become stable at a timestamp that the oracle has not issued.
 	if _, err := x.cluster.NewSnapshotAt(ctx, timestamp); err != nil {
@@ -43,7 +43,7 @@ func (x *Index) WaitForLocks(ctx context.Context, timestamp client.Timestamp) er
 				stable, err := x.cluster.GetStableTimestampOfRange(ctx, rows)
 				return stable >= timestamp, err
 			})
-			if err != nil && !errors.Is(err, client.ErrUnavailable) {
+			if err != nil {
 				return fmt.Errorf("wait for the transactions that hold locks in a shard of table %s from before timestamp %s: %w", rows.Table, timestamp, err)
 			}
 			return nil

@@ -14,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // lockedKey is in a shard without pages, so its lock does not stop indexing.
@@ -134,21 +133,4 @@ func TestDefaultQueryWaitsForNoLockThatIsOlderThanBlock(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestDefaultQueryWaitsForNoLockOfShardThatWasUnavailableDuringBlock(t *testing.T) {
-	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
-		holdUndecidedLock(ctx, t, cluster, lockedViewKey)
-		cluster.StoreNodes[0].Stop()
-		time.Sleep(time.Second)
-		timestamp, err := s.cluster.AllocateTimestamp(ctx)
-		require.NoError(t, err)
-		require.NoError(t, s.raiseFloor(ctx, timestamp))
-		cluster.StoreNodes[0].Start()
-		_, err = readLockedKey(ctx, s)
-		require.NoError(t, err)
-
-		_, err = readCell(ctx, s, lockedViewKey)
-		knownbug.ExpectFailure(t, "query-after-block-waits-for-older-lock", func(t require.TestingT) { require.NoError(t, err) })
-	})
 }

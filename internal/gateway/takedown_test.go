@@ -14,7 +14,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // runTakedownTest runs block and expire against a page, while the function that delayViews returns has not been called.
@@ -71,17 +70,30 @@ func TestTakedownWaitsForLockOfOtherTableInShardOfView(t *testing.T) {
 	})
 }
 
-func TestOtherGatewayReadsAtOrAboveTakedownThatSkippedShard(t *testing.T) {
+// The unavailable shard has a lock from before the takedown, and none of the rows that the takedown writes.
+func TestTakedownFailsWhileShardOfViewIsUnavailable(t *testing.T) {
 	runFloorTest(t, func(ctx context.Context, t *testing.T, cluster *clustertest.Cluster, s *service) {
-		holdUndecidedLock(ctx, t, cluster, lockedViewKey)
+		lockContext, abandonLock := context.WithCancel(ctx)
+		defer abandonLock()
+		holdUndecidedLock(lockContext, t, cluster, lockedViewKey)
 		cluster.StoreNodes[0].Stop()
 		time.Sleep(time.Second)
 		takedown, err := s.cluster.AllocateTimestamp(ctx)
 		require.NoError(t, err)
-		require.NoError(t, s.raiseFloor(ctx, takedown))
+		require.ErrorIs(t, s.raiseFloor(ctx, takedown), client.ErrUnavailable)
+
 		cluster.StoreNodes[0].Start()
+		_, err = readCell(ctx, s, lockedViewKey)
+		require.NoError(t, err, "a default query waits for the lock")
+
+		result := make(chan error, 1)
+		go func() { result <- s.raiseFloor(ctx, takedown) }()
+		time.Sleep(10 * time.Second)
+		require.Empty(t, result, "the repeated takedown has returned before the lock has ended")
+		abandonLock()
+		require.NoError(t, <-result)
 		timestamp, err := readCell(ctx, startService(ctx, t, cluster.NewClient()), lockedViewKey)
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "takedown-skips-unavailable-shard", func(t require.TestingT) { require.GreaterOrEqual(t, timestamp, takedown) })
+		require.GreaterOrEqual(t, timestamp, takedown)
 	})
 }

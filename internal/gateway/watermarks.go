@@ -124,7 +124,7 @@ func (s *service) raiseFloor(ctx context.Context, timestamp client.Timestamp) er
 			return nil
 		}
 		if err := s.index.WaitForLocks(ctx, timestamp); err != nil {
-			return fmt.Errorf("the change is committed, but default queries may not show it until status lists no unavailable shard: %w", err)
+			return fmt.Errorf("the change is committed, but default queries may not show it yet; repeat the command once status lists no unavailable shard: %w", err)
 		}
 		marks.floor.Raise(timestamp)
 		return nil

@@ -38,6 +38,11 @@ func (g *Group) ConfirmTerm(term uint64) error {
 	return g.awaitConfirmation(g.replica.ConfirmTerm, term)
 }
 
+// ConfirmQuorum is ConfirmTerm without the CommitRegistry, for a caller that must work while that is unavailable.
+func (g *Group) ConfirmQuorum(term uint64) error {
+	return g.awaitConfirmation(g.replica.ConfirmQuorum, term)
+}
+
 func (g *Group) awaitConfirmation(confirm func(term uint64, done func(error)), term uint64) error {
 	result := make(chan error, 1)
 	g.host.events.Push(func() { confirm(term, func(err error) { result <- err }) })

@@ -6,8 +6,8 @@
 
 **Cause:** a lock in any table holds the shard's stable timestamp back, and only the gateway of the command raised its floor.
 
-**Fix:** the command waits until each available shard of the queried tables, now with the ranking tables, is stable at its snapshot. An unavailable shard is still skipped, so that a takedown works during an outage. That stays open as `takedown-skips-unavailable-shard` and `query-after-block-waits-for-older-lock`.
+**Fix:** the command waits until each available shard of the queried tables, now with the ranking tables, is stable at its snapshot. An unavailable shard was at first skipped, which was [another bug](bug-takedown-skips-unavailable-shard.md).
 
-**Test:** `TestTakedownWaitsForLockOfOtherTableInShardOfView`; for the open case, `TestOtherGatewayReadsAtOrAboveTakedownThatSkippedShard`.
+**Test:** `TestTakedownWaitsForLockOfOtherTableInShardOfView`.
 
 **Cost:** a takedown or revert also waits for other programs' locks in those shards.

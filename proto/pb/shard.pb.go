@@ -581,8 +581,10 @@ type ShardState struct {
 	Freeze *MergeIntent `protobuf:"bytes,9,opt,name=freeze,proto3" json:"freeze,omitempty"`
 	// The greatest commit timestamp of a read lock. A writer that started later
 	// looks for none.
-	MaxReadLockTimestamp uint64      `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
-	Spills               *SpillState `protobuf:"bytes,30,opt,name=spills,proto3" json:"spills,omitempty"`
+	MaxReadLockTimestamp uint64 `protobuf:"varint,12,opt,name=max_read_lock_timestamp,json=maxReadLockTimestamp,proto3" json:"max_read_lock_timestamp,omitempty"`
+	// No View starts below it. It is the greatest MergeCommand.timestamp.
+	MinViewTimestamp uint64      `protobuf:"varint,870,opt,name=min_view_timestamp,json=minViewTimestamp,proto3" json:"min_view_timestamp,omitempty"`
+	Spills           *SpillState `protobuf:"bytes,30,opt,name=spills,proto3" json:"spills,omitempty"`
 	// Set from the start of a restore on.
 	Restore *RestoreState `protobuf:"bytes,20,opt,name=restore,proto3" json:"restore,omitempty"`
 	// The timestamp of the last step ABORTED of a restore. No earlier step closes the shard.
@@ -703,6 +705,13 @@ func (x *ShardState) GetFreeze() *MergeIntent {
 func (x *ShardState) GetMaxReadLockTimestamp() uint64 {
 	if x != nil {
 		return x.MaxReadLockTimestamp
+	}
+	return 0
+}
+
+func (x *ShardState) GetMinViewTimestamp() uint64 {
+	if x != nil {
+		return x.MinViewTimestamp
 	}
 	return 0
 }
@@ -2703,8 +2712,11 @@ type MergeCommand struct {
 	// Columns from data directory version 4 whose backfills differ get a registration
 	// timestamp. It is unset in the entries of that version, which replicas may replay.
 	UpgradesColumns bool `protobuf:"varint,3,opt,name=upgrades_columns,json=upgradesColumns,proto3" json:"upgrades_columns,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For COMMIT from cluster version 8 on. It was allocated after the freeze, and so exceeds the stable
+	// timestamps that both shards had then. A lock of one shard can hold that of the merged one lower.
+	Timestamp     uint64 `protobuf:"varint,870,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeCommand) Reset() {
@@ -2756,6 +2768,13 @@ func (x *MergeCommand) GetUpgradesColumns() bool {
 		return x.UpgradesColumns
 	}
 	return false
+}
+
+func (x *MergeCommand) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 // ChecksumCommand makes every replica hash its data at the same log index.
@@ -3323,7 +3342,7 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12)\n" +
 	"\x10oldest_timestamp\x18\x03 \x01(\x04R\x0foldestTimestamp\x12#\n" +
-	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\xd3\x06\n" +
+	"\rfirst_version\x18\x04 \x01(\x04R\ffirstVersion\"\x82\a\n" +
 	"\n" +
 	"ShardState\x12/\n" +
 	"\x05shard\x18\x01 \x01(\v2\x19.cutwater.ShardDescriptorR\x05shard\x12!\n" +
@@ -3337,7 +3356,8 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\rmax_timestamp\x18\a \x01(\x04R\fmaxTimestamp\x12+\n" +
 	"\x05merge\x18\b \x01(\v2\x15.cutwater.MergeIntentR\x05merge\x12-\n" +
 	"\x06freeze\x18\t \x01(\v2\x15.cutwater.MergeIntentR\x06freeze\x125\n" +
-	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12,\n" +
+	"\x17max_read_lock_timestamp\x18\f \x01(\x04R\x14maxReadLockTimestamp\x12-\n" +
+	"\x12min_view_timestamp\x18\xe6\x06 \x01(\x04R\x10minViewTimestamp\x12,\n" +
 	"\x06spills\x18\x1e \x01(\v2\x14.cutwater.SpillStateR\x06spills\x120\n" +
 	"\arestore\x18\x14 \x01(\v2\x16.cutwater.RestoreStateR\arestore\x126\n" +
 	"\x17restore_abort_timestamp\x18\x15 \x01(\x04R\x15restoreAbortTimestamp\x12!\n" +
@@ -3502,11 +3522,12 @@ const file_cutwater_shard_proto_rawDesc = "" +
 	"\x03row\x18\x01 \x01(\fR\x03row\x12$\n" +
 	"\x0eright_shard_id\x18\x02 \x01(\x04R\frightShardId\x12\x1b\n" +
 	"\tis_pinned\x18\x03 \x01(\bR\bisPinned\x12/\n" +
-	"\x13awaits_confirmation\x18\x04 \x01(\bR\x12awaitsConfirmation\"\xef\x01\n" +
+	"\x13awaits_confirmation\x18\x04 \x01(\bR\x12awaitsConfirmation\"\x8e\x02\n" +
 	"\fMergeCommand\x12/\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x1b.cutwater.MergeCommand.StepR\x04step\x12-\n" +
 	"\x06intent\x18\x02 \x01(\v2\x15.cutwater.MergeIntentR\x06intent\x12)\n" +
-	"\x10upgrades_columns\x18\x03 \x01(\bR\x0fupgradesColumns\"T\n" +
+	"\x10upgrades_columns\x18\x03 \x01(\bR\x0fupgradesColumns\x12\x1d\n" +
+	"\ttimestamp\x18\xe6\x06 \x01(\x04R\ttimestamp\"T\n" +
 	"\x04Step\x12\t\n" +
 	"\x05BEGIN\x10\x00\x12\n" +
 	"\n" +

@@ -182,6 +182,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Merge = m.Merge.CloneVT()
 	r.Freeze = m.Freeze.CloneVT()
 	r.MaxReadLockTimestamp = m.MaxReadLockTimestamp
+	r.MinViewTimestamp = m.MinViewTimestamp
 	r.Spills = m.Spills.CloneVT()
 	r.Restore = m.Restore.CloneVT()
 	r.RestoreAbortTimestamp = m.RestoreAbortTimestamp
@@ -1020,6 +1021,7 @@ func (m *MergeCommand) CloneVT() *MergeCommand {
 	r.Step = m.Step
 	r.Intent = m.Intent.CloneVT()
 	r.UpgradesColumns = m.UpgradesColumns
+	r.Timestamp = m.Timestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1501,6 +1503,9 @@ func (this *ShardState) EqualVT(that *ShardState) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.MinViewTimestamp != that.MinViewTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2724,6 +2729,9 @@ func (this *MergeCommand) EqualVT(that *MergeCommand) bool {
 	if this.UpgradesColumns != that.UpgradesColumns {
 		return false
 	}
+	if this.Timestamp != that.Timestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3374,6 +3382,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinViewTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinViewTimestamp))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
@@ -5361,6 +5376,13 @@ func (m *MergeCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
+		i--
+		dAtA[i] = 0x36
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UpgradesColumns {
 		i--
 		if m.UpgradesColumns {
@@ -6073,6 +6095,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.MinViewTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinViewTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6874,6 +6899,9 @@ func (m *MergeCommand) SizeVT() (n int) {
 	}
 	if m.UpgradesColumns {
 		n += 2
+	}
+	if m.Timestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8633,6 +8661,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinViewTimestamp", wireType)
+			}
+			m.MinViewTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinViewTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13158,6 +13205,25 @@ func (m *MergeCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UpgradesColumns = bool(v != 0)
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15908,6 +15974,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinViewTimestamp", wireType)
+			}
+			m.MinViewTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinViewTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20365,6 +20450,25 @@ func (m *MergeCommand) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UpgradesColumns = bool(v != 0)
+		case 870:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,7 +83,7 @@ func TestNewLeaderTakesNoFirstStableTimestampThatPrecedesIt(t *testing.T) {
 	}
 }
 
-// A deposed leader answers a View at its last stable timestamp, unless the request's minimum is above that.
+// For a second, a deposed leader answers a View at its last stable timestamp, unless the request's minimum is above that.
 func TestViewIsNotBelowStableTimestampThatClientHasSeen(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
@@ -128,7 +128,8 @@ func TestStableRoundConfirmsLeadershipAfterItsTimestampIsAllocated(t *testing.T)
 
 		var stableTimestamp uint64
 		for _, store := range f.router.GetDirectory().Stores {
-			read := &pb.ReadRequest{MinTimestamp: 1, Keys: []*pb.Cell{{Row: []byte("t:a"), Column: []byte(column)}}}
+			// Unlike that of a View, this read returns the stable timestamp without a confirmation.
+			read := &pb.ReadRequest{Keys: []*pb.Cell{{Row: []byte("t:a"), Column: []byte(column)}}}
 			response, _ := f.router.CallStore(f.ctx, store.NodeId, &pb.Request{Start: []byte("t:a"), End: []byte("t:b"), Body: &pb.Request_Read{Read: read}})
 			stableTimestamp = max(stableTimestamp, response.GetRead().GetTimestamp())
 		}

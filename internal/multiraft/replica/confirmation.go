@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -20,6 +22,8 @@ type confirmedReads struct {
 type probedReads struct {
 	confirmedReads
 	hasQuorum, isRegistryCalled, hasRecord bool
+	// quorumChecks are those of ConfirmQuorum, until hasQuorum is set.
+	quorumChecks []func(error)
 }
 
 // Confirm calls done with nil once the replica is known to have led term after this call, and has
@@ -37,11 +41,21 @@ func (r *Replica) Confirm(term uint64, done func(error)) {
 // ConfirmTerm is Confirm for a caller that reads no applied state. Without a registry it waits for no
 // apply, and so for no write of the leader's log.
 func (r *Replica) ConfirmTerm(term uint64, done func(error)) {
-	if l := r.findLeader(term); l != nil && !r.config.HasRegistry {
+	if r.config.HasRegistry {
+		r.Confirm(term, done)
+	} else {
+		r.ConfirmQuorum(term, done)
+	}
+}
+
+// ConfirmQuorum calls done with nil once a quorum has followed term after this call. It waits for no apply
+// and no registry, and so may confirm a former leader whose followers have resumed from snapshots.
+func (r *Replica) ConfirmQuorum(term uint64, done func(error)) {
+	if l := r.findLeader(term); l != nil {
 		l.queuedTermChecks = append(l.queuedTermChecks, done)
 		r.markChanged()
 	} else {
-		r.Confirm(term, done)
+		done(ErrNotLeader)
 	}
 }
 
@@ -66,7 +80,8 @@ func (l *leader) startQueuedReads() {
 		}
 	case l.hasCommittedInTerm && (len(l.probedReads) == 0 || l.probedReads[len(l.probedReads)-1].hasQuorum):
 		l.requestProbedReads(l.queuedReads...)
-		l.queuedReads, l.getOutput().NeedsProbeRound = nil, true
+		l.probedReads[len(l.probedReads)-1].quorumChecks = l.queuedTermChecks
+		l.queuedReads, l.queuedTermChecks, l.getOutput().NeedsProbeRound = nil, nil, true
 	}
 }
 
@@ -85,8 +100,12 @@ func (l *leader) confirmProbedReads(readIndex uint64) {
 	for index := range l.probedReads {
 		if reads := &l.probedReads[index]; !reads.hasQuorum {
 			reads.hasQuorum, reads.index = true, max(reads.index, readIndex)
+			callAll(reads.quorumChecks, nil)
+			reads.quorumChecks = nil
 		}
 	}
+	// These would accumulate while the registry is unavailable.
+	l.probedReads = slices.DeleteFunc(l.probedReads, func(reads probedReads) bool { return len(reads.callbacks) == 0 })
 	if l.releaseReads(); l.config.HasRegistry {
 		l.startQueuedReads()
 	}
@@ -144,6 +163,7 @@ func (l *leader) failReads() {
 	callAll(l.queuedTermChecks, ErrNotLeader)
 	for _, reads := range l.probedReads {
 		callAll(reads.callbacks, ErrNotLeader)
+		callAll(reads.quorumChecks, ErrNotLeader)
 	}
 	for _, reads := range l.confirmedReads {
 		callAll(reads.callbacks, ErrNotLeader)

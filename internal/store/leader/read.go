@@ -55,6 +55,11 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if err := validateRead(c, request); err != nil {
 		return nil, err
 	}
+	if request.Timestamp == 0 && request.MinTimestamp != 0 {
+		if err := l.ensureViewLease(); err != nil {
+			return nil, err
+		}
+	}
 	l.reads.mutex.Lock()
 	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp
 	l.reads.load.recordLoad(requestLoad+pointReadLoad*cmp.Or(len(request.Keys), scanSeekCount), func(index int) []byte {
@@ -64,7 +69,7 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 		return request.Keys[index%len(request.Keys)].Row
 	})
 	l.reads.mutex.Unlock()
-	lockFreeTimestamp := max(stable, request.MinTimestamp, l.set.Router.GetHistoryStart())
+	lockFreeTimestamp := max(stable, request.MinTimestamp, l.set.Router.GetHistoryStart(), l.Replica.GetState().MinViewTimestamp)
 	response := &pb.ReadResponse{Timestamp: request.Timestamp}
 	if response.Timestamp == 0 {
 		response.Timestamp = max(lockFreeTimestamp, request.PreferredTimestamp)

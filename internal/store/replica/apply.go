@@ -78,6 +78,7 @@ func (a *applier) copyState() {
 		Fence: old.Fence, SafePoint: old.SafePoint, MaxTimestamp: old.MaxTimestamp, MaxReadLockTimestamp: old.MaxReadLockTimestamp,
 		Merge: old.Merge, Freeze: old.Freeze, Restore: old.Restore, RestoreAbortTimestamp: old.RestoreAbortTimestamp, Spills: old.Spills, Gaps: old.Gaps,
 		PendingSplit: old.PendingSplit, ObserverRemovals: old.ObserverRemovals, AppliedChecksum: old.AppliedChecksum, ClusterVersion: old.ClusterVersion,
+		MinViewTimestamp: old.MinViewTimestamp,
 	}
 }
 

@@ -84,6 +84,7 @@ func (a *applier) mergeRightShard(command *pb.MergeCommand) error {
 	state.Fence, state.SafePoint = max(state.Fence, rightState.Fence), max(state.SafePoint, rightState.SafePoint)
 	state.MaxTimestamp = max(state.MaxTimestamp, rightState.MaxTimestamp)
 	state.MaxReadLockTimestamp = max(state.MaxReadLockTimestamp, rightState.MaxReadLockTimestamp)
+	state.MinViewTimestamp = max(state.MinViewTimestamp, rightState.MinViewTimestamp, command.Timestamp)
 	state.ClusterVersion = max(state.ClusterVersion, rightState.ClusterVersion)
 	return a.changeEpoch(func(wasLeader bool) error {
 		rightRuns := s.Engine.Catalog.GetRuns(right.ID.Group)

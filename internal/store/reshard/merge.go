@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -28,7 +29,12 @@ const (
 )
 
 func proposeMergeStep(l *leader.Leader, step pb.MergeCommand_Step, intent *pb.MergeIntent) error {
-	return l.Propose(&pb.Command{Effect: &pb.Command_Merge{Merge: &pb.MergeCommand{Step: step, Intent: intent, UpgradesColumns: true}}})
+	return proposeMerge(l, &pb.MergeCommand{Step: step, Intent: intent})
+}
+
+func proposeMerge(l *leader.Leader, command *pb.MergeCommand) error {
+	command.UpgradesColumns = true
+	return l.Propose(&pb.Command{Effect: &pb.Command_Merge{Merge: command}})
 }
 
 func (r *Resharder) sendMergeStep(ctx context.Context, l *leader.Leader, step pb.MergeCommand_Step, intent *pb.MergeIntent) error {
@@ -58,27 +64,32 @@ func (r *Resharder) runMerge(l *leader.Leader, request *pb.MergeRequest) error {
 	if err := proposeMergeStep(l, pb.MergeCommand_BEGIN, intent); err != nil {
 		return err
 	}
-	if err := r.freezeRight(l, intent); err != nil {
+	timestamp, err := r.freezeRight(l, intent)
+	if err != nil {
 		r.abortMerge(l, intent)
 		return pb.NewFailure(pb.Failure_INVALID, "shard %d was not frozen: %v", intent.Right.Id, err)
 	}
-	return proposeMergeStep(l, pb.MergeCommand_COMMIT, intent)
+	return proposeMerge(l, &pb.MergeCommand{Step: pb.MergeCommand_COMMIT, Intent: intent, Timestamp: timestamp})
 }
 
-func (r *Resharder) freezeRight(l *leader.Leader, intent *pb.MergeIntent) error {
+// freezeRight returns the pb.MergeCommand.Timestamp of the commit.
+func (r *Resharder) freezeRight(l *leader.Leader, intent *pb.MergeIntent) (timestamp uint64, _ error) {
 	ctx, cancel := context.WithTimeout(l.Context, freezeTimeout)
 	defer cancel()
 	if err := r.sendMergeStep(ctx, l, pb.MergeCommand_FREEZE, intent); err != nil {
-		return err
+		return 0, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	for _, member := range intent.Right.Membership.Members {
 		group.Go(func() error {
-			_, err := r.Router.PollStore(ctx, member.NodeId, &pb.Request{Body: &pb.Request_AwaitFreeze{AwaitFreeze: intent}}, freezePollInterval)
+			_, err := r.Router.PollStore(groupContext, member.NodeId, &pb.Request{Body: &pb.Request_AwaitFreeze{AwaitFreeze: intent}}, freezePollInterval)
 			return err
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil || l.Replica.GetState().ClusterVersion < migration.ClusterVersion8 {
+		return 0, err
+	}
+	return r.Router.AllocateTimestamp(ctx)
 }
 
 // ServeFreeze takes a step of a merge in the right shard.
