@@ -37,7 +37,8 @@ func (c *Collector) UpdateFeeds(request *pb.FeedRequest) (*pb.FeedResponse, erro
 	if err != nil {
 		return nil, err
 	}
-	return &pb.FeedResponse{Feeds: listFeedStatuses(c.term.State.GetCollectorState())}, nil
+	state := c.term.State.GetCollectorState()
+	return &pb.FeedResponse{Feeds: listFeedStatuses(state), ClockLags: state.GetClockLags()}, nil
 }
 
 func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
