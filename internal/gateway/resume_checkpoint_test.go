@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// The nodes return to one instant with their restart records, as after the resumption of VM snapshots.
+func TestLostCheckpointIsRefusedAfterAllNodesResume(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		keptCheckpoint := f.createCheckpoint()
+		nodes := []*clustertest.Node{f.cluster.CoordinatorNodes[0], f.cluster.StoreNodes[0]}
+		restartNodes := func(whileStopped func(index int, node *clustertest.Node)) {
+			for index, node := range nodes {
+				node.Stop()
+				whileStopped(index, node)
+			}
+			for _, node := range nodes {
+				node.Start()
+			}
+			f.restartService()
+		}
+		var disks, memories [2]*vfs.MemFS
+		restartNodes(func(index int, node *clustertest.Node) {
+			disks[index], memories[index] = node.CopyDisk(), vfs.NewMem()
+			_, err := vfs.Clone(node.Memory, memories[index], "/", "/")
+			require.NoError(t, err)
+		})
+		f.ingestLink("http://a.com/", "")
+		lostCheckpoint := f.createCheckpoint()
+		restartNodes(func(index int, node *clustertest.Node) { node.Disk, node.Memory = disks[index], memories[index] })
+		f.stepClock(time.Minute)
+		time.Sleep(5 * time.Second)
+		f.createCheckpoint()
+
+		f.requireAccepted("GET /v1/changes?until=now&since=%s", keptCheckpoint)
+		response := f.serveRequest("GET /v1/changes?until=now&since="+lostCheckpoint.String(), nil, nil)
+		knownbug.ExpectFailure(t, "lost-checkpoint-accepted-after-all-nodes-resume", func(t require.TestingT) { require.Contains(t, response, "snapshot_too_old") })
+	})
+}
