@@ -62,21 +62,35 @@ func Open(ctx context.Context, cluster *client.Client) (*Index, error) {
 	if err != nil {
 		return nil, err
 	}
+	return newIndex(cluster, cache), nil
+}
+
+func newIndex(cluster *client.Client, cache *metadata.Cache) *Index {
 	x := &Index{cluster: cluster, metadata: cache, blocks: blocklist.NewCache(cluster, cache), ranking: ranking.New(cluster, cache)}
 	x.indexer = indexer.New(cache, x.blocks, x.ranking)
 	x.sweeper = blocklist.NewSweeper(x.blocks, x.indexer.IndexVersions)
 	x.verifier = verify.New(cluster, cache, x.indexer, x.ranking)
-	return x, nil
+	return x
 }
 
 // OpenWhenAvailable is Open for a cluster that may be starting or failing over. It retries
 // until ctx ends or the cluster is incompatible, and logs each other failure.
 func OpenWhenAvailable(ctx context.Context, cluster *client.Client, logger *slog.Logger) (*Index, error) {
+	return retryOpen(ctx, cluster, logger, Open)
+}
+
+// OpenForQueries is OpenWhenAvailable for a process that runs no observer. It also succeeds while the shard
+// of MetadataTable is unavailable, if StoreMetadataCopy has been called in the current history.
+func OpenForQueries(ctx context.Context, cluster *client.Client, logger *slog.Logger) (*Index, error) {
+	return retryOpen(ctx, cluster, logger, openWithFallback)
+}
+
+func retryOpen(ctx context.Context, cluster *client.Client, logger *slog.Logger, open func(context.Context, *client.Client) (*Index, error)) (*Index, error) {
 	// attemptTimeout ends an attempt so that its cause is logged.
 	const attemptTimeout, retryDelay = 30 * time.Second, 250 * time.Millisecond
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, attemptTimeout)
-		index, err := Open(attemptContext, cluster)
+		index, err := open(attemptContext, cluster)
 		cancel()
 		if err == nil || errors.Is(err, ErrIncompatibleSchema) || errors.Is(err, client.ErrIncompatibleCluster) {
 			return index, err

@@ -40,7 +40,7 @@ func (s *service) canServePath(path string) bool {
 
 // serveCluster opens the index of cluster, and serves it until ctx ends.
 func (c *currentService) serveCluster(ctx, running context.Context, cluster *client.Client, limits ingestLimits, enablesRankingViews bool, logger *slog.Logger) error {
-	index, err := linkindex.OpenWhenAvailable(ctx, cluster, logger)
+	index, err := linkindex.OpenForQueries(ctx, cluster, logger)
 	if err != nil {
 		return err
 	}

@@ -46,8 +46,11 @@ func (s *service) upgradeIndex(ctx context.Context, enablesRankingViews bool) er
 	if err := s.index.RecordID(ctx); err != nil {
 		return err
 	}
-	if err := s.index.FillRankingViews(ctx); err != nil {
-		return err
+	// The fill can take hours, and changes the metadata at its end.
+	for _, runStep := range []func(context.Context) error{s.index.StoreMetadataCopy, s.index.FillRankingViews, s.index.StoreMetadataCopy} {
+		if err := runStep(ctx); err != nil {
+			return err
+		}
 	}
 	state, err := s.index.GetRankingState(ctx)
 	if err == nil && state.Phase.IsFinal() && state.Phase.IsEnabled() != enablesRankingViews {

@@ -61,6 +61,14 @@ func (t *Timeline) FindAncestor(id TimelineID) *pb.Timeline {
 	return nil
 }
 
+// GetMetadataCopy returns that of the pb.Timeline when the router learned of it.
+func (t *Timeline) GetMetadataCopy() []byte {
+	if len(t.lineage) == 0 {
+		return nil
+	}
+	return t.lineage[len(t.lineage)-1].MetadataCopy
+}
+
 // GetHistoryStart returns the start of the history that t belongs to.
 func (t *Timeline) GetHistoryStart() uint64 { return t.historyStart.Load() }
 

@@ -6,10 +6,12 @@
 
 **Cause:** a gateway reads the schema version, the suffix list and the index ID from that shard before it serves.
 
-**Partial fix:** `status` needs no open index. It reports that in `index_error`.
+**Fix:** `status` needs no open index, and reports that in `index_error`. From cluster version 8 on, each gateway also stores a copy of the schema version, the index ID, the ranking state and a hash of the suffix list on the coordinators. The copy is part of the timeline, so a restore or a recovery removes it in the entry that starts the new history. A gateway that finds the shard unavailable starts from that copy, in the state of a gateway that had been running.
 
-**Still open:** queries and ingest wait for that shard, and so does a restarted worker. Every answer has the index ID, and many depend on the suffix list. A fix needs a copy of both on the coordinators, which a restore must replace atomically with the cells: a stale copy would give wrong domains. That was not built.
+The hash must be that of the built-in list, which is the same in all releases so far. A release with another list must keep this one for the fallback.
 
-**Test:** `TestGatewayStartsWhileShardOfMetadataIsUnavailable`, whose last assertion is marked as expected to fail.
+**Still open,** as `restarted-worker-needs-metadata-shard`: a worker also needs the block list, which is in that shard, changes at any time and can have 10,000 entries. Without it, the worker would index blocked pages, so it waits.
 
-**Cost:** a successful `status` no longer implies that the gateway is ready. `/v1/ready` does.
+**Tests:** `TestRestartedGatewayOpensIndexWhileShardOfMetadataIsUnavailable`, whose last assertion is the open part, `TestGatewayWaitsForShardOfMetadataWithAnotherSuffixList` and `TestMetadataCopyEndsWithItsHistory`.
+
+**Cost:** such a start first waits for the shard's timeouts. A successful `status` does not imply that the gateway is ready. `/v1/ready` does.

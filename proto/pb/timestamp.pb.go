@@ -259,8 +259,13 @@ type Timeline struct {
 	SnapshotCheckpoint uint64 `protobuf:"varint,3,opt,name=snapshot_checkpoint,json=snapshotCheckpoint,proto3" json:"snapshot_checkpoint,omitempty"`
 	// The state has every commit that was acknowledged before this timestamp was allocated.
 	CommitCheckpoint uint64 `protobuf:"varint,4,opt,name=commit_checkpoint,json=commitCheckpoint,proto3" json:"commit_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// All are above snapshot_checkpoint. They need cluster version 8.
+	RangeCheckpoints []*RangeCheckpoint `protobuf:"bytes,5,rep,name=range_checkpoints,json=rangeCheckpoints,proto3" json:"range_checkpoints,omitempty"`
+	// An application's copy of cells that change only with the history. Only the last timeline has it.
+	// It needs cluster version 8.
+	MetadataCopy  []byte `protobuf:"bytes,6,opt,name=metadata_copy,json=metadataCopy,proto3" json:"metadata_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -321,6 +326,81 @@ func (x *Timeline) GetCommitCheckpoint() uint64 {
 	return 0
 }
 
+func (x *Timeline) GetRangeCheckpoints() []*RangeCheckpoint {
+	if x != nil {
+		return x.RangeCheckpoints
+	}
+	return nil
+}
+
+func (x *Timeline) GetMetadataCopy() []byte {
+	if x != nil {
+		return x.MetadataCopy
+	}
+	return nil
+}
+
+// RangeCheckpoint is Timeline.snapshot_checkpoint for the transactions that write a row of [start, end).
+type RangeCheckpoint struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeCheckpoint) Reset() {
+	*x = RangeCheckpoint{}
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeCheckpoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeCheckpoint) ProtoMessage() {}
+
+func (x *RangeCheckpoint) ProtoReflect() protoreflect.Message {
+	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeCheckpoint.ProtoReflect.Descriptor instead.
+func (*RangeCheckpoint) Descriptor() ([]byte, []int) {
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RangeCheckpoint) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *RangeCheckpoint) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *RangeCheckpoint) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // LegacyEpoch describes the timestamps that a leader of data directory version 6 allocated, from
 // start_timestamp up to the start of the next epoch. It is stored on disk.
 type LegacyEpoch struct {
@@ -340,7 +420,7 @@ type LegacyEpoch struct {
 
 func (x *LegacyEpoch) Reset() {
 	*x = LegacyEpoch{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	mi := &file_cutwater_timestamp_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +432,7 @@ func (x *LegacyEpoch) String() string {
 func (*LegacyEpoch) ProtoMessage() {}
 
 func (x *LegacyEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[4]
+	mi := &file_cutwater_timestamp_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +445,7 @@ func (x *LegacyEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegacyEpoch.ProtoReflect.Descriptor instead.
 func (*LegacyEpoch) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{4}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LegacyEpoch) GetStartTimestamp() uint64 {
@@ -413,7 +493,7 @@ type CheckLegacyCheckpointRequest struct {
 
 func (x *CheckLegacyCheckpointRequest) Reset() {
 	*x = CheckLegacyCheckpointRequest{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[5]
+	mi := &file_cutwater_timestamp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +505,7 @@ func (x *CheckLegacyCheckpointRequest) String() string {
 func (*CheckLegacyCheckpointRequest) ProtoMessage() {}
 
 func (x *CheckLegacyCheckpointRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[5]
+	mi := &file_cutwater_timestamp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +518,7 @@ func (x *CheckLegacyCheckpointRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLegacyCheckpointRequest.ProtoReflect.Descriptor instead.
 func (*CheckLegacyCheckpointRequest) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{5}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CheckLegacyCheckpointRequest) GetTimestamp() uint64 {
@@ -464,7 +544,7 @@ type CheckLegacyCheckpointResponse struct {
 
 func (x *CheckLegacyCheckpointResponse) Reset() {
 	*x = CheckLegacyCheckpointResponse{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[6]
+	mi := &file_cutwater_timestamp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +556,7 @@ func (x *CheckLegacyCheckpointResponse) String() string {
 func (*CheckLegacyCheckpointResponse) ProtoMessage() {}
 
 func (x *CheckLegacyCheckpointResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[6]
+	mi := &file_cutwater_timestamp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +569,7 @@ func (x *CheckLegacyCheckpointResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckLegacyCheckpointResponse.ProtoReflect.Descriptor instead.
 func (*CheckLegacyCheckpointResponse) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{6}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckLegacyCheckpointResponse) GetIsValid() bool {
@@ -512,7 +592,7 @@ type RelayList struct {
 
 func (x *RelayList) Reset() {
 	*x = RelayList{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[7]
+	mi := &file_cutwater_timestamp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +604,7 @@ func (x *RelayList) String() string {
 func (*RelayList) ProtoMessage() {}
 
 func (x *RelayList) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[7]
+	mi := &file_cutwater_timestamp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +617,7 @@ func (x *RelayList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayList.ProtoReflect.Descriptor instead.
 func (*RelayList) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{7}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RelayList) GetVersion() uint64 {
@@ -564,7 +644,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_cutwater_timestamp_proto_msgTypes[8]
+	mi := &file_cutwater_timestamp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +656,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_timestamp_proto_msgTypes[8]
+	mi := &file_cutwater_timestamp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +669,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{8}
+	return file_cutwater_timestamp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -629,12 +709,18 @@ const file_cutwater_timestamp_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12'\n" +
-	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersionJ\x04\b\x03\x10\x04\"\xa1\x01\n" +
+	"\x0fcluster_version\x18\x04 \x01(\rR\x0eclusterVersionJ\x04\b\x03\x10\x04\"\x8e\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12'\n" +
 	"\x0fstart_timestamp\x18\x02 \x01(\x04R\x0estartTimestamp\x12/\n" +
 	"\x13snapshot_checkpoint\x18\x03 \x01(\x04R\x12snapshotCheckpoint\x12+\n" +
-	"\x11commit_checkpoint\x18\x04 \x01(\x04R\x10commitCheckpoint\"\xe1\x01\n" +
+	"\x11commit_checkpoint\x18\x04 \x01(\x04R\x10commitCheckpoint\x12F\n" +
+	"\x11range_checkpoints\x18\x05 \x03(\v2\x19.cutwater.RangeCheckpointR\x10rangeCheckpoints\x12#\n" +
+	"\rmetadata_copy\x18\x06 \x01(\fR\fmetadataCopy\"W\n" +
+	"\x0fRangeCheckpoint\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xe1\x01\n" +
 	"\vLegacyEpoch\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12)\n" +
 	"\x10previous_ceiling\x18\x02 \x01(\x04R\x0fpreviousCeiling\x12\x19\n" +
@@ -665,28 +751,30 @@ func file_cutwater_timestamp_proto_rawDescGZIP() []byte {
 	return file_cutwater_timestamp_proto_rawDescData
 }
 
-var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_cutwater_timestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cutwater_timestamp_proto_goTypes = []any{
 	(*TimestampRequest)(nil),              // 0: cutwater.TimestampRequest
 	(*TimestampResponse)(nil),             // 1: cutwater.TimestampResponse
 	(*History)(nil),                       // 2: cutwater.History
 	(*Timeline)(nil),                      // 3: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 4: cutwater.LegacyEpoch
-	(*CheckLegacyCheckpointRequest)(nil),  // 5: cutwater.CheckLegacyCheckpointRequest
-	(*CheckLegacyCheckpointResponse)(nil), // 6: cutwater.CheckLegacyCheckpointResponse
-	(*RelayList)(nil),                     // 7: cutwater.RelayList
-	(*Relay)(nil),                         // 8: cutwater.Relay
+	(*RangeCheckpoint)(nil),               // 4: cutwater.RangeCheckpoint
+	(*LegacyEpoch)(nil),                   // 5: cutwater.LegacyEpoch
+	(*CheckLegacyCheckpointRequest)(nil),  // 6: cutwater.CheckLegacyCheckpointRequest
+	(*CheckLegacyCheckpointResponse)(nil), // 7: cutwater.CheckLegacyCheckpointResponse
+	(*RelayList)(nil),                     // 8: cutwater.RelayList
+	(*Relay)(nil),                         // 9: cutwater.Relay
 }
 var file_cutwater_timestamp_proto_depIdxs = []int32{
-	7, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
+	8, // 0: cutwater.TimestampResponse.relay_list:type_name -> cutwater.RelayList
 	2, // 1: cutwater.TimestampResponse.history:type_name -> cutwater.History
 	3, // 2: cutwater.TimestampResponse.timelines:type_name -> cutwater.Timeline
-	8, // 3: cutwater.RelayList.relays:type_name -> cutwater.Relay
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: cutwater.Timeline.range_checkpoints:type_name -> cutwater.RangeCheckpoint
+	9, // 4: cutwater.RelayList.relays:type_name -> cutwater.Relay
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_timestamp_proto_init() }
@@ -700,7 +788,7 @@ func file_cutwater_timestamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_timestamp_proto_rawDesc), len(file_cutwater_timestamp_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

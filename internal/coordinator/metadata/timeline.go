@@ -23,13 +23,19 @@ func applyTimelines(state *pb.CoordinatorState, command *pb.CoordinatorCommand) 
 	case command.HistoryStartTimestamp > state.HistoryStartTimestamp:
 		state.Timelines = nil
 	case command.NewTimeline != nil:
-		ancestors := state.Timelines[max(0, len(state.Timelines)+1-maxTimelineCount):]
-		state.Timelines = append(slices.Clip(ancestors), command.NewTimeline)
+		var timelines []*pb.Timeline
+		next := command.NewTimeline.CloneVT()
+		for _, ancestor := range state.Timelines[max(0, len(state.Timelines)+1-maxTimelineCount):] {
+			// No snapshot below the safe point is readable.
+			ancestor = ancestor.CloneVT()
+			ancestor.DropRangeCheckpointsThrough(max(state.Collector.GetSafePoint(), 1) - 1)
+			// A rollback that has kept the copy has also kept the cells, which were committed before it.
+			next.MetadataCopy, ancestor.MetadataCopy = ancestor.MetadataCopy, nil
+			timelines = append(timelines, ancestor)
+		}
+		state.Timelines = append(timelines, next)
 	case raised != nil && IsCurrentTimeline(state.Timelines, raised.Id):
-		current := state.Timelines[lastIndex].CloneVT()
-		current.SnapshotCheckpoint = max(current.SnapshotCheckpoint, raised.SnapshotCheckpoint)
-		current.CommitCheckpoint = max(current.CommitCheckpoint, raised.CommitCheckpoint)
-		state.Timelines = append(slices.Clip(state.Timelines[:lastIndex]), current)
+		state.Timelines = append(slices.Clip(state.Timelines[:lastIndex]), state.Timelines[lastIndex].MergeCheckpoints(raised))
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
+// maxTimelineBytes bounds the range checkpoints that an outage accumulates. Every client receives them.
+const maxTimelineBytes = 256 << 10
+
 func (o *Oracle) needsTimeline() bool {
 	return o.mayFollowRollback.Load() || len(o.term.State.GetTimelines()) == 0
 }
@@ -51,11 +54,19 @@ func (o *Oracle) RepeatCeiling() {
 func (o *Oracle) RaiseCheckpoints(request *pb.Timeline) error {
 	// After a possible rollback, the allocation ends the timeline of the request.
 	now, err := o.Allocate(1)
-	if err != nil || !metadata.IsCurrentTimeline(o.term.State.GetTimelines(), request.Id) {
+	timelines := o.term.State.GetTimelines()
+	if err != nil || !metadata.IsCurrentTimeline(timelines, request.Id) {
 		return err
 	}
-	if checkpoint := max(request.SnapshotCheckpoint, request.CommitCheckpoint); checkpoint > now {
+	checkpoint := max(request.SnapshotCheckpoint, request.CommitCheckpoint)
+	for _, added := range request.RangeCheckpoints {
+		checkpoint = max(checkpoint, added.Timestamp)
+	}
+	if checkpoint > now {
 		return status.Errorf(codes.InvalidArgument, "checkpoint %d is above the current timestamp %d", checkpoint, now)
+	}
+	if len(request.RangeCheckpoints) > 0 && timelines[len(timelines)-1].MergeCheckpoints(request).SizeVT() > maxTimelineBytes {
+		return status.Errorf(codes.FailedPrecondition, "the checkpoints of ranges would exceed %d bytes", maxTimelineBytes)
 	}
 	return o.term.Propose(&pb.CoordinatorCommand{Checkpoints: request})
 }

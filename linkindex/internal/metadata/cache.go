@@ -29,6 +29,18 @@ func Open(ctx context.Context, cluster *client.Client) (*Cache, error) {
 	return c, c.Refresh(ctx)
 }
 
+// NewDefaultCache returns the cache of an index with the default suffix list, without a request.
+// creationTimestamp was read in the history that starts at historyStart, or in a later one.
+func NewDefaultCache(cluster *client.Client, creationTimestamp, historyStart client.Timestamp) (*Cache, error) {
+	domains, err := domain.NewResolver(domain.GetDefaultSuffixList())
+	if err != nil {
+		return nil, err
+	}
+	c := &Cache{cluster: cluster}
+	c.current.Store(&cachedValues{domains, creationTimestamp, historyStart})
+	return c, nil
+}
+
 // GetDomains returns the resolver of the stored suffix list.
 func (c *Cache) GetDomains() *domain.Resolver { return c.current.Load().domains }
 

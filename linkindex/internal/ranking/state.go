@@ -86,6 +86,13 @@ func (v *Views) GetState(ctx context.Context) (State, error) {
 	return v.getStateAt(ctx, snapshot, snapshot.Timestamp())
 }
 
+// SetKnownState caches a state that was read in timeline, if it is final.
+func (v *Views) SetKnownState(state State, timeline client.Timeline) {
+	if state.Phase.IsFinal() {
+		v.finalState.Store(&timelineState{state, timeline})
+	}
+}
+
 // getStateAt returns the state at timestamp, which is that of reader.
 func (v *Views) getStateAt(ctx context.Context, reader client.Reader, timestamp client.Timestamp) (State, error) {
 	timeline := v.cluster.GetTimeline()
@@ -93,9 +100,7 @@ func (v *Views) getStateAt(ctx context.Context, reader client.Reader, timestamp 
 		return cached.State, nil
 	}
 	state, err := ReadState(ctx, reader)
-	if state.Phase.IsFinal() {
-		v.finalState.Store(&timelineState{state, timeline})
-	}
+	v.SetKnownState(state, timeline)
 	return state, err
 }
 

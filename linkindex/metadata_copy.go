@@ -1,0 +1,72 @@
+package linkindex
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/crawl/domain"
+	"github.com/cutwater/cutwater/linkindex/internal/metadata"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// metadataCopy has what an open Index caches of MetadataTable. It is stored on the coordinators, as JSON.
+type metadataCopy struct {
+	SchemaVersion     string           `json:"schema_version"`
+	CreationTimestamp client.Timestamp `json:"creation_timestamp"`
+	// SuffixListHash stands for the list, which all releases so far have built in.
+	SuffixListHash []byte           `json:"suffix_list_sha256"`
+	RankingPhase   ranking.Phase    `json:"ranking_phase"`
+	RankingSince   client.Timestamp `json:"ranking_since"`
+}
+
+func hashSuffixList(suffixList []byte) []byte {
+	hash := sha256.Sum256(suffixList)
+	return hash[:]
+}
+
+// StoreMetadataCopy lets OpenForQueries succeed while the shard of MetadataTable is unavailable.
+// Every gateway calls it at its start, after a restore, and once the ranking views are complete.
+func (x *Index) StoreMetadataCopy(ctx context.Context) error {
+	return admin.New(x.cluster).StoreMetadataCopy(ctx, func() ([]byte, error) {
+		snapshot, err := x.cluster.NewSnapshot(ctx)
+		if err != nil {
+			return nil, err
+		}
+		cells, cellsErr := snapshot.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.SuffixListKey})
+		state, stateErr := ranking.ReadState(ctx, snapshot)
+		if err := cmp.Or(cellsErr, stateErr); err != nil {
+			return nil, err
+		}
+		return json.Marshal(metadataCopy{string(cells[0].Value), cells[1].Timestamp, hashSuffixList(cells[1].Value), state.Phase, state.Since})
+	})
+}
+
+// openWithFallback is Open, with the result of StoreMetadataCopy in place of an unavailable shard.
+func openWithFallback(ctx context.Context, cluster *client.Client) (*Index, error) {
+	x, openErr := Open(ctx, cluster)
+	if !errors.Is(openErr, client.ErrUnavailable) {
+		return x, openErr
+	}
+	// If either changes before the copy is read, the caches count as outdated.
+	historyStart, timeline := cluster.GetHistoryStart(), cluster.GetTimeline()
+	content, err := admin.New(cluster).GetMetadataCopy(ctx)
+	var stored metadataCopy
+	if err != nil || json.Unmarshal(content, &stored) != nil || !schema.IsSupportedSchema(stored.SchemaVersion) ||
+		!bytes.Equal(stored.SuffixListHash, hashSuffixList(domain.GetDefaultSuffixList())) {
+		return nil, openErr
+	}
+	cache, err := metadata.NewDefaultCache(cluster, stored.CreationTimestamp, historyStart)
+	if err != nil {
+		return nil, err
+	}
+	x = newIndex(cluster, cache)
+	x.ranking.SetKnownState(ranking.State{Phase: stored.RankingPhase, Since: stored.RankingSince}, timeline)
+	return x, nil
+}
