@@ -9,6 +9,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/ranking"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
 )
 
@@ -101,6 +102,33 @@ func (q *ChangeQuery) Validate() error {
 	return err
 }
 
+// changedTablesByViews has the tables that a transaction writes if it changes a view.
+var changedTablesByViews = []struct {
+	views  ChangeViews
+	tables []string
+}{
+	{LinkChanges | CountChanges, []string{schema.InlinkTable}},
+	{ClusterChanges, []string{schema.ClusterMemberTable, schema.ClusterSizeTable}},
+	{DomainChanges, []string{schema.DomainTable}},
+	{PageChanges, []string{schema.PageTable}},
+	{FeatureChanges, []string{ranking.TargetTable}},
+	{DomainLinkChanges, []string{ranking.PairTable}},
+	{ReferrerCountChanges, []string{ranking.ReferrerCountTable}},
+}
+
+// ListRanges returns the rows whose transactions determine the selected views, for
+// client.Token.LimitToRanges. It omits a view to which the filter does not apply.
+func (q *ChangeQuery) ListRanges() (ranges []client.Range) {
+	for _, entry := range changedTablesByViews {
+		for _, table := range entry.tables {
+			if rows, err := (Filter{q.Domain, q.URLPrefix}).getRange(table); err == nil && q.hasView(entry.views) {
+				ranges = append(ranges, rows)
+			}
+		}
+	}
+	return ranges
+}
+
 // VisitChanges calls handlers with the net changes that turn the views at
 // since into those of snapshot, at most once for each row. The calls and their order
 // depend only on the arguments. It returns the first error, and holds a bounded
@@ -118,7 +146,7 @@ func (x *Index) VisitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 }
 
 // CheckChanges returns the error that VisitChanges would return for ranking views that are off or
-// incomplete at either end of the interval.
+// incomplete at either end of the interval, or ErrPartitionChanged.
 func (x *Index) CheckChanges(ctx context.Context, snapshot *client.Snapshot, since client.Timestamp, query ChangeQuery) error {
 	return (&changeScan{query: query, index: x, snapshot: snapshot, since: since}).openEarlierSnapshot(ctx)
 }
@@ -171,13 +199,15 @@ type changeScan struct {
 	since    client.Timestamp
 	// earlier is the snapshot at since.
 	earlier *client.Snapshot
+	// referrerPartitionTable is the table by whose hash a partition selects its ReferrerCountChanges.
+	referrerPartitionTable string
 }
 
 func (s *changeScan) openEarlierSnapshot(ctx context.Context) (err error) {
 	if s.earlier, err = s.index.cluster.NewSnapshotAt(ctx, s.since); err != nil {
 		return err
 	}
-	return cmp.Or(checkRankingPhase(ctx, s.earlier, s.query), checkRankingPhase(ctx, s.snapshot, s.query))
+	return cmp.Or(checkRankingPhase(ctx, s.earlier, s.query), checkRankingPhase(ctx, s.snapshot, s.query), s.readReferrerPartitionRule(ctx))
 }
 
 // readEarlierCells returns the cell at s.since of each selected change of page.

@@ -1,10 +1,10 @@
 package linkindex
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/ranking"
@@ -13,8 +13,13 @@ import (
 
 // The referring domains of a domain are a field of its row, and so are in the partition of its counters.
 // v0.4.0 selects them by the hash of their own table. The consumers of all partitions must change from that
-// rule at one timestamp, or an event would be in none: the commit of schema.ReferrerPartitionKey. An
-// interval that contains this commit has the event in both partitions.
+// rule at one timestamp, or an event would be in none: the commit of schema.ReferrerPartitionKey. A
+// partition refuses an interval that contains this commit: its consumer would keep the old values of the
+// domains that it has lost, or write them over those of their new consumer.
+
+// ErrPartitionChanged is the client.ErrSnapshotTooOld of a partitioned query of ReferrerCountChanges whose
+// interval contains the end of an upgrade from v0.4.0.
+var ErrPartitionChanged = fmt.Errorf("%w: upgrade finalize has moved the referring_domains events to other partitions", client.ErrSnapshotTooOld)
 
 // referrerPartitionClusterVersion is the first cluster version at which no gateway of v0.4.0 serves a feed.
 const referrerPartitionClusterVersion = 8
@@ -36,32 +41,29 @@ func (x *Index) enableReferrerPartitions(ctx context.Context) error {
 
 // splitReferrerCounts scans the changes of all domains, and keeps those of the query's partition.
 func (s *changeScan) splitReferrerCounts(ctx context.Context) iter.Seq2[ChangePart, error] {
-	return func(yield func(ChangePart, error) bool) {
-		tables, err := s.listReferrerPartitionTables(ctx)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		rows := s.getRange(ranking.ReferrerCountTable)
-		rows.ChangePartition = client.Partition{}
-		referrerCountView.splitRows(ctx, s, rows, func(row []byte) bool {
-			return slices.ContainsFunc(tables, func(table string) bool { return s.query.Partition.HasChangesOfRow(table, string(row)) })
-		})(yield)
-	}
+	rows := s.getRange(ranking.ReferrerCountTable)
+	rows.ChangePartition = client.Partition{}
+	return referrerCountView.splitRows(ctx, s, rows, func(row []byte) bool {
+		return s.query.Partition.HasChangesOfRow(s.referrerPartitionTable, string(row))
+	})
 }
 
-// listReferrerPartitionTables returns the tables by whose hashes the two ends of the interval select a domain.
-func (s *changeScan) listReferrerPartitionTables(ctx context.Context) (tables []string, _ error) {
-	for _, snapshot := range []*client.Snapshot{s.earlier, s.snapshot} {
-		cell, err := snapshot.Get(ctx, schema.ReferrerPartitionKey)
-		if err != nil {
-			return nil, err
-		}
-		table := ranking.ReferrerCountTable
-		if cell.Exists {
-			table = schema.DomainTable
-		}
-		tables = append(tables, table)
+// readReferrerPartitionRule sets s.referrerPartitionTable, if the query needs it.
+func (s *changeScan) readReferrerPartitionRule(ctx context.Context) error {
+	if !s.query.hasView(ReferrerCountChanges) || s.query.Partition.IsWhole() {
+		return nil
 	}
-	return slices.Compact(tables), nil
+	earlierCell, earlierErr := s.earlier.Get(ctx, schema.ReferrerPartitionKey)
+	cell, err := s.snapshot.Get(ctx, schema.ReferrerPartitionKey)
+	switch err := cmp.Or(earlierErr, err); {
+	case err != nil:
+		return err
+	case cell.Exists != earlierCell.Exists:
+		return ErrPartitionChanged
+	case cell.Exists:
+		s.referrerPartitionTable = schema.DomainTable
+	default:
+		s.referrerPartitionTable = ranking.ReferrerCountTable
+	}
+	return nil
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/linkindex/internal/schema"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const referredDomainCount = 20
@@ -60,27 +59,32 @@ func TestEventsOfOneDomainShareAPartitionFromOneTimestampOn(t *testing.T) {
 		require.Equal(t, domainPartitions, f.listEventPartitions(third, fourth, ReferrerCountChanges))
 		oldPartitions := f.listEventPartitions(first, second, ReferrerCountChanges)
 		require.NotEqual(t, domainPartitions, oldPartitions)
-		for name, partitions := range f.listEventPartitions(first, fourth, ReferrerCountChanges) {
-			require.Len(t, oldPartitions[name], 1)
-			require.Subset(t, partitions, append(oldPartitions[name], domainPartitions[name]...), name)
+		for name, partitions := range oldPartitions {
+			require.Len(t, partitions, 1, name)
 		}
 	})
 }
 
-func TestReferrerCountKeepsItsPartitionAcrossUpgrade(t *testing.T) {
+func TestPartitionOfReferrerCountsRefusesIntervalAcrossUpgrade(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T, f *fixture) {
 		f.enableRankingViews()
 		f.startBothStages()
-		listPartitionsOfNewReferrer := func(url string) any {
-			since := f.waitForAllViews()
-			f.writeDomainLinks(url, 1, referredDomainCount)
-			return f.listEventPartitions(since, f.waitForAllViews(), ReferrerCountChanges)
-		}
 		f.writeCells(func(transaction client.ReadWriter) { transaction.Delete(schema.ReferrerPartitionKey) })
-		expected := listPartitionsOfNewReferrer("https://a.com/")
+		earlier := f.waitForAllViews()
 		f.enableRankingViews()
-		actual := listPartitionsOfNewReferrer("https://b.com/")
-		knownbug.ExpectFailure(t, "referring-domains-change-partition-at-finalize", func(t require.TestingT) { require.Equal(t, expected, actual) })
+		// An interval without events must fail too, or the next one would continue the copy by the new rule.
+		later := f.waitForAllViews()
+		query := ChangeQuery{Views: DomainChanges | ReferrerCountChanges, Partition: client.Partition{Index: 1, Count: 4}}
+		require.ErrorIs(t, f.index.CheckChanges(t.Context(), later, earlier.Timestamp(), query), ErrPartitionChanged)
+		require.ErrorIs(t, f.index.VisitChanges(t.Context(), later, earlier.Timestamp(), query, ChangeHandlers{}), client.ErrSnapshotTooOld)
+
+		f.writeDomainLinks("https://a.com/", 1, referredDomainCount)
+		later = f.waitForAllViews()
+		f.listEventPartitions(earlier, later, DomainChanges)
+		eventCount := 0
+		require.NoError(t, f.index.VisitChanges(t.Context(), later, earlier.Timestamp(), ChangeQuery{Views: ReferrerCountChanges},
+			ChangeHandlers{OnReferrerCount: func(ReferrerCount) error { eventCount++; return nil }}))
+		require.Equal(t, referredDomainCount, eventCount)
 	})
 }
 

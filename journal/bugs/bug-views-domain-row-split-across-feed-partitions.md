@@ -6,7 +6,7 @@
 
 **Cause.** The partition is a hash of the table and the row, and the two fields are in different tables.
 
-**Fix.** The feed selects `referring_domains` events by the hash of the domain's counter. The rule starts at the commit of a metadata cell, which a gateway writes at cluster version 8. A batch that spans that commit has the event in both partitions.
+**Fix.** The feed selects `referring_domains` events by the hash of the domain's counter. The rule starts at the commit of a metadata cell, which a gateway writes at cluster version 8. A batch that spans that commit [is refused](bug-referring-domains-change-partition-at-finalize.md).
 
 **Test.** `TestEventsOfOneDomainShareAPartitionFromOneTimestampOn`.
 
