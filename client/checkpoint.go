@@ -3,25 +3,40 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// checkpointLockTimeout bounds the wait of a checkpoint for undecided transactions. It exceeds the
-// time in which the locks of a dead client expire, and that of a shard's failover.
+// checkpointLockTimeout is how long a checkpoint of some ranges waits for the transactions of all rows.
+// It exceeds the time in which the locks of a dead client expire, and that of a shard's failover.
 const checkpointLockTimeout = 4 * time.Second
 
 // NewCheckpoint is NewSnapshot followed by CommitCheckpoint, for a program that stores the
 // snapshot's Token. Its reads check that token, like those of OpenSnapshot.
 func (c *Client) NewCheckpoint(ctx context.Context) (*Snapshot, error) {
+	return c.newCheckpoint(ctx, func(token Token) Token { return token })
+}
+
+// NewCheckpointOfRanges is NewCheckpoint with Token.LimitToRanges, and so needs no other shard.
+func (c *Client) NewCheckpointOfRanges(ctx context.Context, ranges ...Range) (*Snapshot, error) {
+	return c.newCheckpoint(ctx, func(token Token) Token { return token.LimitToRanges(ranges...) })
+}
+
+func (c *Client) newCheckpoint(ctx context.Context, limitToken func(Token) Token) (*Snapshot, error) {
 	for {
 		snapshot, err := c.NewSnapshot(ctx)
 		if err != nil {
 			return nil, err
 		}
+		snapshot.token = limitToken(snapshot.token)
 		snapshot.checkedToken = snapshot.token
 		if err := c.CommitCheckpoint(ctx, snapshot); snapshot.token.timelineID == c.router.GetTimeline().ID {
 			return snapshot, err
@@ -32,34 +47,76 @@ func (c *Client) NewCheckpoint(ctx context.Context) (*Snapshot, error) {
 // CommitCheckpoint makes the Token of snapshot, and all earlier ones of its timeline, valid after a
 // reboot of all coordinators, unless their directories are copies from before the call.
 //
-// That requires every transaction that can commit at or below the snapshot to be decided. If a
-// shard is unavailable or holds such a lock for seconds, the call returns nil, and the token is
-// covered by the next checkpoint of any client instead.
+// It waits until every transaction that can commit at or below the snapshot is decided, and fails
+// with ErrUnavailable if a shard is. For a token from LimitToRanges it waits only some seconds for
+// the other rows. The checkpoint then covers only the tokens with a limit within those ranges.
 func (c *Client) CommitCheckpoint(ctx context.Context, snapshot *Snapshot) error {
-	timestamp := uint64(snapshot.Timestamp())
 	timeline, err := c.checkAllocated(ctx, snapshot.Timestamp())
 	if err != nil {
 		return err
 	}
-	if snapshot.token.timelineID == timeline.state.ID && timestamp > timeline.state.SnapshotCheckpoint.Load() {
-		if c.waitForDecisions(ctx, timestamp) != nil {
-			timestamp = 0
+	if state := timeline.state; snapshot.token.timelineID == state.ID && uint64(snapshot.Timestamp()) > state.SnapshotCheckpoint.Load() {
+		request := &pb.Timeline{Id: state.ID[:]}
+		if err := c.addDecidedCheckpoints(ctx, snapshot.token, request); err != nil {
+			return fmt.Errorf("wait for the transactions that can commit at or below checkpoint %s: %w", snapshot.Timestamp(), err)
 		}
-		if err := c.raiseCheckpoints(ctx, &pb.Timeline{Id: timeline.state.ID[:], SnapshotCheckpoint: timestamp}); err != nil {
+		if err := c.raiseCheckpoints(ctx, request); status.Code(err) == codes.FailedPrecondition {
+			return fmt.Errorf("%w, or has an undecided transaction, and %s", ErrUnavailable, status.Convert(err).Message())
+		} else if err != nil {
 			return err
 		}
-		timeline.state.SnapshotCheckpoint.Raise(timestamp)
+		state.SnapshotCheckpoint.Raise(request.SnapshotCheckpoint)
 	}
 	return c.CheckToken(ctx, snapshot.token)
 }
 
-// waitForDecisions returns once no shard has a lock that can commit at or below timestamp.
-func (c *Client) waitForDecisions(ctx context.Context, timestamp uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, checkpointLockTimeout)
-	defer cancel()
+// addDecidedCheckpoints sets the checkpoint of all rows in request, or else those of the ranges of token.
+func (c *Client) addDecidedCheckpoints(ctx context.Context, token Token, request *pb.Timeline) (err error) {
+	allRows, allRowsContext := &pb.RangeCheckpoint{End: rowcodec.MaxRow, Timestamp: uint64(token.timestamp)}, ctx
+	// A coordinator of v0.4.0 would ignore the range checkpoints.
+	isLimited := token.ranges != nil && (len(*token.ranges) == 0 || c.GetClusterVersion() >= migration.ClusterVersion8)
+	if isLimited {
+		var cancel context.CancelFunc
+		allRowsContext, cancel = context.WithTimeout(ctx, checkpointLockTimeout)
+		defer cancel()
+	}
+	if err := c.waitForDecisions(allRowsContext, allRows); err == nil || !isLimited {
+		request.SnapshotCheckpoint = allRows.Timestamp
+		return err
+	}
+	request.RangeCheckpoints, err = token.listRangeCheckpoints()
+	for index := 0; index < len(request.RangeCheckpoints) && err == nil; index++ {
+		err = c.waitForDecisions(ctx, request.RangeCheckpoints[index])
+	}
+	return err
+}
+
+// waitForDecisions returns once no row of checkpoint has a lock that can commit at or below it.
+func (c *Client) waitForDecisions(ctx context.Context, checkpoint *pb.RangeCheckpoint) error {
 	// The interval is empty, so this scan of changes only waits.
-	read := &pb.ReadRequest{SinceTimestamp: timestamp, Timestamp: timestamp}
-	return c.router.CallSpan(ctx, nil, rowcodec.MaxRow, &pb.Request{Body: &pb.Request_Read{Read: read}}, nil)
+	read := &pb.ReadRequest{SinceTimestamp: checkpoint.Timestamp, Timestamp: checkpoint.Timestamp}
+	return convertError(c.router.CallSpan(ctx, checkpoint.Start, checkpoint.End, &pb.Request{Body: &pb.Request_Read{Read: read}}, nil))
+}
+
+// listRangeCheckpoints requires a token with a limit.
+func (t Token) listRangeCheckpoints() (checkpoints []*pb.RangeCheckpoint, _ error) {
+	for _, rows := range *t.ranges {
+		start, end, err := rows.getSpan()
+		if err != nil {
+			return nil, err
+		}
+		checkpoints = append(checkpoints, &pb.RangeCheckpoint{Start: start, End: end, Timestamp: uint64(t.timestamp)})
+	}
+	return checkpoints, nil
+}
+
+// hasRangeCheckpoints reports whether t has a limit, and the range checkpoints of ancestor cover it.
+func (t Token) hasRangeCheckpoints(ancestor *pb.Timeline) bool {
+	if t.ranges == nil || !slices.ContainsFunc(ancestor.GetRangeCheckpoints(), func(stored *pb.RangeCheckpoint) bool { return uint64(t.timestamp) <= stored.Timestamp }) {
+		return false
+	}
+	checkpoints, err := t.listRangeCheckpoints()
+	return err == nil && !slices.ContainsFunc(checkpoints, func(expected *pb.RangeCheckpoint) bool { return !ancestor.HasRangeCheckpoint(expected) })
 }
 
 // raiseCheckpoints has no effect if the timeline of request has ended, which the client then knows.
@@ -85,7 +142,7 @@ func (c *Client) CheckpointCommits(ctx context.Context, timeline Timeline) (Toke
 	if c.GetTimeline() != timeline {
 		return Token{}, fmt.Errorf("%w: timeline %s has ended", ErrTimelineMismatch, timeline.state.ID)
 	}
-	return Token{now, timeline.state.ID, commitToken}, nil
+	return Token{timestamp: now, timelineID: timeline.state.ID, kind: commitToken}, nil
 }
 
 // ConvertCheckpoint returns the token of a checkpoint from a release without tokens. indexID is the

@@ -53,7 +53,7 @@ func (t Timeline) acceptsToken(token Token) bool {
 	if token.kind == commitToken {
 		return uint64(token.timestamp) <= ancestor.GetCommitCheckpoint()
 	}
-	return uint64(token.timestamp) <= ancestor.GetSnapshotCheckpoint()
+	return uint64(token.timestamp) <= ancestor.GetSnapshotCheckpoint() || token.hasRangeCheckpoints(ancestor)
 }
 
 // CheckToken fails with ErrTimelineMismatch unless token is of the timeline of the client's last

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc64"
+	"slices"
 	"strings"
 	"time"
 
@@ -37,6 +38,8 @@ type Token struct {
 	timestamp  Timestamp
 	timelineID routing.TimelineID
 	kind       tokenKind
+	// ranges is nil unless LimitToRanges has set it.
+	ranges *[]Range
 }
 
 // ParseToken is the inverse of Token.String. Its checksum detects accidental changes, and
@@ -49,7 +52,7 @@ func ParseToken(text string) (Token, error) {
 	}
 	var token Token
 	if content, _ := base64.RawURLEncoding.DecodeString(suffix); len(content) == tokenSuffixBytes && tokenKind(content[0]) <= commitToken {
-		token = Token{timestamp, routing.TimelineID(content[1:]), tokenKind(content[0])}
+		token = Token{timestamp: timestamp, timelineID: routing.TimelineID(content[1:]), kind: tokenKind(content[0])}
 	}
 	if token.String() != text {
 		return Token{}, fmt.Errorf("token %.100q is malformed or modified, expected TIMESTAMP.SUFFIX as the cluster returned it", text)
@@ -73,7 +76,17 @@ func (t Token) SubtractDuration(duration time.Duration) Token {
 	if duration < 0 || difference >= t.timestamp {
 		return Token{}
 	}
-	return Token{t.timestamp - difference, t.timelineID, snapshotToken}
+	return Token{timestamp: t.timestamp - difference, timelineID: t.timelineID}
+}
+
+// LimitToRanges returns t for a caller whose results depend only on the rows of ranges. CommitCheckpoint
+// then needs only their shards, and CheckToken accepts such a checkpoint. Without ranges, the
+// checkpoint of any range suffices. The text of a token has no limit.
+func (t Token) LimitToRanges(ranges ...Range) Token {
+	if !t.IsZero() {
+		t.ranges = new(slices.Clone(ranges))
+	}
+	return t
 }
 
 // SelectLaterToken returns the token with the greater timestamp.

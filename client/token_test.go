@@ -10,7 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/routing"
 )
 
-var sampleToken = Token{471658920384921601, routing.TimelineID{1, 2, 3, 15: 0xff}, commitToken}
+var sampleToken = Token{timestamp: 471658920384921601, timelineID: routing.TimelineID{1, 2, 3, 15: 0xff}, kind: commitToken}
 
 func TestTokenTextRoundTrips(t *testing.T) {
 	for _, token := range []Token{{}, sampleToken, {timestamp: 1}, {timestamp: math.MaxUint64}} {

@@ -70,9 +70,10 @@ func (c *Client) CreateFeedAt(ctx context.Context, name string, maxLag time.Dura
 	return c.positionFeed(ctx, &pb.FeedRequest{Operation: pb.FeedRequest_CREATE, Name: name, MaxLagNs: maxLag.Nanoseconds()}, snapshot)
 }
 
-// AcknowledgeFeed advances a feed to checkpoint. An earlier checkpoint has no effect.
+// AcknowledgeFeed advances a feed to checkpoint. An earlier checkpoint has no effect. It needs no shard,
+// so during an outage checkpoint must already be committed for the rows that its consumer reads.
 func (c *Client) AcknowledgeFeed(ctx context.Context, name string, checkpoint client.Token) (Feed, error) {
-	snapshot, err := c.cluster.OpenSnapshot(ctx, checkpoint)
+	snapshot, err := c.cluster.OpenSnapshot(ctx, checkpoint.LimitToRanges())
 	if err != nil {
 		return Feed{}, err
 	}
@@ -96,7 +97,7 @@ func (c *Client) positionFeed(ctx context.Context, request *pb.FeedRequest, snap
 	if err != nil {
 		return Feed{}, err
 	}
-	if err = c.cluster.CheckToken(ctx, feed.Checkpoint); errors.Is(err, client.ErrTimelineMismatch) {
+	if err = c.cluster.CheckToken(ctx, feed.Checkpoint.LimitToRanges()); errors.Is(err, client.ErrTimelineMismatch) {
 		return Feed{}, fmt.Errorf("%w: the checkpoint of %q precedes a reboot of all coordinators that may have lost its commits; delete it, create it again, and start from a new export", ErrFeedExpired, request.Name)
 	}
 	return feed, err

@@ -45,11 +45,16 @@ func (s *service) getFeedPosition(ctx context.Context, incoming *request, name, 
 	if err != nil {
 		return client.Token{}, err
 	}
-	return snapshot.Token(), nil
+	return incoming.limitToken(snapshot.Token()), nil
 }
 
 func (s *service) getChangeOptions(ctx context.Context, incoming *request) (options api.ChangeOptions, err error) {
 	parameters := incoming.parameters
+	if err := s.parseChangeFilter(ctx, incoming, &options); err != nil {
+		return options, err
+	}
+	query := buildChangeQuery(options)
+	incoming.snapshotRanges = query.ListRanges()
 	if options.Since, err = s.getFeedStart(ctx, incoming); err != nil {
 		return options, err
 	}
@@ -70,7 +75,7 @@ func (s *service) getChangeOptions(ctx context.Context, incoming *request) (opti
 			return options, newInvalidRequestError("parameter interval is %.100q, expected a duration from %s to %s", text, api.MinChangeInterval, api.MaxChangeInterval)
 		}
 	}
-	return options, s.parseChangeFilter(ctx, incoming, &options)
+	return options, nil
 }
 
 // parseChangeFilter sets the views, the partition, and the normalized domain or URL prefix.
@@ -117,4 +122,16 @@ func buildChangeQuery(options api.ChangeOptions) linkindex.ChangeQuery {
 		query.Views |= changeViewByName[name]
 	}
 	return query
+}
+
+// listExportRanges returns the rows of the feeds that can continue an export of fileNames.
+func listExportRanges(fileNames []string, filter linkindex.Filter) []client.Range {
+	query := linkindex.ChangeQuery{Domain: filter.Domain, URLPrefix: filter.URLPrefix}
+	for _, fileName := range fileNames {
+		view, _, _ := strings.Cut(fileName, ".")
+		if query.Views |= changeViewByName[view]; view == api.FeedDomains {
+			query.Views |= linkindex.ReferrerCountChanges
+		}
+	}
+	return query.ListRanges()
 }

@@ -51,9 +51,14 @@ func (s *service) handleCreateFeed(ctx context.Context, incoming *request) (any,
 }
 
 func (s *service) handleAcknowledgeFeed(ctx context.Context, incoming *request) (any, error) {
-	checkpoint, err := incoming.getRequiredToken(api.ParameterCheckpoint, namedFeedAdvice)
+	_, requiredErr := incoming.getRequired(api.ParameterCheckpoint)
+	checkpoint, err := incoming.parseSnapshotToken(api.ParameterCheckpoint)
 	writer, writerErr := s.newFeedWriter(incoming)
-	if err := cmp.Or(writerErr, err); err != nil {
+	if err := cmp.Or(writerErr, requiredErr, err); err != nil {
+		return nil, err
+	}
+	// The feed has no filter. Each request that reads it checks the checkpoint for its own rows.
+	if err := incoming.acceptToken(checkpoint.LimitToRanges(), "parameter "+api.ParameterCheckpoint, namedFeedAdvice); err != nil {
 		return nil, err
 	}
 	return writer.AcknowledgeFeed(ctx, incoming.parameters.Get("name"), checkpoint)
@@ -89,5 +94,6 @@ func (s *service) getFeedStart(ctx context.Context, incoming *request) (client.T
 	if err != nil {
 		return client.Token{}, err
 	}
-	return feed.Checkpoint, incoming.acceptToken(feed.Checkpoint, "the checkpoint of feed "+feed.Name, namedFeedAdvice)
+	checkpoint := incoming.limitToken(feed.Checkpoint)
+	return checkpoint, incoming.acceptToken(checkpoint, "the checkpoint of feed "+feed.Name, namedFeedAdvice)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestQueryWithTokenNeedsNoCoordinator(t *testing.T) {
@@ -165,16 +164,67 @@ func TestCheckpointAboveUndecidedTransactionDoesNotSurviveRollback(t *testing.T)
 }
 
 func TestFeedKeepsPositionAcrossPowerFailureDespiteUnrelatedLock(t *testing.T) {
+	for name, source := range map[string]struct{ request, field, filter string }{
+		"feed":            {"GET /v1/changes?until=now&", "checkpoint", ""},
+		"filtered feed":   {"GET /v1/changes?until=now&", "checkpoint", "domain=a.com"},
+		"export":          {"GET /v1/export?", "snapshot", ""},
+		"filtered export": {"GET /v1/export?", "snapshot", "domain=a.com"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startRollbackFixture(t, 1)
+				f.requireAccepted("POST /v1/feeds/create?name=copy")
+				ctx, stopWriter := context.WithCancel(t.Context())
+				holdUndecidedLock(ctx, t, f.cluster, lockedKey)
+				checkpoint := findToken(t, f.requireAccepted("%s%s", source.request, source.filter), source.field)
+				f.requireAccepted("POST /v1/feeds/ack?name=copy&checkpoint=%s", checkpoint)
+				rebootAllNodes := f.copyRunningCluster()
+				stopWriter()
+				rebootAllNodes()
+				f.requireAccepted("POST /v1/feeds/ack?name=copy&checkpoint=%s", checkpoint)
+				for _, start := range []string{"since=" + checkpoint.String(), "feed=copy"} {
+					require.Equal(t, checkpoint, findToken(t, f.requireAccepted("GET /v1/changes?until=now&%s&%s", start, source.filter), "since"))
+				}
+				f.requireAccepted("GET /v1/export?files=inlinks&snapshot=%s&%s", checkpoint, source.filter)
+			})
+		})
+	}
+}
+
+// The reader of other rows may have seen a commit that is undecided in the copy.
+func TestCheckpointOfRangesCoversNoOtherRowsAndNoLaterToken(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startRollbackFixture(t, 1)
 		ctx, stopWriter := context.WithCancel(t.Context())
 		holdUndecidedLock(ctx, t, f.cluster, lockedKey)
-		checkpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now"), "checkpoint")
-		rebootAllNodes := f.copyRunningCluster()
+		checkpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now&domain=a.com"), "checkpoint")
+		rollBack := f.copyRunningCluster()
+		lostCheckpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now&domain=a.com"), "checkpoint")
 		stopWriter()
-		rebootAllNodes()
-		response := f.serveRequest("GET /v1/changes?until=now&since="+checkpoint.String(), nil, nil)
-		knownbug.ExpectFailure(t, "delayed-checkpoint-lost-at-power-failure", func(t require.TestingT) { require.NotContains(t, response, `"error"`) })
+		rollBack()
+		f.requireAccepted("GET /v1/changes?until=now&views=inlinks&url_prefix=http://a.com/b&since=%s", checkpoint)
+		for _, filter := range []string{"", "domain=b.com", "domain=a.com&views=inlinks,pages"} {
+			f.requireRejected("GET /v1/changes?until=now&%s&since=%s", filter, checkpoint)
+		}
+		f.requireRejected("GET /v1/changes?until=now&domain=a.com&since=%s", lostCheckpoint)
+	})
+}
+
+func TestCheckpointIsNotConfirmedAboveUndecidedLockInItsRows(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		holdUndecidedLock(t.Context(), t, f.cluster, lockedKey)
+		for _, createCheckpoint := range []func(context.Context) (*client.Snapshot, error){
+			f.service.cluster.NewCheckpoint,
+			func(ctx context.Context) (*client.Snapshot, error) {
+				return f.service.cluster.NewCheckpointOfRanges(ctx, client.Range{Table: "b"}, client.Range{Table: lockedKey.Table})
+			},
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			_, err := createCheckpoint(ctx)
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
 	})
 }
 

@@ -85,11 +85,15 @@ func pinTimestamp(ctx context.Context, cluster *client.Client, timestamp client.
 	return snapshot.Pin(ctx)
 }
 
-// openPinnedSnapshot is openSnapshot with a checkpoint, and with a pin, which release ends.
-func (s *service) openPinnedSnapshot(ctx context.Context, options api.ReadOptions) (snapshot *client.Snapshot, release func(), err error) {
+// openPinnedSnapshot is openSnapshot with a checkpoint, and with a pin, which release ends. With ranges,
+// the checkpoint needs only the shards of those rows.
+func (s *service) openPinnedSnapshot(ctx context.Context, options api.ReadOptions, ranges ...client.Range) (snapshot *client.Snapshot, release func(), err error) {
 	release = func() {}
 	err = s.runInOneTimeline(ctx, func(marks *watermarks) (err error) {
-		if snapshot, err = s.openSnapshot(ctx, marks, options); err != nil {
+		if snapshot, err = s.openSnapshot(ctx, marks, options); err == nil && len(ranges) > 0 {
+			snapshot, err = s.cluster.OpenSnapshot(ctx, snapshot.Token().LimitToRanges(ranges...))
+		}
+		if err != nil {
 			return err
 		}
 		// The pin comes first, since the checkpoint can take longer than a short GC retention.

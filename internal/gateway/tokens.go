@@ -43,6 +43,8 @@ type requestTokens struct {
 	handlerContext context.Context
 	cluster        *client.Client
 	accepted       []acceptedToken
+	// snapshotRanges, unless empty, has all the rows that the request reads at the snapshots that it names.
+	snapshotRanges []client.Range
 }
 
 func (r *requestTokens) acceptToken(token client.Token, source, advice string) error {
@@ -54,6 +56,14 @@ func (r *requestTokens) acceptToken(token client.Token, source, advice string) e
 	return err
 }
 
+// limitToken lets the token of a snapshot have a checkpoint of only r.snapshotRanges.
+func (r *requestTokens) limitToken(token client.Token) client.Token {
+	if len(r.snapshotRanges) == 0 {
+		return token
+	}
+	return token.LimitToRanges(r.snapshotRanges...)
+}
+
 func (r *requestTokens) recheckTokens() error {
 	for _, accepted := range r.accepted {
 		if err := accepted.checkTimeline(r.handlerContext, r.cluster); err != nil {
@@ -63,8 +73,8 @@ func (r *requestTokens) recheckTokens() error {
 	return nil
 }
 
-// getToken returns the zero token for an absent parameter.
-func (r *request) getToken(name, advice string) (client.Token, error) {
+// parseToken returns the zero token for an absent parameter, and does not check it.
+func (r *request) parseToken(name string) (client.Token, error) {
 	if !r.parameters.Has(name) {
 		return client.Token{}, nil
 	}
@@ -72,16 +82,35 @@ func (r *request) getToken(name, advice string) (client.Token, error) {
 	if err != nil {
 		return token, newInvalidRequestError("parameter %s: %v", name, err)
 	}
-	return token, r.acceptToken(token, "parameter "+name, advice)
+	return token, nil
 }
 
-// getSnapshotToken is getToken for a parameter that names a snapshot, and so cannot be 0.
-func (r *request) getSnapshotToken(name, advice string) (client.Token, error) {
-	token, err := r.getToken(name, advice)
+// parseSnapshotToken is parseToken for a parameter that names a snapshot, and so cannot be 0.
+func (r *request) parseSnapshotToken(name string) (client.Token, error) {
+	token, err := r.parseToken(name)
 	if err == nil && token.IsZero() && r.parameters.Has(name) {
 		err = newInvalidRequestError("parameter %s is 0, expected the token of an earlier response", name)
 	}
 	return token, err
+}
+
+// getToken returns the zero token for an absent parameter.
+func (r *request) getToken(name, advice string) (client.Token, error) {
+	token, err := r.parseToken(name)
+	if err != nil || token.IsZero() {
+		return token, err
+	}
+	return token, r.acceptToken(token, "parameter "+name, advice)
+}
+
+// getSnapshotToken is getToken for a parameter that names a snapshot.
+func (r *request) getSnapshotToken(name, advice string) (client.Token, error) {
+	token, err := r.parseSnapshotToken(name)
+	if err != nil || token.IsZero() {
+		return token, err
+	}
+	token = r.limitToken(token)
+	return token, r.acceptToken(token, "parameter "+name, advice)
 }
 
 func (r *request) getRequiredToken(name, advice string) (client.Token, error) {

@@ -32,9 +32,7 @@ None of the rejected options was built; each fell to a counterexample.
 | Keep the set of committed timestamps | Wrong for two filters with one `until`, and unbounded |
 | **Wait until no shard has a lock that can commit at or below T, then commit T** | Chosen. One number for each timeline covers every reader, and a snapshot has one text. |
 
-The wait is a scan of an empty interval of changes, sent to every shard. It waits for the locks that are there, and not for a round. An unrelated shard that is down must not stop a filtered feed, so the wait ends after 4 s, and the token is covered by the next checkpoint. A feed tries again after its reads. Only a reboot of all coordinators in that window costs the position, and then with 410.
-
-That window lasts as long as the outage, and is the known issue `delayed-checkpoint-lost-at-power-failure`. With one of three unreplicated stores paused, a filtered batch took 7.1 s, and its checkpoint got 410 after a power failure. In e3957db it took 15 ms, and was accepted. Failing such a batch would keep the position, but stop the feed. To have both, its token would need a hash of its filter and the bound of an ingest's checkpoint, and would survive a reboot only for that filter. That is not built.
+The wait is a scan of an empty interval of changes, sent to every shard. It waits for the locks that are there, and not for a round. An unrelated shard that is down must not stop a filtered feed, so the wait at first ended after 4 s without a checkpoint. With one of three unreplicated stores paused, a filtered batch then took 7.1 s, and its checkpoint got 410 after a power failure. Such a feed now commits [a checkpoint of only its rows](../bugs/bug-delayed-checkpoint-lost-at-power-failure.md).
 
 An ingest must not wait for other shards, and needs less: its commits were acknowledged before its checkpoint was allocated. It has a second bound, and a bit in the token. `ingest` now requests one with every batch, since otherwise it could not tell a power failure, which it must survive, from a rollback of its earlier batches. That raised the median latency of a one-page request from 9.9, 9.2 and 8.7 ms to 16.7, 14.8 and 13.6 ms (three runs of 150 alternating pairs, on a local cluster of a heavily loaded machine). Its effect on throughput is not measured.
 
@@ -48,7 +46,7 @@ Let every coordinator and store be saved with its memory in state S. The cluster
 
 The proof assumes that a token is a function of the nodes' state and its timestamp. The ways around it are a durable write with fresh entropy for every answer, which no query can afford, or a signal from outside, such as a VM generation ID, which Linux does not give to an unprivileged process as a value to read. A step of the clock is no such signal, since it is tolerated too. So this case is beyond the fault model: reboot restored machines before they reach the network.
 
-Checkpoints alone could escape the proof, since each is a durable write: a random number in the entry and in the token would expose a lost one. That is not built. The coordinators would keep a number for every batch of every ingest, without a bound on its age, and one snapshot would have several texts.
+Checkpoints alone could escape the proof, since each is a durable write: a random number in the entry and in the token would expose a lost one. [Two attempts failed](../bugs/bug-lost-checkpoint-accepted-after-all-nodes-resume.md). The coordinators would keep a number for every batch of every ingest, without a bound on its age, and one snapshot would have several texts.
 
 A client that survives a rollback aborts a transaction whose commit timestamp is of a later timeline than its start. [The stores abort](../bugs/bug-commit-across-rollback-is-torn.md) one that already had its commit timestamp.
 
