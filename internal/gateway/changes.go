@@ -148,7 +148,7 @@ func (c *changeStream) openFirstBatchEnd(ctx context.Context) (*client.Snapshot,
 }
 
 func (c *changeStream) openBatchEnd(ctx context.Context) (*client.Snapshot, error) {
-	snapshot, err := c.cluster.NewCheckpoint(ctx)
+	snapshot, err := c.cluster.NewCheckpointOfRanges(ctx, c.query.ListRanges()...)
 	if err == nil {
 		c.clockOffset = time.Until(snapshot.Timestamp().Time())
 	}
@@ -183,10 +183,6 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 		}, c.options.HasTotals)
 		return err
 	})
-	if err == nil {
-		// This sends a request only if a lock or a shard prevented the checkpoint before the reads.
-		err = c.cluster.CommitCheckpoint(ctx, until)
-	}
 	if err == nil {
 		_, err = fmt.Fprintf(c, `{"type":%q,"checkpoint":"%s","index_id":"%s","events":%d}`+"\n", api.EventCheckpoint, until.Token(), c.indexID, eventCount)
 	}
@@ -256,6 +252,9 @@ func (c *changeStream) pinCheckpoint(ctx context.Context, token client.Token) er
 func (c *changeStream) explainError(err error) error {
 	if errors.Is(err, client.ErrTimelineMismatch) {
 		return newError(api.CodeSnapshotTooOld, "the batch since %s: %v; %s", c.checkpoint, err, untilAdvice)
+	}
+	if errors.Is(err, linkindex.ErrPartitionChanged) {
+		return newError(api.CodeSnapshotTooOld, "the batch since %s: %v; stop the consumers of all partitions, %s", c.checkpoint, err, feedAdvice)
 	}
 	if !errors.Is(err, client.ErrSnapshotTooOld) {
 		return fmt.Errorf("change feed: %w", err)

@@ -17,8 +17,11 @@ import (
 )
 
 func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any, error) {
-	options, optionsErr := incoming.getReadOptions()
 	filter, filterErr := s.getFilter(ctx, incoming)
+	// The selection below reports an invalid parameter files.
+	selectedFiles, _ := incoming.selectExportFiles(cmp.Or(api.ExportFormat(incoming.parameters.Get("format")), api.FormatJSONLines), filter, nil)
+	incoming.snapshotRanges = listExportRanges(selectedFiles, filter)
+	options, optionsErr := incoming.getReadOptions()
 	partition, partitionErr := incoming.getPartition()
 	format, formatErr := incoming.getChoice("format", []string{string(api.FormatJSONLines), string(api.FormatParquet)})
 	if err := cmp.Or(optionsErr, filterErr, partitionErr, formatErr); err != nil {
@@ -27,7 +30,7 @@ func (s *service) handlePlanExport(ctx context.Context, incoming *request) (any,
 	if !partition.IsWhole() && options.Exact.IsZero() {
 		return nil, newInvalidRequestError("parameter partition is %s, which requires the same parameter snapshot in all partitions", partition)
 	}
-	snapshot, release, err := s.openPinnedSnapshot(ctx, options)
+	snapshot, release, err := s.openPinnedSnapshot(ctx, options, incoming.snapshotRanges...)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +84,10 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 		return nil, newError(api.CodeNotFound, "no export file is named %.100q; the files are: %s, and each of them with the extension .parquet",
 			fileName, strings.Join(api.ListExportFiles(), ", "))
 	}
+	filter, filterErr := s.getFilter(ctx, incoming)
+	incoming.snapshotRanges = listExportRanges([]string{fileName}, filter)
 	options, optionsErr := incoming.getReadOptions()
 	endsWithRowCount, rowCountErr := incoming.getBool("row_count")
-	filter, filterErr := s.getFilter(ctx, incoming)
 	rows, rangeErr := file.GetRange(filter)
 	if err := cmp.Or(optionsErr, rowCountErr, filterErr, rangeErr); err != nil {
 		return nil, err
@@ -96,7 +100,7 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	if endsWithRowCount && api.GetExportFormat(fileName) != api.FormatJSONLines {
 		return nil, newInvalidRequestError("parameter row_count applies only to JSON Lines; the footer of %s has its number of rows", fileName)
 	}
-	snapshot, release, err := s.openPinnedSnapshot(ctx, options)
+	snapshot, release, err := s.openPinnedSnapshot(ctx, options, incoming.snapshotRanges...)
 	if err != nil {
 		return nil, err
 	}
