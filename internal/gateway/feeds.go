@@ -13,10 +13,11 @@ import (
 
 const namedFeedAdvice = "delete the feed, create it again, and start from a new export"
 
-// checkFeedScope refuses a change to the pin of a backup, which would end its chain, below the scope of backups.
+// checkFeedScope refuses a change to the pin of a backup or a revert, which would end that job, below the scope of those jobs.
 func checkFeedScope(incoming *request) error {
-	if name := incoming.parameters.Get("name"); strings.HasPrefix(name, api.BackupPinPrefix) && incoming.grantedScope < security.ScopeAdmin {
-		return newError(api.CodeForbidden, "the feed %.100q is the pin of a backup, and needs scope %s; the token has scope %s", name, security.ScopeAdmin, incoming.grantedScope)
+	name := incoming.parameters.Get("name")
+	if isPin := strings.HasPrefix(name, api.BackupPinPrefix) || strings.HasPrefix(name, api.RevertPinPrefix); isPin && incoming.grantedScope < security.ScopeAdmin {
+		return newError(api.CodeForbidden, "the feed %.100q is the pin of a backup or a revert, and needs scope %s; the token has scope %s", name, security.ScopeAdmin, incoming.grantedScope)
 	}
 	return nil
 }

@@ -8,6 +8,6 @@
 
 **Fix:** feeds named `cutwater-backup.…` need the `admin` scope, as backups do. Any other feed alerts after a day at the latest.
 
-**Test:** `TestWriteTokenCannotChangePinOfBackup`, and `deploy/prometheus/alerts_test.yml`.
+**Test:** `TestWriteTokenCannotChangePinOfBackupOrRevert`, and `deploy/prometheus/alerts_test.yml`.
 
 **Cost:** a consumer that lags for over a day by design raises a warning.

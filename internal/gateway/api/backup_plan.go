@@ -12,6 +12,9 @@ import (
 // BackupPinPrefix starts the names of the feeds that keep the changes for increments.
 const BackupPinPrefix = "cutwater-backup."
 
+// RevertPinPrefix starts the names of the feeds that keep the snapshots of unfinished reverts.
+const RevertPinPrefix = "cutwater-revert."
+
 // BackupShare selects one partition of a backup.
 type BackupShare struct {
 	Partition client.Partition

@@ -20,7 +20,7 @@ const (
 	// The record of a job is never deleted, so that a repetition revokes no later crawl.
 	rowPrefix = "revert/"
 	// The pin of a job is a named feed, which outlives its last step by resumeTimeout.
-	pinPrefix     = "cutwater-revert."
+	pinPrefix     = api.RevertPinPrefix
 	resumeTimeout = 24 * time.Hour
 )
 
