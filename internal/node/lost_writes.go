@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -93,6 +94,12 @@ func (n *Node) resolveLostWrites(witnessed []uint64) error {
 // HasLostCommit reports whether the Raft log ends before commit, which the node has acknowledged.
 func (n *Node) HasLostCommit(commit *pb.ShardCommit) bool {
 	return replica.IsCommittedEntryMissing(n.log, n.GetID(), commit)
+}
+
+// GetLastLogPosition returns the end of the stored log id, or the zero value if there is none.
+func (n *Node) GetLastLogPosition(id raftlog.ID) raftlog.Position {
+	state, _ := n.log.GetState(id)
+	return state.Last
 }
 
 // RecordLostCommit stores certain evidence of lost writes, and discards the restart proof with cause.

@@ -43,6 +43,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 			gate.serveOnce.Do(n.Serve)
 			return peers.RepairFile(ctx, s.engine.Directory, file, s.listRepairSources())
 		},
+		DiscardReplicas: s.discardDamagedReplicas,
 	})
 	s.admission = admission.NewController(admission.Config{
 		Scheduler: n.Scheduler, StoreName: n.Name, Disk: n.Disk, MemoryBudget: n.MemoryBudget, Engine: s.engine, FindShardID: router.FindCachedShardID,

@@ -1,8 +1,29 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/multiraft"
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/store/storage"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+const (
+	// discardTimeout is how long the other replicas get to elect a leader, and to apply the log of a damaged one.
+	discardTimeout      = 10 * time.Second
+	discardPollInterval = 200 * time.Millisecond
+	// discardLockTimeout covers the discards for other files. A split that waits for this file never releases the lock.
+	discardLockTimeout = time.Minute
 )
 
 // listRepairSources returns the other stores, first those that share a shard with this one. While the
@@ -19,4 +40,68 @@ func (s *store) listRepairSources() (nodeIDs []uint64) {
 		isListed[nodeID] = true
 		return isRepeated || s.IsLost(nodeID)
 	})
+}
+
+// discardDamagedReplicas is storage.Config.DiscardReplicas.
+func (s *store) discardDamagedReplicas(listShardIDs func() []uint64, failure *storage.MissingCopyError) error {
+	if isAccepted, err := s.node.HasAcceptedLoss(); err != nil || isAccepted {
+		return cmp.Or(err, errors.New("the store has accepted a loss, so recover-shards may need them"))
+	}
+	lockContext, cancel := context.WithTimeout(s.ctx, discardLockTimeout)
+	defer cancel()
+	return s.replicas.DiscardDamagedReplicas(lockContext.Done(), listShardIDs, func(id raftlog.ID, stored *pb.ShardState) error {
+		last := s.node.GetLastLogPosition(id)
+		if applied := multiraft.GetAppliedPosition(stored); !last.IsAtLeast(applied) {
+			last = applied
+		}
+		for deadline := time.Now().Add(discardTimeout); ; {
+			err := s.checkOtherCopies(stored, last, failure.FailedNodeIDs)
+			if err == nil || time.Now().After(deadline) || rpc.Sleep(s.ctx, discardPollInterval) != nil {
+				return err
+			}
+		}
+	})
+}
+
+// checkOtherCopies fails unless each row of a stopped replica, whose log ends at last, is on a quorum of the
+// members of its current shard. Neither this store nor those of failedNodeIDs count.
+func (s *store) checkOtherCopies(stored *pb.ShardState, last raftlog.Position, failedNodeIDs []uint64) error {
+	ctx, cancel := context.WithTimeout(s.ctx, successorCheckTimeout)
+	defer cancel()
+	shards, err := s.router.ListShards(ctx, stored.Shard.Start, stored.Shard.End)
+	if err != nil {
+		return fmt.Errorf("locate the rows of shard %d: %w", stored.Shard.Id, err)
+	}
+	start := stored.Shard.Start
+	for _, shard := range shards {
+		if !shard.ContainsRow(start) {
+			break
+		}
+		replicasByNodeID := s.describePeers(shard)
+		if !shard.Membership.HasQuorum(func(nodeID uint64) bool {
+			return !slices.Contains(failedNodeIDs, nodeID) && slices.ContainsFunc(replicasByNodeID[nodeID], func(peer *pb.ReplicaDescription) bool {
+				return isCompleteCopy(peer.State, shard, stored.Shard, last)
+			})
+		}) {
+			return fmt.Errorf("no quorum of other stores has shown that it holds all data of shard %d; start the stores of that shard, and then this one", shard.Id)
+		}
+		start = shard.End
+	}
+	if bytes.Compare(start, stored.Shard.End) < 0 {
+		return fmt.Errorf("the coordinators know no shard for row %q of shard %d", start, stored.Shard.Id)
+	}
+	return nil
+}
+
+// isCompleteCopy reports whether peer is the state of a replica of current that has all that a replica of
+// damaged, whose log ends at last, has in the range of current. An entry in a log does not suffice: it may
+// be that of an import, whose files a follower fetches when it applies it.
+func isCompleteCopy(peer *pb.ShardState, current, damaged *pb.ShardDescriptor, last raftlog.Position) bool {
+	if peer.Shard.Id != current.Id || peer.Shard.Epoch != current.Epoch || peer.Shard.Membership.Version != current.Membership.Version || replica.IsRestoring(peer) {
+		return false
+	}
+	if current.Id == damaged.Id {
+		return multiraft.GetAppliedPosition(peer).IsAtLeast(last)
+	}
+	return current.Epoch > damaged.Epoch
 }

@@ -30,13 +30,10 @@ func (s *Set) WithLifecycle(cancelled <-chan struct{}, change func() error) erro
 // Open starts the replicas that are on disk. None can apply a split or
 // a merge until all are open.
 func (s *Set) Open(host *multiraft.Host) error {
-	s.host, s.tombstones = host, map[uint64]*pb.Tombstone{}
+	s.host = host
 	err := s.WithLifecycle(nil, func() error {
-		for _, shardID := range s.Engine.Catalog.ListShards(storage.RecordTombstone) {
-			s.tombstones[shardID] = &pb.Tombstone{}
-			if err := s.Engine.Catalog.ReadRecord(shardID, storage.RecordTombstone, s.tombstones[shardID]); err != nil {
-				return err
-			}
+		if err := s.loadTombstones(); err != nil {
+			return err
 		}
 		for _, shardID := range s.Engine.Catalog.ListShards(storage.RecordCheckpoint) {
 			if err := s.startReplica(shardID, false); err != nil {
@@ -49,6 +46,21 @@ func (s *Set) Open(host *multiraft.Host) error {
 		s.Tasks.Go(s.finishReplay)
 	}
 	return err
+}
+
+// loadTombstones reads the catalog's tombstones, unless it has done so. The caller holds the lifecycle lock.
+func (s *Set) loadTombstones() error {
+	if s.tombstones != nil {
+		return nil
+	}
+	s.tombstones = map[uint64]*pb.Tombstone{}
+	for _, shardID := range s.Engine.Catalog.ListShards(storage.RecordTombstone) {
+		s.tombstones[shardID] = &pb.Tombstone{}
+		if err := s.Engine.Catalog.ReadRecord(shardID, storage.RecordTombstone, s.tombstones[shardID]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // StopGroups ends all Raft groups and leaders. It never releases the lifecycle lock.
@@ -120,7 +132,7 @@ func (s *Set) startReplica(shardID uint64, campaignsImmediately bool) error {
 		return err
 	}
 	state := stored.State
-	r := &Replica{set: s, ID: raftlog.ID{Group: shardID, Replica: state.Shard.Membership.FindNode(s.NodeID).GetReplicaId()}}
+	r := &Replica{set: s, ID: s.getReplicaID(state.Shard)}
 	r.Storage = s.Engine.OpenShard(state, r)
 	r.writer = mvcc.NewWriter(r.Storage.Tree, &stored)
 	r.state.Store(state)
@@ -139,6 +151,11 @@ func (s *Set) startReplica(shardID uint64, campaignsImmediately bool) error {
 	r.Group.Start()
 	s.Engine.WakeScheduler()
 	return nil
+}
+
+// getReplicaID returns the ID of this store's replica of shard.
+func (s *Set) getReplicaID(shard *pb.ShardDescriptor) raftlog.ID {
+	return raftlog.ID{Group: shard.Id, Replica: shard.Membership.FindNode(s.NodeID).GetReplicaId()}
 }
 
 // indexReplica makes the replica the one that is found for its current range.

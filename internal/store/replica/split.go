@@ -24,6 +24,9 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		a.advanceEpoch().IsStartPinned = true
 		return a.changeEpoch(nil)
 	}
+	if err := a.repairSplitSections(command.Row); err != nil {
+		return err
+	}
 	return a.changeRange(func() error {
 		if a.set.Engine.Catalog.HasReplica(command.RightShardId) {
 			return fmt.Errorf("a split would replace the rows of shard %d, whose ID the coordinators have allocated twice", command.RightShardId)
@@ -43,7 +46,7 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 		}
 		return a.changeEpoch(func(wasLeader bool) error {
 			err := a.storeNewRange(func(runs lsm.Partitions, edit *storage.CatalogEdit) (lsm.Partitions, error) {
-				leftRuns, rightRuns, err := a.set.Engine.SplitRuns(runs, mvcc.KeyspaceData.GetBound(command.Row))
+				leftRuns, rightRuns, err := a.set.Engine.SplitRuns(runs, mvcc.KeyspaceData.GetBound(command.Row), nil)
 				edit.PutReplica(a.buildCheckpoint(right), rightRuns)
 				return leftRuns, err
 			})
@@ -60,6 +63,15 @@ func (a *applier) applySplit(command *pb.SplitCommand, entry *multiraft.Entry) e
 			return err
 		})
 	})
+}
+
+// repairSplitSections waits until the sections that a split at row reads are intact. It precedes the
+// lifecycle lock, which DiscardDamagedReplicas needs if their repair fails.
+func (a *applier) repairSplitSections(row []byte) error {
+	runs := a.set.Engine.Catalog.RetainRuns(a.ID.Group)
+	defer runs.Release()
+	_, _, err := a.set.Engine.SplitRuns(runs, mvcc.KeyspaceData.GetBound(row), a.Group.Stopping())
+	return err
 }
 
 // The majority that commits a split holds the right shard's rows, but some of it only in

@@ -3,14 +3,13 @@ package shipping
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/internal/lsm/transfer"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -25,7 +24,7 @@ func (c *Client) RepairFile(ctx context.Context, directory *lsm.Directory, file 
 	for _, nodeID := range nodeIDs {
 		if connection, err := c.acquireConnection(nodeID); err == nil {
 			defer c.releaseConnection(connection)
-			peer := &repairSource{peerSource: peerSource{pb.NewFilesClient(connection), extraSourceStallTimeout}}
+			peer := &repairSource{nodeID: nodeID, peerSource: peerSource{pb.NewFilesClient(connection), extraSourceStallTimeout}}
 			peers, sources = append(peers, peer), append(sources, peer)
 		}
 	}
@@ -34,8 +33,14 @@ func (c *Client) RepairFile(ctx context.Context, directory *lsm.Directory, file 
 		if !errors.Is(err, table.ErrIncompleteTransfer) {
 			return err
 		}
-		if time.Now().After(deadline) || !slices.ContainsFunc(peers, func(peer *repairSource) bool { return peer.err != nil }) {
-			return fmt.Errorf("no other store has provided a copy of the file: %w", err)
+		failure := &storage.MissingCopyError{Cause: err}
+		for _, peer := range peers {
+			if peer.err != nil {
+				failure.FailedNodeIDs = append(failure.FailedNodeIDs, peer.nodeID)
+			}
+		}
+		if time.Now().After(deadline) || len(failure.FailedNodeIDs) == 0 {
+			return failure
 		}
 		if backoff.Wait(ctx) != nil {
 			return context.Canceled
@@ -49,7 +54,8 @@ func (c *Client) RepairFile(ctx context.Context, directory *lsm.Directory, file 
 // repairSource remembers a failure, so that a store that is down costs one timeout for all sections.
 type repairSource struct {
 	peerSource
-	err error
+	nodeID uint64
+	err    error
 }
 
 // ReadFile implements transfer.Source.

@@ -55,33 +55,31 @@ func getRecordID(shardID uint64, kind RecordKind) raftlog.ID {
 	return raftlog.ID{Group: shardID, Replica: uint64(kind)}
 }
 
-// repairFunction is Engine.repairFile.
-type repairFunction func(file table.FileDescriptor, damage error) error
-
-func openCatalog(log *raftlog.Log, directory *lsm.Directory, repairFile repairFunction) (c *Catalog, err error) {
-	c = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
-	if err := c.openAllRuns(directory, repairFile); err != nil {
-		return nil, errors.Join(err, c.log.Close())
-	}
-	return c, nil
-}
+// repairFunction restores a file, or else removes the replicas of shardIDs, which use it, from the catalog.
+type repairFunction func(file table.FileDescriptor, damage error, shardIDs []uint64) error
 
 func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile repairFunction) error {
-	shardIDs, lists := c.ListShards(RecordRuns), map[uint64]*pb.RunList{}
+	lists := map[uint64]*pb.RunList{}
 	var files []table.FileDescriptor
-	for _, shardID := range shardIDs {
+	shardIDsByFile := map[uint64][]uint64{}
+	for _, shardID := range c.ListShards(RecordRuns) {
 		lists[shardID] = &pb.RunList{}
 		if err := c.ReadRecord(shardID, RecordRuns, lists[shardID]); err != nil {
 			return err
 		}
-		files = append(files, DecodeRuns(lists[shardID]).Files...)
+		for _, file := range DecodeRuns(lists[shardID]).Files {
+			files, shardIDsByFile[file.Number] = append(files, file), append(shardIDsByFile[file.Number], shardID)
+		}
+	}
+	listUsers := func(file table.FileDescriptor) []uint64 {
+		return slices.DeleteFunc(c.ListShards(RecordRuns), func(shardID uint64) bool { return !slices.Contains(shardIDsByFile[file.Number], shardID) })
 	}
 	// After a failure these stay referenced, and so on disk.
-	opened, err := openFiles(directory, files, repairFile)
+	opened, err := openFiles(directory, files, listUsers, repairFile)
 	if err != nil {
 		return err
 	}
-	for _, shardID := range shardIDs {
+	for _, shardID := range c.ListShards(RecordRuns) {
 		if err := c.openRuns(shardID, lists[shardID], directory); err != nil {
 			return fmt.Errorf("open the runs of shard %d: %w", shardID, err)
 		}
@@ -93,8 +91,9 @@ func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile repairFunctio
 }
 
 // openFiles opens all intact files before it repairs any. The stores that are to provide the
-// damaged ones may be starting too, and waiting for those.
-func openFiles(directory *lsm.Directory, files []table.FileDescriptor, repairFile repairFunction) (opened []*table.File, _ error) {
+// damaged ones may be starting too, and waiting for those. It omits the damaged files for which
+// listUsers no longer returns a shard.
+func openFiles(directory *lsm.Directory, files []table.FileDescriptor, listUsers func(table.FileDescriptor) []uint64, repairFile repairFunction) (opened []*table.File, _ error) {
 	openFile := func(file table.FileDescriptor) error {
 		f, err := directory.OpenFile(file.Number)
 		if err != nil {
@@ -116,12 +115,12 @@ func openFiles(directory *lsm.Directory, files []table.FileDescriptor, repairFil
 	// A file that several shards use is repaired for the first.
 	for _, file := range damagedFiles {
 		err := openFile(file)
-		if errors.Is(err, table.ErrCorrupted) {
-			if err = repairFile(file, err); err == nil {
+		if shardIDs := listUsers(file); len(shardIDs) > 0 && errors.Is(err, table.ErrCorrupted) {
+			if err = repairFile(file, err, shardIDs); err == nil {
 				err = openFile(file)
 			}
 		}
-		if err != nil {
+		if err != nil && len(listUsers(file)) > 0 {
 			return nil, err
 		}
 	}
@@ -200,6 +199,18 @@ func (c *Catalog) mayUseSections(f *table.File, indexes []int) bool {
 		runs = append(runs, partitions.ListRuns()...)
 	}
 	return runs.UsesAnySection(f, indexes) || !slices.ContainsFunc(runs, func(run *table.Run) bool { return run.File == f })
+}
+
+// listShardsUsingSections returns the shards with a stored run that reaches a section of f whose index is in indexes.
+func (c *Catalog) listShardsUsingSections(f *table.File, indexes []int) (shardIDs []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shardID := range slices.Sorted(maps.Keys(c.runs)) {
+		if c.runs[shardID].ListRuns().UsesAnySection(f, indexes) {
+			shardIDs = append(shardIDs, shardID)
+		}
+	}
+	return shardIDs
 }
 
 // Commit makes an edit durable, and then releases the runs that it replaces.

@@ -65,6 +65,9 @@ type Config struct {
 	Tasks *sync.WaitGroup
 	// RepairFromPeer restores a damaged or missing file.
 	RepairFromPeer func(table.FileDescriptor) error
+	// DiscardReplicas deletes the replicas of listShardIDs, or none if one may be a needed copy. No replica
+	// changes its range between that call and the deletion. failure is the result of RepairFromPeer.
+	DiscardReplicas func(listShardIDs func() []uint64, failure *MissingCopyError) error
 
 	// These are the methods of node.Node.
 	OpenLog       func(kind restart.LogKind, path string) (*raftlog.Log, error)
@@ -115,7 +118,8 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	}
 	log, err := e.OpenLog(restart.Catalog, e.FS.PathJoin(path, catalogDirectoryName))
 	if err == nil {
-		e.Catalog, err = openCatalog(log, e.Directory, e.repairFile)
+		e.Catalog = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
+		err = e.Catalog.openAllRuns(e.Directory, e.repairUnopenedFile)
 	}
 	if err != nil {
 		return nil, err

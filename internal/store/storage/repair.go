@@ -30,6 +30,38 @@ func (e *Engine) repairFile(file table.FileDescriptor, damage error) error {
 	return nil
 }
 
+// MissingCopyError reports that no other store has provided a damaged part of a file.
+type MissingCopyError struct {
+	// FailedNodeIDs are the stores that did not respond, or whose own copy is damaged.
+	FailedNodeIDs []uint64
+	Cause         error
+}
+
+func (e *MissingCopyError) Error() string {
+	return "no other store has provided a copy of the file: " + e.Cause.Error()
+}
+
+func (e *MissingCopyError) Unwrap() error { return e.Cause }
+
+// discardReplicas follows a repairFile that returned repairError. The peers may have the same rows in other
+// files, and then send snapshots. It returns an error that wraps repairError, unless the replicas are deleted.
+func (e *Engine) discardReplicas(repairError error, listShardIDs func() []uint64) error {
+	failure, isMissing := errors.AsType[*MissingCopyError](repairError)
+	if !isMissing {
+		return repairError
+	}
+	if err := e.DiscardReplicas(listShardIDs, failure); err != nil {
+		return fmt.Errorf("%w; its replicas cannot be replaced: %w", repairError, err)
+	}
+	e.Logger.Warn("the replicas that used a damaged run file are deleted, and will be received from other stores", "error", repairError)
+	return nil
+}
+
+// repairUnopenedFile is the repairFunction of Open.
+func (e *Engine) repairUnopenedFile(file table.FileDescriptor, damage error, shardIDs []uint64) error {
+	return e.discardReplicas(e.repairFile(file, damage), func() []uint64 { return shardIDs })
+}
+
 // maxRepairCount ends the repairs of a file whose disk loses them, or whose damage has valid checksums.
 const maxRepairCount, repairInterval = 8, time.Second
 
@@ -40,7 +72,8 @@ type repairTable struct {
 	isRunning map[uint64]bool
 }
 
-// startRepair reports whether the damaged file is being repaired. A failure of that stops the node.
+// startRepair reports whether the damaged file is being repaired. If that fails, and the file's replicas
+// cannot be discarded, the node stops.
 func (e *Engine) startRepair(damage *table.CorruptionError) bool {
 	t, number := &e.repairs, damage.FileNumber
 	t.mutex.Lock()
@@ -60,7 +93,9 @@ func (e *Engine) startRepair(damage *table.CorruptionError) bool {
 		hasFailed := err != nil && e.ctx.Err() == nil && f.LiveBytes.Load() > 0
 		isUnused := hasFailed && e.isDamageUnused(f, err)
 		if hasFailed && !isUnused {
-			e.Fail(fmt.Errorf("data engine: %w", err))
+			if err := e.discardUsers(f, err); err != nil && e.ctx.Err() == nil {
+				e.Fail(fmt.Errorf("data engine: %w", err))
+			}
 		}
 		// Reads that began before the repair may still report the damage.
 		_ = rpc.Sleep(e.ctx, repairInterval)
@@ -71,6 +106,15 @@ func (e *Engine) startRepair(damage *table.CorruptionError) bool {
 		}
 	})
 	return true
+}
+
+// discardUsers is discardReplicas for an open file. Replicas that use only its intact sections remain.
+func (e *Engine) discardUsers(f *table.File, repairError error) error {
+	unrepaired, isPartial := errors.AsType[*table.UnrepairedError](repairError)
+	if !isPartial {
+		return repairError
+	}
+	return e.discardReplicas(repairError, func() []uint64 { return e.Catalog.listShardsUsingSections(f, unrepaired.SectionIndexes) })
 }
 
 // isDamageUnused reports whether the repair that returned err has left damage only in sections of f
@@ -84,14 +128,19 @@ func (e *Engine) isDamageUnused(f *table.File, err error) bool {
 	return true
 }
 
-// SplitRuns is runs.Split for a caller that cannot fail. It waits for the repair of damaged files.
-func (e *Engine) SplitRuns(runs lsm.Partitions, boundary []byte) (left, right lsm.Partitions, err error) {
+// SplitRuns is runs.Split for a caller that cannot fail. It waits for the repair of damaged files,
+// or until stopping is closed.
+func (e *Engine) SplitRuns(runs lsm.Partitions, boundary []byte, stopping <-chan struct{}) (left, right lsm.Partitions, err error) {
 	for {
 		left, right, err = runs.Split(boundary)
 		if damage, isDamage := errors.AsType[*table.CorruptionError](err); !isDamage || !e.startRepair(damage) {
 			return left, right, err
 		}
-		if rpc.Sleep(e.ctx, repairInterval/10) != nil {
+		select {
+		case <-time.After(repairInterval / 10):
+		case <-stopping:
+			return nil, nil, multiraft.ErrStopped
+		case <-e.ctx.Done():
 			return nil, nil, multiraft.ErrStopped
 		}
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -31,10 +30,7 @@ func TestStoreStartsWithDamagedIndexOfFileWithUnusedSections(t *testing.T) {
 		f.damageFiles(f.leader, -10)
 		f.leader.Start()
 		time.Sleep(2 * settleDuration)
-		var err error
-		if f.leader.HasExited() {
-			err = f.WaitForExit(f.leader)
-		}
-		knownbug.ExpectFailure(t, "damaged-index-of-partly-used-file-stops-store", func(t require.TestingT) { require.NoError(t, err) })
+		require.False(t, f.leader.HasExited())
+		f.requireRowsOn(f.leader)
 	})
 }
