@@ -68,7 +68,7 @@ func newStore(ctx context.Context, n *node.Node, config Config, router *routing.
 			return response.GetStoredReplica(), err
 		},
 	})
-	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers})
+	s.snapshots = snapshot.NewReceiver(ctx, snapshot.Config{Engine: s.engine, Target: s.replicas, Peers: peers, GetClusterVersion: n.GetClusterVersion})
 	s.leaders = leader.NewSet(ctx, leader.Config{
 		Replicas: s.replicas, Engine: s.engine, Pipeline: s.pipeline, Admission: s.admission, Router: router, Events: &s.events, Tasks: &s.tasks,
 		Logger:     n.Logger,

@@ -7,19 +7,21 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/internal/lsm"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // droppedRuns are those of a replica that had missed a split, and that a snapshot has shrunk. The
 // snapshots of the rows from start to end follow, and reuse their files.
 type droppedRuns struct {
-	runs       lsm.Partitions
-	start, end []byte
-	dropTime   time.Time
+	*storage.RetainedFiles
+	// dropTime is the start of the process for those of an earlier one.
+	dropTime time.Time
 }
 
-// droppedRunList retains its runs.
+// droppedRunList retains their files.
 type droppedRunList struct {
 	mutex sync.Mutex
 	items []droppedRuns
@@ -32,29 +34,41 @@ func (r *Receiver) installSnapshot(id raftlog.ID, checkpoint *pb.Checkpoint, run
 	if previous.GetId() != shard.Id || bytes.Compare(previous.End, shard.End) <= 0 {
 		return r.Target.InstallSnapshot(id, checkpoint, runs)
 	}
-	dropped := droppedRuns{runs: r.Engine.Catalog.RetainRuns(shard.Id), start: slices.Clone(shard.End), end: previous.End}
+	retained, err := r.Engine.RetainFiles(shard.Id, slices.Clone(shard.End), previous.End, r.GetClusterVersion() >= migration.ClusterVersion8)
+	if err != nil {
+		return r.Engine.CheckError(err)
+	}
 	if err := r.Target.InstallSnapshot(id, checkpoint, runs); err != nil {
-		dropped.runs.Release()
+		_ = r.Engine.CheckError(r.Engine.ReleaseFiles(retained))
 		return err
 	}
-	r.dropped.mutex.Lock()
-	defer r.dropped.mutex.Unlock()
-	dropped.dropTime = time.Now()
-	r.dropped.items = append(r.dropped.items, dropped)
+	r.dropped.addFiles(retained)
 	return nil
+}
+
+func (l *droppedRunList) addFiles(added ...*storage.RetainedFiles) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, retained := range added {
+		l.items = append(l.items, droppedRuns{retained, time.Now()})
+	}
 }
 
 // releaseDroppedRuns releases those whose rows have local replicas again, or that are older than lifetime.
 func (r *Receiver) releaseDroppedRuns(lifetime time.Duration) {
+	var unused []*storage.RetainedFiles
 	r.dropped.mutex.Lock()
-	defer r.dropped.mutex.Unlock()
 	r.dropped.items = slices.DeleteFunc(r.dropped.items, func(dropped droppedRuns) bool {
-		isUnused := time.Since(dropped.dropTime) >= lifetime || r.hasAllRows(dropped.start, dropped.end)
+		isUnused := time.Since(dropped.dropTime) >= lifetime || r.hasAllRows(dropped.Start, dropped.End)
 		if isUnused {
-			dropped.runs.Release()
+			unused = append(unused, dropped.RetainedFiles)
 		}
 		return isUnused
 	})
+	r.dropped.mutex.Unlock()
+	for _, retained := range unused {
+		_ = r.Engine.CheckError(r.Engine.ReleaseFiles(retained))
+	}
 }
 
 func (r *Receiver) hasAllRows(start, end []byte) bool {

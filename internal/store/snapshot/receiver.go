@@ -39,6 +39,8 @@ type Config struct {
 	Engine *storage.Engine
 	Target Target
 	Peers  *shipping.Client
+	// GetClusterVersion is that method of node.Node.
+	GetClusterVersion func() uint32
 }
 
 // Receiver receives the snapshots of one store.
@@ -56,7 +58,10 @@ func NewReceiver(ctx context.Context, config Config) *Receiver {
 }
 
 // LoadTransfers takes the result of storage.Engine.Open. It must precede ReceiveSnapshot.
-func (r *Receiver) LoadTransfers(transfers []*transfer.Receiver) { r.staged.addSuspended(transfers) }
+func (r *Receiver) LoadTransfers(transfers []*transfer.Receiver) {
+	r.staged.addSuspended(transfers)
+	r.dropped.addFiles(r.Engine.RetainedAtOpen...)
+}
 
 // DiscardIdleTransfers deletes the files of the transfers that have received nothing for lifetime, and
 // those that have waited that long for a transfer.

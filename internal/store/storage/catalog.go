@@ -19,12 +19,13 @@ import (
 // RecordKind tells the records of one shard apart. The values are stored.
 type RecordKind uint64
 
-// The records hold a pb.Checkpoint, a pb.RunList, a pb.Tombstone and a pb.StagedImport.
+// The records hold a pb.Checkpoint, a pb.RunList, a pb.Tombstone, a pb.StagedImport and a pb.StoredReplica.
 const (
 	RecordCheckpoint RecordKind = 1 + iota
 	RecordRuns
 	RecordTombstone
 	recordStagedImport
+	recordRetainedFiles
 )
 
 // Catalog is the durable state of a store's replicas: for each its checkpoint and
@@ -95,14 +96,11 @@ func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile repairFunctio
 // listUsers no longer returns a shard.
 func openFiles(directory *lsm.Directory, files []table.FileDescriptor, listUsers func(table.FileDescriptor) []uint64, repairFile repairFunction) (opened []*table.File, _ error) {
 	openFile := func(file table.FileDescriptor) error {
-		f, err := directory.OpenFile(file.Number)
-		if err != nil {
-			return err
+		f, err := openStoredFile(directory, file)
+		if err == nil {
+			opened = append(opened, f)
 		}
-		if opened = append(opened, f); f.GetContent().ID == (table.FileID{}) {
-			f.SetContent(file.Content)
-		}
-		return nil
+		return err
 	}
 	var damagedFiles []table.FileDescriptor
 	for _, file := range files {
@@ -125,6 +123,15 @@ func openFiles(directory *lsm.Directory, files []table.FileDescriptor, listUsers
 		}
 	}
 	return opened, nil
+}
+
+// openStoredFile opens a file that a record names. The caller must release it.
+func openStoredFile(directory *lsm.Directory, file table.FileDescriptor) (*table.File, error) {
+	f, err := directory.OpenFile(file.Number)
+	if err == nil && f.GetContent().ID == (table.FileID{}) {
+		f.SetContent(file.Content)
+	}
+	return f, err
 }
 
 func (c *Catalog) openRuns(shardID uint64, list *pb.RunList, directory *lsm.Directory) (err error) {

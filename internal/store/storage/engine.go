@@ -82,6 +82,8 @@ type Engine struct {
 	// Directory and Catalog are nil until Open.
 	Directory *lsm.Directory
 	Catalog   *Catalog
+	// RetainedAtOpen has the results of RetainFiles that earlier processes have not released.
+	RetainedAtOpen []*RetainedFiles
 
 	ctx context.Context
 	// signal wakes the Scheduler.
@@ -121,9 +123,14 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 		e.Catalog = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
 		err = e.Catalog.openAllRuns(e.Directory, e.repairUnopenedFile)
 	}
+	if err == nil {
+		err = e.openRetainedFiles()
+	}
 	if err != nil {
 		return nil, err
 	}
+	// OpenReceivers would delete the files of discarded replicas too, and fail if one is gone.
+	e.Directory.WaitForRemovals()
 	transfers, err = transfer.OpenReceivers(e.ctx, e.Directory)
 	if err = errors.Join(err, e.SyncDirectory(path), e.SyncDirectory(e.DataDirectory)); err != nil {
 		return nil, err

@@ -95,3 +95,41 @@ func TestStoreThatMissedSplitKeepsFilesOfRightShard(t *testing.T) {
 		require.LessOrEqual(t, f.countStoredValues(node), f.countStoredValues(f.followers[1])+missedCount)
 	})
 }
+
+// Failure: only the memory of the store retains the files of the right shard between the two snapshots.
+func TestStoreThatRestartsBetweenSnapshotsOfMissedSplitKeepsFilesOfRightShard(t *testing.T) {
+	for name, isDamaged := range map[string]bool{"intact_files": false, "damaged_files": true} {
+		t.Run(name, func(t *testing.T) {
+			runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+				const storedCount, missedCount = 80, 8
+				node := f.followers[0]
+				f.overwriteRows(fixture.RightRow, storedCount)
+				node.Stop()
+				f.SplitShard(fixture.BoundaryRow)
+				f.writeRows(fixture.LeftRow, missedCount)
+				time.Sleep(5 * time.Second)
+				reconnect := f.AddFilter(func(m fixture.Message) bool { return m.Chunk.GetHeader() != nil && !m.OffersSnapshot(fixture.FirstShardID) })
+				node.Start()
+				f.WaitUntil("the first snapshot is reported", func() bool { return f.countStoreEvents(node, "snapshots_installed") == 1 })
+				node.Stop()
+				if isDamaged {
+					f.damageFiles(node, -10)
+				}
+				receivedBytes := fixture.TransferFixture{Fixture: f.Fixture, Target: node}.CountFileBytes()
+				reconnect()
+				node.Start()
+				time.Sleep(settleDuration)
+				f.requireRowsOn(node)
+				if !isDamaged {
+					require.Less(t, receivedBytes.Load(), int64(missedCount*valueBytes))
+				}
+				// The retained files are deleted once a collection has replaced them, and do not return.
+				f.overwriteRows(fixture.RightRow, storedCount)
+				node.Stop()
+				node.Start()
+				time.Sleep(5 * time.Second)
+				require.LessOrEqual(t, f.countStoredValues(node), f.countStoredValues(f.followers[1])+missedCount)
+			})
+		})
+	}
+}
