@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/observer"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -176,6 +177,46 @@ func TestNewLeaderServesReadsIfLagOfFullFollowerExceedsHeadroom(t *testing.T) {
 		f.StoreNodes[0].Start()
 		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
 		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// The stopped leader has an uncommitted write below the timestamp of the read, and commits it later.
+// So a new leader that served that read before an entry of its term has a quorum would be wrong.
+func TestReadBesideFullFollowerDoesNotMissWriteThatStoppedLeaderCommitsLater(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		disks, leader, follower := exhaustFollowerHeadroom(f), f.StoreNodes[0], f.StoreNodes[2]
+		resumeEntries := f.WithholdEntries(fixture.FirstShardID, follower)
+		mutation := rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(fixture.PlainColumn), Value: []byte("version1")}
+		write := &pb.ConditionalWriteRequest{Rows: rowcodec.Batch{}.Append(nil, fixture.EncodeRow(fixture.RightRow), rowcodec.Mutations{}.Append(mutation))}
+		request, leaderID := fixture.NewRowRequest(fixture.RightRow, &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: write}}), f.GetStoreID(leader)
+		result := fixture.StartCall(func() error {
+			_, err := f.Router.CallStore(f.NewDeadline(2*time.Second), leaderID, request)
+			return err
+		})
+		time.Sleep(500 * time.Millisecond)
+		leader.Stop()
+		require.Error(t, <-result)
+		resumeEntries()
+		timestamp := f.AllocateTimestamp()
+		readAtTimestamp := func() (*pb.Response, error) {
+			return f.Router.CallRow(f.NewDeadline(10*time.Second), fixture.EncodeRow(fixture.RightRow), fixture.NewRead(fixture.RightRow, timestamp))
+		}
+		responseWhileFull, errorWhileFull := readAtTimestamp()
+
+		follower.Stop()
+		setFreeBytes(disks, 1<<30)
+		leader.Start()
+		require.Equal(t, "version1", f.GetCell(fixture.RightRow))
+		var response *pb.Response
+		f.RetryUntilSuccess("read at the timestamp of the outage", func() (err error) {
+			response, err = readAtTimestamp()
+			return err
+		})
+		require.Contains(t, string(pb.MustMarshal(response)), "version1")
+		if errorWhileFull == nil {
+			require.Contains(t, string(pb.MustMarshal(responseWhileFull)), "version1")
+		}
 	})
 }
 
