@@ -12,6 +12,6 @@
 
 **Cost:** assembling an index takes one request for each section.
 
-**Still open:** a store stops if a file's index is lost at its start, and no peer has one of the file's unused sections. The offsets of the other sections are then unknown. A fix must build a smaller file under a new number, and prove that it covers every run. `TestStoreStartsWithDamagedIndexOfFileWithUnusedSections` is marked as expected to fail.
+**Fixed later:** [a lost index](bug-damaged-index-of-partly-used-file-stops-store.md) of a file with unused sections.
 
-On an overloaded machine, one run of the reproduction still ended the store, and the next passed. The damaged file there had another size than any file of the peers. So it was probably a flush that the store had built itself, which is `damaged-file-without-copy-stops-store`. That was not confirmed.
+On an overloaded machine, one run of the reproduction still ended the store. That repeated on one core. The damaged file had 2,053,538 bytes, and the peers had those rows in one of 2,329,614, so the store had rewritten it itself. That is [a file without a copy](bug-damaged-file-without-copy-stops-store.md), and the same state passes with that fix.

@@ -33,3 +33,14 @@
 **Cost:** the shard stalls for 3 s and an election.
 
 **Closed later** by [the admission controller](../decisions/admission.md). Followers now append whatever fits in their headroom, and the withdrawal is gone. `TestShardCommitsIfFullFollowerLacksEntryOfEarlierTerm` and its neighbors pass.
+
+## Reads at a new leader
+
+**Open.** If the stopped store was the leader, its successor serves no read while the full follower cannot store an entry of the new term. These options were argued, and not built:
+
+| Option | Why not |
+|---|---|
+| Read at the registered position, without a commit | It gives wrong answers. The stopped leader may hold a conditional write whose timestamp is below the read, and can commit it later with the full follower. `TestReadBesideFullFollowerDoesNotMissWriteThatStoppedLeaderCommitsLater` makes that commit happen. |
+| Register the new term's first entry with one holder, which bars that write | Only that store could then lead. If it were lost, two current stores would need `recover-shards`, so a stall could become a permanent outage. |
+| Register that earlier terms end at the position, and have a returning replica truncate its log to it | It may be right, but changes the registry's rules and their model, and needs a leader that serves before Raft commits. Reads of locked rows would still wait. |
+| Reject writes once any follower is full and has no replacement | One full disk would stop ingest in a cluster without a spare store. |

@@ -108,7 +108,9 @@ func TestStoreThatRestartsBetweenSnapshotsOfMissedSplitKeepsFilesOfRightShard(t 
 				f.SplitShard(fixture.BoundaryRow)
 				f.writeRows(fixture.LeftRow, missedCount)
 				time.Sleep(5 * time.Second)
-				reconnect := f.AddFilter(func(m fixture.Message) bool { return m.Chunk.GetHeader() != nil && !m.OffersSnapshot(fixture.FirstShardID) })
+				reconnect := f.AddFilter(func(m fixture.Message) bool {
+					return m.Chunk.GetHeader() != nil && !m.OffersSnapshot(fixture.FirstShardID)
+				})
 				node.Start()
 				f.WaitUntil("the first snapshot is reported", func() bool { return f.countStoreEvents(node, "snapshots_installed") == 1 })
 				node.Stop()
