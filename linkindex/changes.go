@@ -172,8 +172,8 @@ func (x *Index) SplitChanges(ctx context.Context, snapshot *client.Snapshot, sin
 			{query.hasView(LinkChanges | CountChanges), scan.splitRange(ctx, scan.getRange(schema.InlinkTable), scan.visitInlinks)},
 			{query.hasView(ClusterChanges), scan.splitClusters(ctx)},
 			{query.hasView(DomainChanges), scan.splitRange(ctx, scan.getRange(schema.DomainTable), scan.visitDomains)},
-			{query.hasView(PageChanges), scan.splitRange(ctx, pageRows, scan.visitPages)},
-			{query.hasView(PageChanges), scan.splitRange(ctx, notModifiedRows, scan.visitNotModifiedRecords)},
+			{query.hasView(PageChanges), scan.splitPageRange(ctx, pageRows, scan.visitPages)},
+			{query.hasView(PageChanges), scan.splitPageRange(ctx, notModifiedRows, scan.visitNotModifiedRecords)},
 			{query.hasView(FeatureChanges), featureView.splitChanges(ctx, scan)},
 			{query.hasView(DomainLinkChanges), domainLinkView.splitChanges(ctx, scan)},
 			{query.hasView(ReferrerCountChanges), scan.splitReferrerCounts(ctx)},
@@ -323,35 +323,48 @@ func (s *changeScan) visitDomains(ctx context.Context, page client.ChangePage, h
 	return nil
 }
 
-func (s *changeScan) visitPages(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-	notModifiedRecords, err := s.readNotModifiedRecords(ctx, page)
+// splitPageRange is splitRange for a column of the page table. Its parts hold no large value.
+func (s *changeScan) splitPageRange(ctx context.Context, rows client.Range, visit func(context.Context, []client.Cell, ChangeHandlers) error) iter.Seq2[ChangePart, error] {
+	return schema.DecodeRows(s.snapshot.ScanChangePages(ctx, rows, s.since), func(page client.ChangePage) (ChangePart, error) {
+		var changed []client.Cell
+		for row, change := range page.All() {
+			changed = append(changed, client.Cell{Key: change.GetKey(row), Value: change.Last.Value, Exists: !change.Last.IsDelete})
+		}
+		changed = dropLargeValues(changed)
+		return func(ctx context.Context, handlers ChangeHandlers) error { return visit(ctx, changed, handlers) }, nil
+	})
+}
+
+func (s *changeScan) visitPages(ctx context.Context, changed []client.Cell, handlers ChangeHandlers) error {
+	notModifiedRecords, err := s.readNotModifiedRecords(ctx, changed)
 	if err != nil {
 		return err
 	}
-	for row, change := range page.All() {
-		if err := s.visitPage(client.Cell{Key: change.GetKey(row), Value: change.Last.Value, Exists: !change.Last.IsDelete}, notModifiedRecords[0], handlers.OnPage); err != nil {
+	for index, indexed := range changed {
+		if err := s.visitPage(ctx, indexed, notModifiedRecords[index], handlers.OnPage); err != nil {
 			return err
 		}
-		notModifiedRecords = notModifiedRecords[1:]
 	}
 	return nil
 }
 
-func (s *changeScan) visitPage(indexed, notModified client.Cell, onPage func(*crawl.Change) error) error {
+func (s *changeScan) visitPage(ctx context.Context, indexed, notModified client.Cell, onPage func(*crawl.Change) error) error {
 	// A repair deletes the cells of a row that is not a page's, or that has no decodable version.
 	if !indexed.Exists {
 		if _, isPageRow := schema.DecodeURLKey(indexed.Row); !isPageRow {
 			return nil
 		}
 	}
-	version, err := decodeIndexedPage(indexed)
-	if err == nil {
-		err = applyNotModifiedRecord(version, notModified)
-	}
-	if err != nil || !s.filter.isInDomain(s.index, version.URL) {
-		return err
-	}
-	return onPage(version)
+	return visitWithReservation(ctx, s.snapshot, indexed, func(indexed client.Cell) error {
+		version, err := decodeIndexedPage(indexed)
+		if err == nil {
+			err = applyNotModifiedRecord(version, notModified)
+		}
+		if err != nil || !s.filter.isInDomain(s.index, version.URL) {
+			return err
+		}
+		return onPage(version)
+	})
 }
 
 // totalQueue has the totals of the counters of a page, in order, or none.

@@ -18,8 +18,8 @@ import (
 // schema.NotModifiedColumn, in the encoding of a page. It is independent of the page's versions, so
 // their order of arrival does not matter, and it notifies no observer.
 
-// maxWholePagesPerRead keeps a read of the largest pages within its limit.
-const maxWholePagesPerRead = client.MaxBatchReadBytes/crawl.MaxLinkBytesPerPage - 1
+// maxPagesPerRead bounds the memory of a read of indexed versions, each cut to largePageBytes.
+const maxPagesPerRead = 7
 
 func (v Version) getColumn() string {
 	if v.kind == crawl.KindNotModified {
@@ -177,29 +177,29 @@ func groupPageCells(cells iter.Seq2[client.Cell, error]) iter.Seq2[pageCells, er
 	}
 }
 
-// readNotModifiedRecords returns the not-modified record cell for each change of page.
-func (s *changeScan) readNotModifiedRecords(ctx context.Context, page client.ChangePage) ([]client.Cell, error) {
-	return s.snapshot.BatchGet(ctx, listPageKeys(page, schema.NotModifiedColumn))
+// readNotModifiedRecords returns the not-modified record cell in the row of each of cells.
+func (s *changeScan) readNotModifiedRecords(ctx context.Context, cells []client.Cell) ([]client.Cell, error) {
+	return s.snapshot.BatchGet(ctx, listPageKeys(cells, schema.NotModifiedColumn))
 }
 
-func listPageKeys(page client.ChangePage, column string) (keys []client.Key) {
-	for row := range page.All() {
-		keys = append(keys, client.Key{Table: schema.PageTable, Row: string(row), Column: column})
+func listPageKeys(cells []client.Cell, column string) (keys []client.Key) {
+	for _, cell := range cells {
+		keys = append(keys, client.Key{Table: schema.PageTable, Row: cell.Row, Column: column})
 	}
 	return keys
 }
 
 // visitNotModifiedRecords reports the pages of which only LastSeenAt has changed.
-func (s *changeScan) visitNotModifiedRecords(ctx context.Context, page client.ChangePage, handlers ChangeHandlers) error {
-	notModifiedRecords, err := s.readNotModifiedRecords(ctx, page)
+func (s *changeScan) visitNotModifiedRecords(ctx context.Context, changed []client.Cell, handlers ChangeHandlers) error {
+	notModifiedRecords, err := s.readNotModifiedRecords(ctx, changed)
 	if err != nil {
 		return err
 	}
-	for keys := range slices.Chunk(listPageKeys(page, schema.IndexedColumn), maxWholePagesPerRead) {
-		indexedCells, err := s.snapshot.BatchGet(ctx, keys)
-		for index, indexed := range indexedCells {
+	for keys := range slices.Chunk(listPageKeys(changed, schema.IndexedColumn), maxPagesPerRead) {
+		indexedCells, err := s.snapshot.BatchGetPrefixes(ctx, keys, largePageBytes)
+		for index, indexed := range dropLargeValues(indexedCells) {
 			if err == nil && indexed.Exists && indexed.Timestamp <= s.since {
-				err = s.visitPage(indexed, notModifiedRecords[index], func(version *crawl.Change) error {
+				err = s.visitPage(ctx, indexed, notModifiedRecords[index], func(version *crawl.Change) error {
 					if version.LastSeenAt.IsZero() && version.NotModifiedRevokedBefore.IsZero() {
 						return nil
 					}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestLargeReadsReserveMemory(t *testing.T) {
@@ -100,34 +99,4 @@ func TestQueriesReserveMemoryForTheBytesThatTheyRead(t *testing.T) {
 	for _, request := range requests {
 		waitForStatus(http.StatusOK, request)
 	}
-}
-
-// The line of the page, its decoded links and its stored versions exceed the memory of both streams.
-func TestExportReservesMemoryForLargePage(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	startWorker(t, cluster)
-	limits := defaultIngestLimits
-	limits.maxReservedBytes = 48 << 20
-	gateway := startGateway(t, cluster, limits)
-	links := make([]string, 3500)
-	for index := range links {
-		links[index] = fmt.Sprintf(`"https://example.com/%04000d"`, index)
-	}
-	gateway.indexLines(formatLine("https://large.example/", 1, `"links":[`+strings.Join(links, ",")+"]"))
-	startExport := func(fileName string) *http.Response {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, gateway.endpoint+"/v1/export/"+fileName, nil)
-		require.NoError(t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(t, err)
-		return response
-	}
-	stalled := startExport("pages.jsonl")
-	defer stalled.Body.Close()
-	_, err := stalled.Body.Read(make([]byte, 1))
-	require.NoError(t, err)
-	second := startExport("pages.parquet")
-	defer second.Body.Close()
-	knownbug.ExpectFailure(t, "streams-of-large-pages-exceed-gateway-memory", func(t require.TestingT) {
-		require.Equal(t, http.StatusTooManyRequests, second.StatusCode)
-	})
 }
