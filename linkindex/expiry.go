@@ -61,6 +61,8 @@ type ExpiryResult struct {
 	// VisibleTimestamp is a snapshot that reflects the step's deletions, including those of
 	// earlier attempts. It is zero if there are none, and in a dry run.
 	VisibleTimestamp client.Timestamp
+	// EarlierStepsTimestamp is VisibleTimestamp for the earlier steps. With a RunID, it is the same in each attempt.
+	EarlierStepsTimestamp client.Timestamp
 
 	// deletions has the tombstones that an earlier attempt may have written.
 	deletions []storedDeletion
@@ -126,6 +128,10 @@ func (x *Index) ExpirePages(ctx context.Context, expiry Expiry) (result ExpiryRe
 	}
 	if through != 0 {
 		result.VisibleTimestamp, err = x.waitUntilDeleted(ctx, deletedURLs, result.ExpiredURLs, through)
+	}
+	if expiry.AfterURL != "" {
+		// They had returned before this step began.
+		result.EarlierStepsTimestamp = cmp.Or(result.commitTimestamp, max(commitTimestamp, result.Timestamp))
 	}
 	result.deletions, result.commitTimestamp = nil, 0
 	return result, err

@@ -99,14 +99,13 @@ func (x *Index) WaitForAllViews(ctx context.Context, through client.Timestamp) (
 }
 
 // DrainRankingQueue returns a snapshot whose ranking views, if the index has them, reflect all that
-// the core views did before the call. Unlike WaitForAllViews it waits for no page. It fails if a
+// the core views did at timestamp through. Unlike WaitForAllViews it waits for no page. It fails if a
 // quarantined bucket or a full disk holds those updates back.
-func (x *Index) DrainRankingQueue(ctx context.Context) (client.Timestamp, error) {
-	through, err := x.cluster.AllocateTimestamp(ctx)
-	if err != nil {
-		return 0, err
-	}
-	if state, err := x.ranking.GetState(ctx); err != nil || !state.Phase.IsEnabled() {
+func (x *Index) DrainRankingQueue(ctx context.Context, through client.Timestamp) (client.Timestamp, error) {
+	// The restored updates count as queued at the start of the history.
+	through = max(through, x.GetCreationTimestamp())
+	state, err := x.ranking.GetState(ctx)
+	if err != nil || !state.Phase.IsEnabled() {
 		return through, err
 	}
 	err = indexwait.PollUntil(ctx, indexwait.PollInterval, func() (bool, error) {

@@ -49,7 +49,12 @@ func (s *service) changeBlock(ctx context.Context, incoming *request, applyChang
 	if err := applyChange(ctx, block); err != nil {
 		return nil, err
 	}
-	if _, err := s.index.DrainRankingQueue(ctx); err != nil {
+	incoming.moveToWaitingLimit()
+	through, err := s.index.GetBlockTimestamp(ctx, block)
+	if err == nil {
+		_, err = s.index.DrainRankingQueue(ctx, through)
+	}
+	if err != nil {
 		return nil, err
 	}
 	// The response names this snapshot, so the change must still be in effect there.

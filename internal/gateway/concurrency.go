@@ -7,8 +7,8 @@ type concurrencyLimit struct {
 	slots *sharedSemaphore
 	// memoryBytes is what each request reserves.
 	memoryBytes int64
-	// waiting, if not nil, applies instead to requests that have indexed_through, so
-	// that a stalled index does not let them take every slot.
+	// waiting, if not nil, applies instead to requests that have indexed_through or call
+	// moveToWaitingLimit, so that a stalled index does not let them take every slot.
 	waiting *concurrencyLimit
 }
 
@@ -21,4 +21,12 @@ func newBufferingLimit(kind string, limit, memoryBytes int64) *concurrencyLimit 
 	buffering := newConcurrencyLimit(kind, limit)
 	buffering.memoryBytes = memoryBytes
 	return buffering
+}
+
+// moveToWaitingLimit frees the slot of a request that has done its work, unless too many are waiting.
+func (r *request) moveToWaitingLimit() {
+	if limit := r.heldLimit; limit != nil && limit.waiting != nil && limit.waiting.slots.getShare(r).TryAcquire(1) {
+		limit.slots.getShare(r).Release(1)
+		r.heldLimit = limit.waiting
+	}
 }

@@ -34,9 +34,10 @@ func (s *service) handleExpire(ctx context.Context, incoming *request) (any, err
 	}
 	result, err := s.index.ExpirePages(ctx, expiry)
 	// Only the last step waits for the ranking views, so that all steps can free a full disk.
-	if err == nil && result.LastURL == "" && !expiry.IsDryRun {
+	if through := max(result.VisibleTimestamp, result.EarlierStepsTimestamp); err == nil && result.LastURL == "" && through != 0 {
+		incoming.moveToWaitingLimit()
 		var drained client.Timestamp
-		if drained, err = s.index.DrainRankingQueue(ctx); err == nil {
+		if drained, err = s.index.DrainRankingQueue(ctx, through); err == nil {
 			err = s.index.WaitForLocks(ctx, drained)
 		}
 	}

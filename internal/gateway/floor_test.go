@@ -11,7 +11,6 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
-	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
 )
@@ -51,9 +50,7 @@ func blockDomain(ctx context.Context, t *testing.T, s *service) {
 }
 
 func indexOldPage(ctx context.Context, t *testing.T, s *service) {
-	version, err := linkindex.NewVersion(&crawl.Change{URL: "http://a.com/", FetchedAt: time.Unix(1, 0), Kind: crawl.KindLive, Links: []crawl.Link{{URL: targetURL}}})
-	require.NoError(t, err)
-	_, err = s.index.WritePages(ctx, []linkindex.Version{version})
+	_, err := s.index.WritePages(ctx, newLinkingVersions(t, "http://a.com/", time.Unix(1, 0)))
 	require.NoError(t, err)
 	_, err = s.handleWait(ctx, &request{})
 	require.NoError(t, err)

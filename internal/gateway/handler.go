@@ -28,6 +28,8 @@ type request struct {
 	// restoreBody is the body of a request to /v1/restore/.
 	restoreBody []byte
 	memory      requestMemory
+	// heldLimit is the limit of which the request has a slot, or nil.
+	heldLimit *concurrencyLimit
 }
 
 // newHandler returns the handler of the whole API. It answers 503 until the index
@@ -132,7 +134,8 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		if !share.TryAcquire(1) {
 			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s%s", limit.limit, limit.kind, share.describeLimit())
 		}
-		defer share.Release(1)
+		incoming.heldLimit = limit
+		defer func() { incoming.heldLimit.slots.getShare(incoming).Release(1) }()
 		if err := s.reserveMemory(incoming, limit.memoryBytes); err != nil {
 			return nil, classifyError(incoming.Context(), err)
 		}

@@ -4,11 +4,19 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/observer"
+)
+
+const (
+	// maxWaitSnapshotAge is how much of the retention period the cached snapshot of a wait may have lost.
+	maxWaitSnapshotAge = time.Second
+	// stablePollTimeout bounds the delay that an unavailable shard adds to a wait with a cached result.
+	stablePollTimeout = time.Second
 )
 
 // watermarks caches the progress of one timeline. A request raises those of the timeline in which
@@ -76,12 +84,26 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 			processed, wait = &marks.processed, s.waitForFirstStage
 		}
 		err = s.waitAndRaise(ctx, marks, cmp.Or(through, marks.timeline.NewToken(now)), processed, wait)
+		if err == nil && now.Time().Sub(marks.visible.Load().Time()) > maxWaitSnapshotAge {
+			s.advanceVisibleTimestamp(ctx, marks)
+		}
 		// Loading processed first ensures that visible reflects its changes.
 		response.Processed = processed.Load()
 		response.Snapshot = s.describeSnapshot(marks.timeline.NewToken(marks.visible.Load()))
 		return err
 	})
 	return response, err
+}
+
+// advanceVisibleTimestamp replaces the snapshot of an earlier wait, which garbage collection may have passed.
+// The wait itself has succeeded, so an unavailable shard only leaves that snapshot.
+func (s *service) advanceVisibleTimestamp(ctx context.Context, marks *watermarks) {
+	ctx, cancel := context.WithTimeout(ctx, stablePollTimeout)
+	defer cancel()
+	if stable, err := s.cluster.GetStableTimestamp(ctx); err == nil {
+		marks.floor.Raise(stable)
+		marks.visible.Raise(stable)
+	}
 }
 
 // waitUntilIndexed returns once every snapshot at or above marks.floor reflects all changes
