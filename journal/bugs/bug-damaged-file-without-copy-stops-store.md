@@ -23,6 +23,8 @@ A frozen replica takes its merge target with it, since the merge would delete th
 
 **Cost:** the affected replicas are transferred whole. Splits, merges and snapshots on that store wait during the check. A split reads its boundary sections twice.
 
-**Limits:** the store still exits while a needed peer is down, in a shard of one or two replicas, for a staged file of an import, and for [a damaged log](bug-damaged-log-stops-store.md).
+**Limits:** the store still exits while a needed peer is down or makes this check too, in a shard of one or two replicas, for a staged file of an import, and for [a damaged log](bug-damaged-log-stops-store.md).
 
-**Tests:** `test/replication/shipping/obsolete_file_test.go` and `TestOnlyCurrentReplicaThatHasAppliedTheLogIsCompleteCopy`. Some fail without the fix, without the check, without its comparison of positions, and without the split's early wait. The merge target has no test. The reproduction passed 10 of 10 runs on one core, one of them with a file that the store had built.
+**Tests:** `test/replication/shipping/obsolete_file_test.go` and `TestOnlyCurrentReplicaThatHasAppliedTheLogIsCompleteCopy`. Some fail without the fix, without the check, without its comparison of positions, and without the split's early wait. The test of a frozen replica does not isolate the rule for its merge target. The reproduction passed 10 of 10 runs on one core, one of them with a file that the store had built.
+
+**Under load:** the simulation's file damage reached no deletion in 48 seeds. So a patched build gave the damaged store no repair sources, and damaged leaders under load, with power losses. All 12 finished runs kept their data, over 95 deleted replicas. With no sources for any store, 3 of 14 runs timed out. Their logs show damage on two stores at once, where the check refuses.

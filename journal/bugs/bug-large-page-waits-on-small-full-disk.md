@@ -11,3 +11,11 @@
 **Test:** `TestLargePageIsDeletedWithinTheHeadroom`, marked as expected to fail.
 
 **Related:** `verify --repair` did not halve a batch that was too large for the disks, and now does: `TestRepairHalvesBatchThatIsTooLargeForTheDisk`. `WritePages` promises one transaction, so it returns the error to its caller.
+
+**Weighed again, and not built:**
+
+| Option | Why not |
+|---|---|
+| Reserve three copies of such a run instead of four | It only moves the limit to about 14 MiB, and no longer covers two checkpoints and the run. |
+| A headroom that follows the largest applied run | It must be stored, and never shrinks. The reserve is twice the headroom, so one large page would leave a minimum disk almost no space for data. |
+| Delete the page in several transactions | The views would be torn between them. |

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/lsm/table"
+	"github.com/cutwater/cutwater/proto/pb"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -110,6 +111,25 @@ func TestRunningStoreReplacesReplicaWhoseDamagedFileHasNoCopy(t *testing.T) {
 		f.collectGarbage()
 		f.damageFiles(node, 10)
 		resumeEntries()
+		time.Sleep(2 * settleDuration)
+		require.False(t, node.HasExited())
+		f.requireRowsOn(node)
+	})
+}
+
+// The store has frozen the right shard, and has not received the commit of its merge.
+func TestStoreStartsWithDamagedFileOfFrozenReplica(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		node := f.followers[0]
+		f.SplitShard(fixture.BoundaryRow)
+		f.overwriteRows(fixture.RightRow, 8)
+		reconnect := f.AddFilter(func(m fixture.Message) bool { return m.To == node.Name && m.HasMergeStep(pb.MergeCommand_COMMIT) })
+		f.MergeShards(fixture.LeftRow, fixture.RightRow)
+		node.Stop()
+		reconnect()
+		f.damageFiles(node, -10)
+		f.overwriteRows(fixture.RightRow, 8)
+		node.Start()
 		time.Sleep(2 * settleDuration)
 		require.False(t, node.HasExited())
 		f.requireRowsOn(node)
