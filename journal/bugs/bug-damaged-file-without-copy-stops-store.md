@@ -27,4 +27,6 @@ A frozen replica takes its merge target with it, since the merge would delete th
 
 **Tests:** `test/replication/shipping/obsolete_file_test.go` and `TestOnlyCurrentReplicaThatHasAppliedTheLogIsCompleteCopy`. Some fail without the fix, without the check, without its comparison of positions, and without the split's early wait. The test of a frozen replica does not isolate the rule for its merge target. The reproduction passed 10 of 10 runs on one core, one of them with a file that the store had built.
 
-**Under load:** the simulation's file damage reached no deletion in 48 seeds. So a patched build gave the damaged store no repair sources, and damaged leaders under load, with power losses. All 12 finished runs kept their data, over 95 deleted replicas. With no sources for any store, 3 of 14 runs timed out. Their logs show damage on two stores at once, where the check refuses.
+**Under load:** the simulation's file damage reached no deletion in 48 seeds. So a patched build gave the damaged store no repair sources, and damaged leaders under load, with power losses. With a log retention of 32 KiB, 20 of 20 runs kept their data, over 120 deleted replicas.
+
+With the tests' usual 4 KiB, many runs stalled. We first blamed damage on two stores. But the follower received a snapshot every 300 ms, and the leader had apparently truncated its log past each before the next append. Plain restarts without damage stalled too, in three of four runs.
