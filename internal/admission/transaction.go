@@ -38,6 +38,12 @@ func (c *Controller) GetPrefetchMemoryBytes() int64 {
 	return c.MemoryBudget.GetBytes() / budgetDivisor
 }
 
+// GetCommitCacheMemoryBytes bounds the commit caches of the store's leaders.
+func (c *Controller) GetCommitCacheMemoryBytes() int64 {
+	const budgetDivisor = 32
+	return c.MemoryBudget.GetBytes() / budgetDivisor
+}
+
 // admitTransaction applies the limits on all prewrites of a transaction in this store. Its
 // notifications exist only after the commit, so any prewrite can still reject them.
 func (c *Controller) admitTransaction(request *Request, quotaBytes int64) error {

@@ -4,6 +4,8 @@ import (
 	"math/bits"
 )
 
+const cellHashBytes = 8
+
 // cellTable maps cells to values that are not zero. It is a hash table with linear
 // probing. A lock of many cells misses the processor's cache once for each; these
 // loops are short enough for the misses to overlap, and those of a Go map are not.
@@ -45,6 +47,22 @@ func (t *cellTable[V]) reserve(count int) {
 	if count == 0 || 2*count < len(t.slots) {
 		return
 	}
+	t.resize(count)
+}
+
+// shrinkIfSparse frees the slots that an earlier peak of count has left. It keeps those of a small table.
+func (t *cellTable[V]) shrinkIfSparse() {
+	const minSlotCount, sparseDivisor = 1024, 16
+	if len(t.slots) > minSlotCount && t.count < len(t.slots)/sparseDivisor {
+		t.resize(t.count)
+	}
+}
+
+// getBytes returns the size of the slots, for values of eight bytes.
+func (t *cellTable[V]) getBytes() int64 { return 2 * cellHashBytes * int64(len(t.slots)) }
+
+// resize allocates the fewest slots that hold count cells, which is at least t.count.
+func (t *cellTable[V]) resize(count int) {
 	old := t.slots
 	t.slots = make([]cellSlot[V], 1<<bits.Len(uint(2*count)))
 	for _, slot := range old {

@@ -7,7 +7,7 @@ import (
 )
 
 // A generation of the commit cache ends after this long or this many entries. Two are
-// kept, so a transaction shorter than one never has to consult the engine.
+// kept, so a transaction shorter than one consults the engine only after an eviction.
 const (
 	cacheGenerationDuration = 3 * time.Second
 	cacheGenerationSize     = 200_000
@@ -41,6 +41,10 @@ type cachedCommit struct {
 
 // minUnindexedCellCount bounds the unindexed commits of a generation, which indexCommits visits.
 const minUnindexedCellCount = 256
+
+func (g *cacheGeneration) getBytes() int64 {
+	return g.timestamps.getBytes() + cellHashBytes*int64(g.unindexedCellCount)
+}
 
 // indexCommits moves the commits at or above minTimestamp to g.timestamps.
 func (g *cacheGeneration) indexCommits(minTimestamp uint64) {
@@ -111,12 +115,13 @@ func (h *commitCache) recordReadLocks(timestamp uint64, cells []cellHash) {
 	}
 }
 
-func (h *commitCache) rotateIfOld(now time.Time) {
+func (h *commitCache) rotateIfOld(now time.Time) (hasRotated bool) {
 	if h.current.startTime.IsZero() {
 		h.current.startTime = now
-	} else if now.Sub(h.current.startTime) >= cacheGenerationDuration {
+	} else if hasRotated = now.Sub(h.current.startTime) >= cacheGenerationDuration; hasRotated {
 		h.rotateGenerations(now)
 	}
+	return hasRotated
 }
 
 func (h *commitCache) rotateGenerations(now time.Time) {

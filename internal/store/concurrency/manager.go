@@ -132,10 +132,24 @@ func (m *Manager) CountLockedRows() (rowCount int) {
 	return rowCount
 }
 
+// GetCacheBytes returns the memory of the commit cache.
+func (m *Manager) GetCacheBytes() int64 {
+	return m.recentCommits.current.getBytes() + m.recentCommits.previous.getBytes()
+}
+
+// EvictOldestCommits drops the older of the commit cache's two generations, and returns its memory.
+func (m *Manager) EvictOldestCommits() (byteCount int64) {
+	byteCount = m.recentCommits.previous.getBytes()
+	m.recentCommits.rotateGenerations(time.Time{})
+	return byteCount
+}
+
 // ExpireOldCommits bounds the age of the commit cache, of prefetched cells and of the keep-alives
-// without a lock. It is meant to be called about once a second.
+// without a lock, and shrinks a sparse lock table. It is meant to be called about once a second.
 func (m *Manager) ExpireOldCommits(now time.Time) {
-	m.recentCommits.rotateIfOld(now)
+	if m.recentCommits.rotateIfOld(now) {
+		m.locks.byCell.shrinkIfSparse()
+	}
 	m.prefetched.removeExpired(now, m.recentCommits.lowWaterMark)
 	maps.DeleteFunc(m.earlyExpiries, func(_ uint64, expiry time.Time) bool { return now.After(expiry) })
 }

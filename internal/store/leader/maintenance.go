@@ -68,6 +68,7 @@ func (s *Set) RunMaintenance(maintainers ...func(MaintenancePass)) {
 				due = append(due, l)
 			}
 		}
+		s.limitCommitCaches(due)
 		for _, maintain := range maintainers {
 			maintain(MaintenancePass{Time: now, IsFull: isFull, Leaders: due})
 		}
