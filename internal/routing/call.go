@@ -64,12 +64,14 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 		case ctx.Err() != nil && err != nil && !isFailure:
 			return nil, fmt.Errorf("call shard %d: %w", route.shard.Id, getContextError())
 		case failure.GetCode() == pb.Failure_PENDING:
-			hasBeenPending = true
+			hasBeenPending, backoff.Max = true, getMaxPollInterval(ctx)
 			route.recordSuccess()
 		case err == nil || (isFailure && failure.Code != pb.Failure_WRONG_STORE):
 			route.recordSuccess()
 			return response, err
 		default:
+			// The detection of an outage needs frequent attempts.
+			backoff.Max = newBackoff().Max
 			r.learnLocations(failure.GetLocations(), true)
 			route.rotateLeader(nodeID)
 			current := route.recordFailure(failure.GetLocations())

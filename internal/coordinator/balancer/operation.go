@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -91,7 +92,7 @@ func (b *Balancer) executeOperation(operation *runningOperation) error {
 	}
 	for _, move := range moves {
 		request := &pb.MoveRequest{ShardId: operation.Shard, FromNodeId: move.From, ToNodeId: move.To, MinVoterCount: uint32(b.replicaCount)}
-		if err := b.callShard(ctx, start, operation.moveTimeout, &pb.Request{Body: &pb.Request_Move{Move: request}}); err != nil {
+		if err := b.callShard(routing.WithLongOperation(ctx), start, operation.moveTimeout, &pb.Request{Body: &pb.Request_Move{Move: request}}); err != nil {
 			return err
 		}
 	}
