@@ -74,6 +74,9 @@ type Planner struct {
 	attemptCount int
 	// forecastDeadline is zero unless the layout of a forecast awaits its load.
 	forecastDeadline time.Time
+	// maxPresplitID is the greatest shard ID at the last layout for a table that was split in advance.
+	// Shards are spread only once, since a later layout for the load may gather some.
+	maxPresplitID uint64
 }
 
 // NewPlanner returns a Planner that has seen no load yet.
@@ -148,15 +151,23 @@ func (p *Planner) checkBalance(now time.Time, r *round, isPaused bool) *Survey {
 	replicaImbalance, leaderImbalance := s.computeReplicaImbalance(), s.computeLeaderImbalance()
 	imbalance := max(replicaImbalance, leaderImbalance)
 	isCostly := !s.hasUnusedStore && len(r.liveStores) > r.replicaCount && s.computeStoreMean(dimensionBytes) >= minBytesTolerance
+	hasSlowStore := slices.ContainsFunc(r.stores, func(store storeView) bool {
+		return (store.isSlow || store.isBalancingSuspended) && store.replicaCount > 0
+	})
+	if isCostly && !hasSlowStore {
+		if target, maxID := s.computePresplitLayout(p.maxPresplitID); target != nil {
+			s.Cause, s.singleMoveLayout = "a table was split in advance", target
+			p.maxPresplitID, p.activeTime, p.operationLimit = maxID, now, math.MaxInt
+			return s
+		}
+	}
 	if replicaImbalance >= severeImbalance && p.attemptCount == 0 && !isPaused && !isCostly {
 		p.severeTime = now
 	}
 	if replicaImbalance > 1 && p.attemptCount == 0 && s.hasLargeStores && !s.hasSurplusShards() {
 		s.singleMoveLayout = s.computeSingleMoveLayout()
 	}
-	isDegraded := s.singleMoveLayout == nil && replicaImbalance < severeImbalance && slices.ContainsFunc(r.stores, func(store storeView) bool {
-		return (store.isSlow || store.isBalancingSuspended) && store.replicaCount > 0
-	})
+	isDegraded := s.singleMoveLayout == nil && replicaImbalance < severeImbalance && hasSlowStore
 	if imbalance <= 1 || (isPaused && imbalance <= pausedImbalance) || isDegraded {
 		p.balancedTime, p.attemptCount = now, 0
 	}
