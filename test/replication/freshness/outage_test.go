@@ -30,15 +30,19 @@ const (
 	tableShardCount = 3
 )
 
-// fanOut writes to every shard of its view, as the link observer does.
-var fanOut = observer.Observer{Name: "fan-out", Table: "source", Column: "c", Observe: func(_ context.Context, transaction client.ReadWriter, rows []string) error {
-	for _, row := range rows {
-		for shardIndex := range tableShardCount {
-			transaction.Set(client.Key{Table: "view", Row: fmt.Sprint(shardIndex, row), Column: "c"}, nil)
+var fanOut = newFanOut(tableShardCount)
+
+// newFanOut returns an observer that writes to every shard of its view, as the link observer does.
+func newFanOut(shardCount int) observer.Observer {
+	return observer.Observer{Name: "fan-out", Table: "source", Column: "c", Observe: func(_ context.Context, transaction client.ReadWriter, rows []string) error {
+		for _, row := range rows {
+			for shardIndex := range shardCount {
+				transaction.Set(client.Key{Table: "view", Row: fmt.Sprint(shardIndex, row), Column: "c"}, nil)
+			}
 		}
-	}
-	return nil
-}}
+		return nil
+	}}
+}
 
 // testCluster has a store and a coordinator in each of three zones.
 type testCluster struct {
@@ -47,17 +51,29 @@ type testCluster struct {
 	network  *memnet.Network
 	client   *client.Client
 	rowCount int
+	// shardCount is the number of shards of each of the two tables.
+	shardCount int
 	// syncDelays has the time.Duration of the fsyncs of each store.
-	syncDelays [3]atomic.Int64
+	syncDelays []atomic.Int64
 }
 
 var hostNames = []string{"client", "store-1", "store-2", "store-3", "coordinator-1", "coordinator-2", "coordinator-3"}
 
 // startCluster returns once each store leads a shard.
 func startCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, network: &memnet.Network{}}
+	c := &testCluster{t: t, network: &memnet.Network{}, shardCount: tableShardCount}
 	c.Cluster = clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, StoreCount: 3, Network: c.network, LogLevel: slog.LevelError})
 	c.client = c.NewClient()
+	c.attachSyncDelays()
+	c.splitTables()
+	c.StartWorker(fanOut)
+	c.waitForLeaders()
+	c.network.AddDelay(hostNames, hostNames, time.Millisecond)
+	return c
+}
+
+func (c *testCluster) attachSyncDelays() {
+	c.syncDelays = make([]atomic.Int64, len(c.StoreNodes))
 	for index, store := range c.StoreNodes {
 		store.Stop()
 		store.WrapDisk = func(disk vfs.FS) vfs.FS {
@@ -70,16 +86,20 @@ func startCluster(t *testing.T) *testCluster {
 		}
 		store.Start()
 	}
-	for shardIndex := range tableShardCount {
-		require.NoError(t, c.client.Split(t.Context(), "source", fmt.Sprint(shardIndex)))
-		require.NoError(t, c.client.Split(t.Context(), "view", fmt.Sprint(shardIndex)))
-	}
-	c.StartWorker(fanOut)
+}
+
+// waitForLeaders returns once each store leads a shard.
+func (c *testCluster) waitForLeaders() {
 	for slices.ContainsFunc(c.getStatus().Stores, func(store admin.StoreStatus) bool { return store.LeaderCount == 0 }) {
 		time.Sleep(time.Second)
 	}
-	c.network.AddDelay(hostNames, hostNames, time.Millisecond)
-	return c
+}
+
+func (c *testCluster) splitTables() {
+	for shardIndex := range c.shardCount {
+		require.NoError(c.t, c.client.Split(c.t.Context(), "source", fmt.Sprint(shardIndex)))
+		require.NoError(c.t, c.client.Split(c.t.Context(), "view", fmt.Sprint(shardIndex)))
+	}
 }
 
 func (c *testCluster) getStatus() *admin.Status {
@@ -99,7 +119,7 @@ func (c *testCluster) measureFreshness(duration time.Duration, injectFault func(
 			changes.Go(injectFault)
 		}
 		c.rowCount++
-		row, startTime := fmt.Sprint(c.rowCount%tableShardCount, c.rowCount), time.Now()
+		row, startTime := fmt.Sprint(c.rowCount%c.shardCount, c.rowCount), time.Now()
 		changes.Go(func() {
 			assert.NoError(c.t, c.writeAndWait(row))
 			freshness[index] = time.Since(startTime).Round(changeInterval)
