@@ -133,7 +133,7 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 		report.IsLeaving = true
 		_, _, _ = g.client.RequestAssignment(ctx, report)
 	}()
-	for {
+	for previousSample := readCPUSample(); ; {
 		report.Stores, report.Throughput, report.IsBacklogged = g.measureDemand(time.Now())
 		report.RepeatedRowCount = g.repeatedRowCount.Load()
 		storeIDs, delay, err := g.client.RequestAssignment(ctx, report)
@@ -141,7 +141,7 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 			return fmt.Errorf("request the stores of observer %q: %w", g.observer.Name, err)
 		}
 		if len(storeIDs) != len(report.Stores) {
-			g.logger.Info("assignment changed", "observer", g.observer.Name, "store_count", len(storeIDs))
+			g.logger.Info("assignment changed", "observer", g.observer.Name, "store_count", len(storeIDs), "lacks_cpu", report.IsStarved)
 		}
 		g.setStores(storeIDs)
 		if len(storeIDs) > 0 && activated != nil {
@@ -149,20 +149,24 @@ func (g *gatherer) followAssignment(ctx context.Context, activated chan<- struct
 			activated = nil
 		}
 		// The jitter spreads out the calls of workers that started together.
-		if err := g.waitForNextReport(ctx, delay-rand.N(delay/2+1)); err != nil {
+		timerDelay, err := g.waitForNextReport(ctx, delay-rand.N(delay/2+1))
+		if err != nil {
 			return err
 		}
+		sample := readCPUSample()
+		report.IsStarved, previousSample = isStarved(previousSample, sample, timerDelay), sample
 	}
 }
 
-// waitForNextReport returns after delay, or sooner for a surge.
-func (g *gatherer) waitForNextReport(ctx context.Context, delay time.Duration) error {
-	due := time.After(delay)
+// waitForNextReport returns after delay, or sooner for a surge. timerDelay is how late a timer was meanwhile.
+func (g *gatherer) waitForNextReport(ctx context.Context, delay time.Duration) (timerDelay time.Duration, err error) {
+	due, startTime := time.After(delay), time.Now()
 	_ = rpc.Sleep(ctx, minReportInterval)
+	timerDelay = time.Since(startTime) - minReportInterval
 	select {
 	case <-due:
 	case <-g.surgeSignal:
 	case <-ctx.Done():
 	}
-	return context.Cause(ctx)
+	return timerDelay, context.Cause(ctx)
 }

@@ -37,6 +37,8 @@ type WorkerReport struct {
 	Throughput float64
 	// IsBacklogged reports that rows are waiting for the worker, or that it has no slot with which to find out.
 	IsBacklogged bool
+	// IsStarved reports that the worker has had almost no CPU since its previous report.
+	IsStarved bool
 	// IsLeaving releases the stores immediately.
 	IsLeaving bool
 }
@@ -48,7 +50,7 @@ func (c *Client) RequestAssignment(ctx context.Context, report WorkerReport) (st
 	request := &pb.AssignmentRequest{
 		WorkerId: report.WorkerID, WorkerName: report.Name, Observer: report.Observer, IsLeaving: report.IsLeaving,
 		DirectoryVersion: c.router.GetDirectory().Version, Usage: rpc.ReadUsage(), RepeatedRowCount: report.RepeatedRowCount,
-		Throughput: report.Throughput, IsBacklogged: report.IsBacklogged, HostName: report.HostName,
+		Throughput: report.Throughput, IsBacklogged: report.IsBacklogged, HostName: report.HostName, IsStarved: report.IsStarved,
 	}
 	for _, store := range report.Stores {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: uint64(store.StoreID), Load: store.Load, Backlog: store.Backlog, IsFailing: store.IsFailing})

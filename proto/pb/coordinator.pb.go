@@ -1789,8 +1789,10 @@ type AssignmentRequest struct {
 	HostName string `protobuf:"bytes,610,opt,name=host_name,json=hostName,proto3" json:"host_name,omitempty"`
 	// The stores that the worker reaches on no path, or only with a long delay. It probes them until that ends.
 	UnreachableAddresses []string `protobuf:"bytes,70,rep,name=unreachable_addresses,json=unreachableAddresses,proto3" json:"unreachable_addresses,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Since its previous request, the worker has waited for a CPU and has used almost none.
+	IsStarved     bool `protobuf:"varint,11,opt,name=is_starved,json=isStarved,proto3" json:"is_starved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AssignmentRequest) Reset() {
@@ -1905,6 +1907,13 @@ func (x *AssignmentRequest) GetUnreachableAddresses() []string {
 		return x.UnreachableAddresses
 	}
 	return nil
+}
+
+func (x *AssignmentRequest) GetIsStarved() bool {
+	if x != nil {
+		return x.IsStarved
+	}
+	return false
 }
 
 type StoreLoad struct {
@@ -4505,7 +4514,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x123\n" +
 	"\x15lagging_replica_count\x18\xc8\x06 \x01(\rR\x13laggingReplicaCount\x12'\n" +
-	"\x0fsilent_node_ids\x18\xc9\x06 \x03(\x06R\rsilentNodeIdsJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\xe2\x03\n" +
+	"\x0fsilent_node_ids\x18\xc9\x06 \x03(\x06R\rsilentNodeIdsJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\x81\x04\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -4523,7 +4532,9 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\ris_backlogged\x18\n" +
 	" \x01(\bR\fisBacklogged\x12\x1c\n" +
 	"\thost_name\x18\xe2\x04 \x01(\tR\bhostName\x123\n" +
-	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddressesJ\x06\b\xbe\x01\x10\xbf\x01\"q\n" +
+	"\x15unreachable_addresses\x18F \x03(\tR\x14unreachableAddresses\x12\x1d\n" +
+	"\n" +
+	"is_starved\x18\v \x01(\bR\tisStarvedJ\x06\b\xbe\x01\x10\xbf\x01\"q\n" +
 	"\tStoreLoad\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x12\n" +
 	"\x04load\x18\x02 \x01(\x01R\x04load\x12\x1d\n" +

@@ -537,6 +537,7 @@ func (m *AssignmentRequest) CloneVT() *AssignmentRequest {
 	r.Throughput = m.Throughput
 	r.IsBacklogged = m.IsBacklogged
 	r.HostName = m.HostName
+	r.IsStarved = m.IsStarved
 	if rhs := m.Stores; rhs != nil {
 		tmpContainer := make([]*StoreLoad, len(rhs))
 		for k, v := range rhs {
@@ -2303,6 +2304,9 @@ func (this *AssignmentRequest) EqualVT(that *AssignmentRequest) bool {
 		return false
 	}
 	if this.IsBacklogged != that.IsBacklogged {
+		return false
+	}
+	if this.IsStarved != that.IsStarved {
 		return false
 	}
 	if len(this.UnreachableAddresses) != len(that.UnreachableAddresses) {
@@ -5372,6 +5376,16 @@ func (m *AssignmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xb2
 		}
+	}
+	if m.IsStarved {
+		i--
+		if m.IsStarved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsBacklogged {
 		i--
@@ -8527,6 +8541,9 @@ func (m *AssignmentRequest) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsBacklogged {
+		n += 2
+	}
+	if m.IsStarved {
 		n += 2
 	}
 	if len(m.UnreachableAddresses) > 0 {
@@ -14299,6 +14316,26 @@ func (m *AssignmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsBacklogged = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStarved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStarved = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableAddresses", wireType)
@@ -25254,6 +25291,26 @@ func (m *AssignmentRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsBacklogged = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStarved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStarved = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableAddresses", wireType)

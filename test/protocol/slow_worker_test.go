@@ -14,7 +14,7 @@ import (
 	"github.com/cutwater/cutwater/test/knownbug"
 )
 
-// The slow runs stand for a worker without CPU, which still renews its lease and its claims.
+// The slow runs stand for a worker without CPU, which renews the claims of the runs that it has begun.
 func TestStandbyWorkerTakesOverFromSlowWorker(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const runDuration = 20 * time.Second

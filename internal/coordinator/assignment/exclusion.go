@@ -10,7 +10,7 @@ import (
 )
 
 // A transaction touches most stores, so a worker that reaches one leader on no path
-// commits nothing, and would go on claiming the rows of all its stores.
+// commits nothing, and would go on claiming the rows of all its stores. A worker without CPU counts as cut off too.
 
 // exclusionDuration is how long such a worker stands by. It goes on probing the store, and
 // each of its reports renews the exclusion until the fault has ended.
@@ -33,7 +33,7 @@ func (w *worker) isExcluded(now time.Time) bool {
 // updateExclusion reports whether caller is to have no store. It waits for leaseTimeout,
 // since a store that has just died still counts as live.
 func (p *pool) updateExclusion(caller *worker, request *pb.AssignmentRequest, stores Stores, now time.Time) bool {
-	isCutOff := stores.includesLeader(request.UnreachableAddresses)
+	isCutOff := request.IsStarved || stores.includesLeader(request.UnreachableAddresses)
 	if !isCutOff {
 		caller.cutOffTime = time.Time{}
 	} else if caller.cutOffTime = cmp.Or(caller.cutOffTime, now); now.Sub(caller.cutOffTime) >= leaseTimeout {

@@ -56,3 +56,21 @@ func TestExclusionEndsSoonAfterLastReportOfFault(t *testing.T) {
 	s.runFor(20 * time.Second)
 	require.Equal(t, []uint64{1, 2}, s.listActiveWorkers())
 }
+
+// Failure: a worker without CPU renews its lease, and keeps its stores beside an idle one.
+func TestStarvedWorkerStandsByIfAnotherCanServe(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(3, 2)
+	s.runFor(time.Second)
+	s.workers[1].isStarved = true
+	s.runFor(time.Second)
+	require.Equal(t, []uint64{1}, s.listActiveWorkers(), "a short delay moves no store")
+	s.runFor(time.Second)
+	require.Equal(t, []uint64{2}, s.listActiveWorkers())
+
+	s.workers[2].isStarved = true
+	require.Equal(t, 3, s.runFor(time.Minute), "stores that have a worker while all are starved")
+	s.workers[1].isStarved = false
+	s.runFor(20 * time.Second)
+	require.Equal(t, []uint64{1}, s.listActiveWorkers())
+}

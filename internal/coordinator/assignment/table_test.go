@@ -23,6 +23,7 @@ type simulatedWorker struct {
 	// failingNodeID is a store that the worker cannot reach, or zero.
 	failingNodeID        uint64
 	unreachableAddresses []string
+	isStarved            bool
 	isBacklogged         bool
 	hostName             string
 }
@@ -83,6 +84,7 @@ func (s *simulation) listActiveWorkers() []uint64 {
 func (s *simulation) callTable(id uint64, isLeaving bool, workerCounts map[uint64]int) {
 	worker := s.workers[id]
 	request := &pb.AssignmentRequest{WorkerId: id, Observer: "o", IsLeaving: isLeaving, UnreachableAddresses: worker.unreachableAddresses, IsBacklogged: worker.isBacklogged, HostName: worker.hostName}
+	request.IsStarved = worker.isStarved
 	for _, nodeID := range worker.nodeIDs {
 		request.Stores = append(request.Stores, &pb.StoreLoad{NodeId: nodeID, Load: s.loads[nodeID] / float64(workerCounts[nodeID]), IsFailing: nodeID == worker.failingNodeID})
 	}
