@@ -1,6 +1,6 @@
 # Three stores stopped answering under lock checks
 
-This bug was not reproduced, and its cause is not confirmed.
+The hang itself was not reproduced. Forcing its likeliest cause shows that the bound on lock checks prevents it.
 
 **Who found it:** a benchmark of 400 stores, [once](../decisions/fan-out.md).
 
@@ -21,3 +21,5 @@ This bug was not reproduced, and its cause is not confirmed.
 **Likeliest cause, from the code of that time:** an overload that sustained itself. Each shard sent one check for each of its old locks, without a bound, and repeated it for as long as it held the lock. No lock could be released until the primaries' shard answered. One transaction for each of the 306 active workers makes 800,000 checks, or over 30 s of CPU at these costs, while an election times out within seconds. Today 400 stores have at most 6,400 such checks in flight, which is the third row. No deadlock was found in the path of a check.
 
 **What limits it:** primaries are random, and `TestStoreBoundsItsUnansweredLockChecks` holds each store to 16 checks. Abandoned locks are checked again without any client, which would explain a load that outlasts the clients. A leader that stops applying entries now [hands over](bug-contracts-coordinator-disk-hang.md).
+
+**Test of that cause:** `TestLockChecksOfAllShardsDoNotOverloadThePrimaryShard` abandons 50 transactions with a lock in each of 12 shards, and all primaries in one. An interceptor serves their checks one at a time, in 10 ms of virtual time each. No request waits for 1 s, and every lock is resolved. Without the bound, one waited for 3.3 s.
