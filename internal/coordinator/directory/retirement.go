@@ -70,6 +70,10 @@ func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreReco
 		// Placement also sets no limit for a store that has reported no disk.
 		spareBytes[target.NodeId] = cmp.Or(m.stores.GetHeartbeat(target.NodeId).Disk, &pb.DiskStatus{SpareBytes: math.MaxInt64}).SpareBytes
 	}
+	stores, domains := m.term.State.GetDirectory().GetStores(), map[uint64]string{}
+	for index, domain := range resolvePlacementDomains(stores) {
+		domains[stores[index].NodeId] = domain
+	}
 	for _, shard := range m.stores.ListShardStatuses(nil, math.MaxInt) {
 		membership, diskBytes := shard.Report.Shard.Membership, shard.Report.DiskBytes
 		candidates := slices.DeleteFunc(slices.Clone(targets), func(target *pb.StoreRecord) bool { return membership.FindNode(target.NodeId) != nil })
@@ -77,15 +81,37 @@ func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreReco
 			continue
 		}
 		// RetireStore has checked that there are at least replicaCount targets.
+		candidates = keepFailureDomain(candidates, membership, store.NodeId, domains)
 		best := slices.MaxFunc(candidates, func(first, second *pb.StoreRecord) int {
 			return cmp.Compare(spareBytes[first.NodeId], spareBytes[second.NodeId])
 		})
 		if spareBytes[best.NodeId] -= diskBytes; spareBytes[best.NodeId] < 0 {
-			return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d; add a store or disk space first",
+			return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d, "+
+				"in a failure domain that keeps the replicas apart; add a store or disk space first",
 				store.Name, shard.Report.Shard.Id)
 		}
 	}
 	return nil
+}
+
+// keepFailureDomain removes the candidates that placement does not choose to replace drainedID in membership:
+// those that share their domain with more of the other members than that store and another candidate do.
+func keepFailureDomain(candidates []*pb.StoreRecord, membership *pb.Membership, drainedID uint64, domains map[uint64]string) []*pb.StoreRecord {
+	countConflicts := func(nodeID uint64) (count int) {
+		for _, member := range membership.Members {
+			if member.NodeId != drainedID && !member.IsLearner && domains[nodeID] != "" && domains[member.NodeId] == domains[nodeID] {
+				count++
+			}
+		}
+		return count
+	}
+	minCount := math.MaxInt
+	for _, candidate := range candidates {
+		minCount = min(minCount, countConflicts(candidate.NodeId))
+	}
+	return slices.DeleteFunc(candidates, func(candidate *pb.StoreRecord) bool {
+		return countConflicts(candidate.NodeId) > max(minCount, countConflicts(drainedID))
+	})
 }
 
 // describeUnknownStore returns nil unless name is the ID of a store that has not returned

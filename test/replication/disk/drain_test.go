@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,4 +43,34 @@ func TestDrainNeedsStoreWithSpaceForEachReplica(t *testing.T) {
 		drainedID := f.GetStoreID(drained)
 		f.WaitUntil("the replica has moved", func() bool { return f.GetShard(fixture.LeftRow).Membership.FindNode(drainedID) == nil })
 	})
+}
+
+// Failure: both other zones have space, so the shard gets two replicas in one of them.
+func TestDrainKeepsZoneThatHasAnotherStore(t *testing.T) {
+	for _, isFullFirst := range []bool{true, false} {
+		t.Run(fmt.Sprintf("isFullFirst=%t", isFullFirst), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := fixture.Start(t, clustertest.Options{FailureDomains: map[string]string{"store-1": "a", "store-2": "b", "store-3": "c", "store-4": "a", "store-5": "b"}})
+				f.SetCell(fixture.LeftRow, "value")
+				f.GetStoreID(f.AddStore())
+				otherZoneID := f.GetStoreID(f.AddStore())
+				if isFullFirst {
+					restartWithFullDisk(f.StoreNodes[3])
+				}
+				f.AdvanceTime(10 * time.Second)
+				_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: "store-1"})
+				if isFullFirst {
+					require.ErrorContains(t, err, "no other live store has disk space")
+					return
+				}
+				require.NoError(t, err)
+				restartWithFullDisk(f.StoreNodes[3])
+				f.AdvanceTime(10 * time.Second)
+				f.EnableBalancer()
+				f.AdvanceTime(30 * time.Second)
+				membership := f.GetShard(fixture.LeftRow).Membership
+				require.False(t, membership.FindNode(otherZoneID) != nil && membership.FindNode(f.GetStoreID(f.StoreNodes[1])) != nil, "zone b has two replicas")
+			})
+		})
+	}
 }
