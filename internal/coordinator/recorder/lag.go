@@ -8,6 +8,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/coordinator/eventlog"
 	"github.com/cutwater/cutwater/internal/nonce"
+	"github.com/cutwater/cutwater/internal/timestamphistory"
 	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -38,6 +39,8 @@ type lagTracker struct {
 	byShardID map[uint64]shardLag
 	// peak is the greatest lag since the last call of takeSlowestShard.
 	peak shardLag
+	// history has the watermarks of all shards. It uses no store's clock.
+	history timestamphistory.History
 
 	// observeCluster owns the remaining fields. Their messages are replaced, not modified.
 	span *pb.Event
@@ -60,7 +63,8 @@ func (t *lagTracker) recordWatermarks(request *pb.HeartbeatRequest, now time.Tim
 			// A store that resumes from a pause samples the shards that it has lost meanwhile.
 			continue
 		}
-		t.byShardID[shardID] = shardLag{shardID: shardID, storeName: storeName, lag: sampleTime.Sub(pb.GetTimestampTime(watermark)), reportTime: now, watermark: watermark}
+		t.history.RecordTimestamp(watermark, sampleTime)
+		t.byShardID[shardID] = shardLag{shardID: shardID, storeName: storeName, lag: sampleTime.Sub(t.history.EstimateAllocationTime(watermark)), reportTime: now, watermark: watermark}
 		t.raisePeak(t.byShardID[shardID])
 	}
 }

@@ -63,3 +63,15 @@ func TestLagOfShardWithoutReportsKeepsGrowing(t *testing.T) {
 	require.Zero(t, tracker.getUnreportedLag(startTime.Add(time.Second)))
 	require.Equal(t, 61*time.Second, tracker.getUnreportedLag(startTime.Add(time.Minute)))
 }
+
+func TestLagIsMeasuredWhileTimestampsAreAheadOfClock(t *testing.T) {
+	t.Parallel()
+	tracker, cluster := &lagTracker{}, newCluster(&pb.WorkerStatus{Name: "worker"})
+	reportWatermark(tracker, "store", startTime.Add(time.Hour), startTime)
+	require.Empty(t, tracker.observeCluster(cluster, startTime).Events)
+	now := startTime.Add(5 * time.Second)
+	reportWatermark(tracker, "store", startTime.Add(time.Hour), now)
+	events := tracker.observeCluster(cluster, now).Events
+	require.Len(t, events, 1)
+	require.Equal(t, "lag of up to 5s in shard 1 on store", events[0].Message)
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/leader"
 	"github.com/cutwater/cutwater/internal/store/replica"
+	"github.com/cutwater/cutwater/internal/timestamphistory"
 )
 
 // observerProgress sums one observer's progress over the shards of a store.
@@ -16,7 +17,7 @@ type observerProgress struct {
 }
 
 // addProgress adds to totals what clients learn from a pb.ProgressRequest.
-func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.Time, history *TimestampHistory) (lockedRowCount uint64) {
+func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.Time, history *timestamphistory.History) (lockedRowCount uint64) {
 	indexes := l.LockIndexes()
 	defer l.UnlockIndexes()
 	for _, column := range indexes.Notifications.Columns {
@@ -45,7 +46,7 @@ func addProgress(l *leader.Leader, totals map[string]observerProgress, now time.
 
 // ReadMetrics adds the progress of each observer to scrape. leaderlessSince has the replicas
 // without a leader.
-func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, history *TimestampHistory, leaderlessSince map[*replica.Replica]time.Time) {
+func (d *Dispatcher) ReadMetrics(scrape monitor.Scrape, now time.Time, history *timestamphistory.History, leaderlessSince map[*replica.Replica]time.Time) {
 	totals := map[string]observerProgress{}
 	var lockedRowCount uint64
 	for _, l := range d.Leaders.ListLeaders() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cutwater/cutwater/internal/registration"
 	"github.com/cutwater/cutwater/internal/store/leader"
+	"github.com/cutwater/cutwater/internal/timestamphistory"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -14,7 +15,7 @@ import (
 // mutex. The zero value is ready, and it is safe for concurrent use.
 type WatermarkSampler struct {
 	// History must get the store's last timestamp about once a second.
-	History TimestampHistory
+	History timestamphistory.History
 	latest  atomic.Pointer[watermarkSample]
 }
 
@@ -31,8 +32,7 @@ func (s *WatermarkSampler) SampleLeaders(pass leader.MaintenancePass) {
 	byShardID := make(map[uint64]uint64, len(pass.Leaders))
 	for _, l := range pass.Leaders {
 		if watermark := computeWatermark(l); watermark != 0 {
-			// The coordinators read only the time part.
-			byShardID[l.Shard.Id] = min(watermark, uint64(s.History.EstimateAllocationTime(watermark).UnixMilli())<<pb.TimestampCounterBits)
+			byShardID[l.Shard.Id] = watermark
 		}
 	}
 	s.latest.Store(&watermarkSample{time.Now(), byShardID})

@@ -1,4 +1,4 @@
-package dispatch
+package timestamphistory
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestFullTimestampHistoryStillBoundsOldAllocationTimes(t *testing.T) {
-	var history TimestampHistory
+	var history History
 	startTime := time.Unix(1<<30, 0)
 	first := uint64(startTime.Add(time.Hour).UnixMilli()) << pb.TimestampCounterBits
 	for offset := range uint64(2 * maxHistoryLength) {

@@ -1,4 +1,5 @@
-package dispatch
+// Package timestamphistory measures the age of timestamps that are ahead of the clock.
+package timestamphistory
 
 import (
 	"cmp"
@@ -12,10 +13,10 @@ import (
 // maxHistoryLength covers five minutes of heartbeats. A full history drops every second sample.
 const maxHistoryLength = 512
 
-// TimestampHistory records when a store first knew each timestamp. After a reboot of all coordinators, or
+// History records when a node first knew each timestamp. After a reboot of all coordinators, or
 // a backward step of their clock, timestamps are ahead of the clock, and their time part hides their age.
 // The zero value is ready, and it is safe for concurrent use.
-type TimestampHistory struct {
+type History struct {
 	mutex sync.Mutex
 	// samples ascend in both fields.
 	samples []timestampSample
@@ -27,7 +28,7 @@ type timestampSample struct {
 }
 
 // RecordTimestamp notes that timestamp was allocated before now.
-func (h *TimestampHistory) RecordTimestamp(timestamp uint64, now time.Time) {
+func (h *History) RecordTimestamp(timestamp uint64, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.samples) > 0 && timestamp <= h.samples[len(h.samples)-1].timestamp {
@@ -44,7 +45,7 @@ func (h *TimestampHistory) RecordTimestamp(timestamp uint64, now time.Time) {
 
 // EstimateAllocationTime returns the time part of timestamp, or the time of the first sample that
 // has reached timestamp if that is earlier.
-func (h *TimestampHistory) EstimateAllocationTime(timestamp uint64) time.Time {
+func (h *History) EstimateAllocationTime(timestamp uint64) time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	allocationTime := pb.GetTimestampTime(timestamp)
