@@ -35,6 +35,8 @@ type election struct {
 	termBackoff termBackoff
 	candidacy   candidacy
 	preVotes    preVoteTimer
+	// leaderlessTicks is how long the replica has known no leader.
+	leaderlessTicks int
 	// onMissingCommit takes the record that has rejected a candidacy for the position of its log.
 	onMissingCommit func(record *pb.ShardCommit)
 	// heldVoteRequests wait for the registration of the membership and the candidacy.

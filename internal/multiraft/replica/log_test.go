@@ -75,7 +75,7 @@ func TestAppendIsNotSentWithoutChecksumOfTruncatedPredecessor(t *testing.T) {
 	leader := startClusterWithLaggingFollower(t).nodes[1]
 	require.NoError(t, leader.log.Write([]raftlog.Update{{ID: leader.id, TruncateThrough: baseIndex, BaseChecksum: baseChecksum}}, true))
 	prepareAppend := func(index uint64) *pb.RaftMessage {
-		return leader.prepareMessage(&raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), LogTerm: new(uint64(leaderTerm)), Index: &index})
+		return leader.Replica.log.prepareMessage(&raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), LogTerm: new(uint64(leaderTerm)), Index: &index})
 	}
 	require.Nil(t, prepareAppend(baseIndex-1))
 	require.Equal(t, []uint64{baseChecksum}, prepareAppend(baseIndex).Checksums)
@@ -87,9 +87,9 @@ func TestEmptyAppendHasChecksumOfLastEntryThatWasSent(t *testing.T) {
 	entries, err := leader.log.GetEntries(leader.id, 4, 5, maxAppendBytes)
 	require.NoError(t, err)
 	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(3)), LogTerm: new(uint64(leaderTerm)), Index: new(uint64(3)), Entries: entries}
-	leader.prepareMessage(message)
+	leader.Replica.log.prepareMessage(message)
 	message.Index, message.Entries = entries[0].Index, nil
-	require.Equal(t, []uint64{getChecksum(entries[0].Data)}, leader.prepareMessage(message).GetChecksums())
+	require.Equal(t, []uint64{getChecksum(entries[0].Data)}, leader.Replica.log.prepareMessage(message).GetChecksums())
 }
 
 func TestTailDropsOverwrittenMembershipChange(t *testing.T) {

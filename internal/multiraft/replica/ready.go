@@ -110,9 +110,9 @@ func (r *Replica) handleRaftReady() {
 		case messageType == raftpb.MsgVote || isCommitSynced:
 			// The votes of the peers can elect a candidate without its own. If its term
 			// were not durable, it could restart and win that term again with another log.
-			heldMessages = append(heldMessages, r.prepareMessage(message))
+			heldMessages = append(heldMessages, r.log.prepareMessage(message))
 		case !isLazy || !r.leader.isRedundantAppend(message, ready.HardState != nil):
-			r.sendRaftMessage(r.prepareMessage(message))
+			r.sendRaftMessage(r.log.prepareMessage(message))
 		}
 	}
 	if len(heldMessages) > 0 {
@@ -135,9 +135,9 @@ func (r *Replica) sendAfterWrites(messages []*pb.RaftMessage) {
 }
 
 // prepareMessage encodes a message of Raft. It returns nil if that must be dropped.
-func (r *Replica) prepareMessage(source *raftpb.Message) *pb.RaftMessage {
+func (v *logView) prepareMessage(source *raftpb.Message) *pb.RaftMessage {
 	message := encodeMessage(source)
-	if !r.log.addChecksums(message) {
+	if !v.addChecksums(message) {
 		return nil
 	}
 	return message
@@ -163,15 +163,15 @@ func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 		if response.GetTo() == r.id.Replica {
 			r.stepRaft(response)
 		} else {
-			r.sendRaftMessage(r.prepareMessage(response))
+			r.sendRaftMessage(r.log.prepareMessage(response))
 		}
 	}
 }
 
 // runAfterWrites defers action until the writes so far have succeeded. It runs within Ready.
-func (r *Replica) runAfterWrites(action func()) {
-	r.ready.Writes = append(r.ready.Writes, LogWrite{OnDone: func() {
-		r.markChanged()
+func (s *raftState) runAfterWrites(action func()) {
+	s.ready.Writes = append(s.ready.Writes, LogWrite{OnDone: func() {
+		s.markChanged()
 		action()
 	}})
 }

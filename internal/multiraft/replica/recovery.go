@@ -90,7 +90,7 @@ func (r *Replica) receiveRecoveryMessage(message *pb.RaftMessage) {
 	r.handleRecoveryOutput(r.recovery.ReceiveReply(from, reply))
 	r.catchUp.receiveLeaderPosition(reply)
 	if reply.IsAbsent {
-		r.seedAbsentVoter(from)
+		r.election.seedAbsentVoter(from)
 	}
 	r.commitRemoval(from, reply.Membership)
 }

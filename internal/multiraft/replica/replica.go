@@ -84,8 +84,6 @@ type Replica struct {
 	acceptedRounds *continuity.Follower
 	catchUp        catchUp
 	droppedAppends droppedAppends
-	// leaderlessTicks is how long the replica has known no leader.
-	leaderlessTicks int
 	// heldBatchCount is the number of batches of messages that wait for a log write.
 	heldBatchCount int
 }
@@ -153,9 +151,9 @@ func (r *Replica) Tick(syncDuration time.Duration) {
 		return
 	}
 	r.markChanged()
-	r.leaderlessTicks++
+	r.election.leaderlessTicks++
 	if r.status.GetLeaderNodeID() != 0 {
-		r.leaderlessTicks = 0
+		r.election.leaderlessTicks = 0
 	}
 	if !r.recovery.IsCaughtUp() {
 		r.handleRecoveryOutput(r.recovery.Tick(r.membership, r.probe.ListContacts()))

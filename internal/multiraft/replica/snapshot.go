@@ -8,10 +8,10 @@ import (
 // seedAbsentVoter asks for a snapshot although the group has no leader. If a majority
 // skipped the split that created the group, by installing later snapshots of its
 // parent, no leader can be elected until one of them has a replica.
-func (r *Replica) seedAbsentVoter(replicaID uint64) {
-	if r.leaderlessTicks > 2*electionTicks && isVoter(r.membership.FindReplica(replicaID)) {
+func (e *election) seedAbsentVoter(replicaID uint64) {
+	if e.leaderlessTicks > 2*electionTicks && isVoter(e.membership.FindReplica(replicaID)) {
 		// The next offer follows after another election timeout.
-		r.leaderlessTicks, r.getOutput().AbsentVoterID = electionTicks, replicaID
+		e.leaderlessTicks, e.getOutput().AbsentVoterID = electionTicks, replicaID
 	}
 }
 
