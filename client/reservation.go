@@ -15,6 +15,8 @@ const (
 	// maxLossCount is the number of conflicts after which an Update reserves its cells.
 	maxLossCount        = 4
 	maxReservedKeyCount = 1024
+	// maxFailureCount ends a reservation that does not help. Its first attempt can lose to a commit in flight.
+	maxFailureCount = 2
 	// A reservation ends with the transaction's lock, or timing.LockTTL after its last renewal.
 	reservationRenewalInterval = timing.RenewalInterval
 	// An attempt is expected to take at most attemptDurationFactor times as long as the previous one. Renewals end
@@ -29,6 +31,8 @@ type cellReservation struct {
 	client    *Client
 	keys      []Key
 	lossCount int
+	// failureCount is the number of consecutive losses despite a reservation.
+	failureCount int
 	// reservedKeys is the value of keys at the last reservation, or nil after its release.
 	reservedKeys []Key
 	// isExpired is set if the attempt has outlasted the renewals.
@@ -47,8 +51,10 @@ func (r *cellReservation) addLoss(ctx context.Context, keys []Key, firstStart Ti
 			r.keys = append(r.keys, key)
 		}
 	}
-	// The reservation has failed, and the next one would have no more cells and no more time.
-	if len(r.reservedKeys) >= len(r.keys) && !r.isExpired {
+	// The reservation has failed if the next one would have no more cells and no more time.
+	if len(r.reservedKeys) < len(r.keys) || r.isExpired {
+		r.failureCount = 0
+	} else if r.failureCount++; r.failureCount == maxFailureCount {
 		r.lossCount = 0
 	}
 	expectedDuration := attemptDurationFactor * attemptDuration

@@ -20,7 +20,11 @@ func TestStoreWhoseClockIsBehindRecordsNoLag(t *testing.T) {
 		require.NoError(t, observer.Register(t.Context(), c.client, observer.Observer{
 			Name: "test", Table: "pages", Column: "body", ThrottlesWrites: true, Observe: func(context.Context, client.ReadWriter, []string) error { return nil },
 		}))
-		time.Sleep(2 * time.Minute)
+		for range 120 {
+			_, err := c.client.GetStableTimestamp(t.Context())
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
 		log, err := admin.New(c.client).ListEvents(t.Context(), admin.EventFilter{})
 		require.NoError(t, err)
 		require.NotEmpty(t, log.LagSamples)

@@ -9,7 +9,7 @@
 | `core-wide-update-blocks-other-writers` | A call with 100 contended cells never committed, and blocked 64. | It reserved at most 64. | It reserves up to 1,024. |
 | `core-update-of-over-a-minute-starves` | A call with attempts of 65 s never committed. | Renewals ended after a minute. | They last for twice the previous attempt, if that is longer. |
 
-**The kind.** A call that loses despite its reservation, and would get no more cells or time, releases it until it has lost four more times.
+**The kind.** A call that loses twice despite its reservation, and would get no more cells or time, releases it until it has lost four more times. [One loss](bug-raft-update-drops-reservation-after-inflight-commit.md) was too few.
 
 **Tests.** `TestUpdatesWithTimeoutsKeepCommitting`, `TestSlowUpdateCommitsBesideSetIfNewer`, `TestUpdateOfManyContendedCellsCommits`, `TestUpdateWithAttemptsOfOverAMinuteCommits`.
 

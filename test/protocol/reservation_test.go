@@ -102,3 +102,32 @@ func TestUpdateWithAttemptsOfOverAMinuteCommits(t *testing.T) {
 		}, "t:a"))
 	})
 }
+
+// Failure: the Update takes the loss for a failure of its reservation, and gives that up.
+func TestReservationOutlastsCommitThatWasInFlight(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, attemptCount := startFixture(t, clustertest.Options{}), 0
+		var inFlight *rawTransaction
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.Set(parseKey("t:a"), nil)
+			transaction.Set(parseKey("t:b"), nil)
+			switch attemptCount++; {
+			case attemptCount <= 4:
+				f.setCells("x", "t:a", "t:b")
+				if attemptCount == 4 {
+					inFlight = f.beginRaw("t:b")
+					inFlight.prewriteEach(newSet("t:b", "x"))
+				}
+			case attemptCount == 5:
+				inFlight.commitPrimary()
+			default:
+				ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+				defer cancel()
+				require.Error(t, f.appendToCells(ctx, func() {}, "t:a"), "the cell is still reserved")
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 6, attemptCount)
+	})
+}

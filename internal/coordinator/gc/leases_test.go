@@ -56,3 +56,18 @@ func TestChangesOfLeaderDoNotExtendSummary(t *testing.T) {
 	fence, _ := table.raiseFence(1000, now)
 	require.EqualValues(t, 21-(time.Minute+leaseSlack)/termDuration, fence)
 }
+
+func TestManyLongLeasesCanBeReleasedAfterChangeOfLeader(t *testing.T) {
+	t.Parallel()
+	const leaseCount = 3 * maxListedLeases
+	now, earlier, later := time.Now(), newPinTable(), newPinTable()
+	for pinID := range uint64(leaseCount) {
+		require.NoError(t, earlier.update(&pb.PinRequest{PinId: pinID, Timestamp: 10, TtlNs: time.Hour.Nanoseconds()}, now))
+	}
+	later.inheritLeases(earlier.listLeases(now), now)
+	for pinID := range uint64(leaseCount) {
+		require.NoError(t, later.update(&pb.PinRequest{PinId: pinID}, now))
+	}
+	fence, _ := later.raiseFence(1000, now)
+	require.EqualValues(t, 1000, fence)
+}

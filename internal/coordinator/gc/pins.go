@@ -85,8 +85,13 @@ const leaseSlack = 2 * maxTickInterval
 // isLease reports whether request asks for a pin that outlasts its renewals.
 func isLease(request *pb.PinRequest) bool { return request.Timestamp != 0 && request.TtlNs > 0 }
 
-// maxListedLeases bounds the leases of one term that the next leader inherits under their own IDs.
-const maxListedLeases = 32
+// The next leader inherits maxListedLeases of a term's leases under their own IDs, or up to
+// maxListedLongLeases that outlast maxSummaryTTL, which exceeds the TTL of a cursor.
+const (
+	maxListedLeases     = 32
+	maxListedLongLeases = 4096
+	maxSummaryTTL       = 90 * time.Second
+)
 
 // listLeases returns leases that cover all of the table's, each with its remaining TTL. Those that end last
 // keep their IDs, so that their holders can release them. One summary holds the oldest timestamp of the others
@@ -107,15 +112,19 @@ func (t *pinTable) listLeases(now time.Time) (leases []*pb.PinRequest) {
 			leases = append(leases, lease)
 		}
 	}
-	if len(leases) > maxListedLeases {
-		slices.SortFunc(leases, func(first, second *pb.PinRequest) int {
-			return cmp.Or(cmp.Compare(second.TtlNs, first.TtlNs), cmp.Compare(first.PinId, second.PinId))
-		})
-		summary := &pb.PinRequest{PinId: t.summaryPinID, Timestamp: math.MaxUint64, TtlNs: leases[maxListedLeases].TtlNs}
-		for _, lease := range leases[maxListedLeases:] {
+	slices.SortFunc(leases, func(first, second *pb.PinRequest) int {
+		return cmp.Or(cmp.Compare(second.TtlNs, first.TtlNs), cmp.Compare(first.PinId, second.PinId))
+	})
+	listedCount := maxListedLeases
+	for listedCount < min(len(leases), maxListedLongLeases) && leases[listedCount].TtlNs > maxSummaryTTL.Nanoseconds() {
+		listedCount++
+	}
+	if len(leases) > listedCount {
+		summary := &pb.PinRequest{PinId: t.summaryPinID, Timestamp: math.MaxUint64, TtlNs: leases[listedCount].TtlNs}
+		for _, lease := range leases[listedCount:] {
 			summary.Timestamp = min(summary.Timestamp, lease.Timestamp)
 		}
-		leases = append(leases[:maxListedLeases], summary)
+		leases = append(leases[:listedCount], summary)
 	}
 	slices.SortFunc(inherited, func(first, second *pb.PinRequest) int { return cmp.Compare(first.PinId, second.PinId) })
 	return append(leases, inherited...)
