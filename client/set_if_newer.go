@@ -245,7 +245,7 @@ func (s *conditionalSet) startRetry(ctx context.Context, rows []conditionalRow, 
 	}
 	s.retries.Go(func() {
 		if rpc.Sleep(ctx, delay) == nil {
-			s.writeRows(ctx, rows)
+			s.writeRows(routing.WithoutUploadObserver(ctx), rows)
 		} else {
 			s.failRows(rows, fmt.Errorf("%w: %w", context.Cause(ctx), reason))
 		}

@@ -46,20 +46,24 @@ func formatLargePage(pageIndex int, hasSharedPrefix bool) string {
 	return formatLine(fmt.Sprintf("https://large.example/%d", pageIndex), 1, `"links":[`+strings.Join(links, ",")+"]")
 }
 
+func startSlowLinkFixture(t *testing.T, storeCount int) *rollbackFixture {
+	network := new(memnet.Network)
+	cluster, host := clustertest.Start(t, clustertest.Options{Network: network, StoreCount: storeCount}), network.NewHost("gateway")
+	// The last packets of the closed connections must leave before the virtual time ends.
+	t.Cleanup(func() { time.Sleep(time.Second) })
+	slowClient := cluster.NewClient(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := host.Dial(ctx, address)
+		return throttledConnection{connection}, err
+	}))
+	index, err := linkindex.Open(t.Context(), slowClient)
+	require.NoError(t, err)
+	return &rollbackFixture{t: t, cluster: cluster, service: newService(t.Context(), t.Context(), slowClient, index, 0, defaultIngestLimits, slog.New(slog.DiscardHandler))}
+}
+
 func TestIngestOutlastsUploadOnSlowLink(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		network := new(memnet.Network)
-		cluster, host := clustertest.Start(t, clustertest.Options{Network: network}), network.NewHost("gateway")
-		// The last packets of the closed connections must leave before the virtual time ends.
-		t.Cleanup(func() { time.Sleep(time.Second) })
-		slowClient := cluster.NewClient(tunnel.WithDialer(func(ctx context.Context, address string) (net.Conn, error) {
-			connection, err := host.Dial(ctx, address)
-			return throttledConnection{connection}, err
-		}))
-		index, err := linkindex.Open(t.Context(), slowClient)
-		require.NoError(t, err)
-		startWorker(t, cluster)
-		f := &rollbackFixture{t: t, service: newService(t.Context(), t.Context(), slowClient, index, 0, defaultIngestLimits, slog.New(slog.DiscardHandler))}
+		f := startSlowLinkFixture(t, 1)
+		startWorker(t, f.cluster)
 
 		// Each message of the small pages takes 16 s, and the large page two minutes.
 		var smallPages strings.Builder
@@ -68,5 +72,28 @@ func TestIngestOutlastsUploadOnSlowLink(t *testing.T) {
 		}
 		require.Contains(t, f.serveRequest("POST /v1/ingest", strings.NewReader(smallPages.String()), nil), `"committed":1000,`)
 		require.Contains(t, f.serveRequest("POST /v1/ingest", strings.NewReader(formatLargePage(0, false)), nil), `"committed":1,`)
+	})
+}
+
+// Failure: each retry is uploaded to the remaining store, and postpones the timeout.
+func TestIngestWithoutQuorumTimesOutOnSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startSlowLinkFixture(t, 3)
+		formatPages := func(fetchSecond int) *strings.Reader {
+			var pages strings.Builder
+			for pageIndex := range 100 {
+				pages.WriteString(formatLine(fmt.Sprintf("https://a.example/%d", pageIndex), fetchSecond, fmt.Sprintf(`"links":["https://b.example/%04000d"]`, pageIndex)))
+			}
+			return strings.NewReader(pages.String())
+		}
+		stopWorker := startWorker(t, f.cluster)
+		require.Contains(t, f.serveRequest("POST /v1/ingest", formatPages(1), nil), `"committed":100,`)
+		stopWorker()
+		f.cluster.StoreNodes[1].Kill()
+		f.cluster.StoreNodes[2].Kill()
+		// One upload takes 6 s.
+		startTime := time.Now()
+		require.Contains(t, f.serveRequest("POST /v1/ingest?timeout=5m", formatPages(2), nil), `"error"`)
+		require.Less(t, time.Since(startTime), time.Minute)
 	})
 }

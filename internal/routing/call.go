@@ -87,6 +87,7 @@ func (r *Router) continueCall(ctx context.Context, start []byte, build func(shar
 				return nil, fmt.Errorf("%w: shard %d has had no leader for %.0f s (last error: %s)", ErrUnavailable, route.shard.Id, outageDuration.Seconds(), err.Error())
 			}
 		}
+		ctx = WithoutUploadObserver(ctx)
 		if cause := r.wait(ctx, &backoff); cause != nil {
 			if ctx.Err() != nil {
 				cause = getContextError()

@@ -4,11 +4,22 @@ import "context"
 
 type uploadObserverKey struct{}
 
-// WithUploadObserver returns a context whose requests call onProgress, which must not block, several
-// times a second while they wait for the bandwidth of the link to a store that responds. A stream
-// sends in order, so that wait ends under any load.
+// WithUploadObserver returns a context whose conditional writes call onProgress, which must not block,
+// several times a second while they wait for the bandwidth of the link to a store that responds. A
+// stream sends in order, so that wait ends under any load. A call stops reporting after as many
+// attempts as its shard has members, or after a PENDING response. The requests of a transaction never
+// report, since it may be repeated any number of times.
 func WithUploadObserver(ctx context.Context, onProgress func()) context.Context {
 	return context.WithValue(ctx, uploadObserverKey{}, onProgress)
+}
+
+// WithoutUploadObserver returns the context for retries whose number is unlimited. Their uploads
+// are no progress.
+func WithoutUploadObserver(ctx context.Context) context.Context {
+	if ctx.Value(uploadObserverKey{}) == nil {
+		return ctx
+	}
+	return context.WithValue(ctx, uploadObserverKey{}, nil)
 }
 
 // reportUploadProgress runs at each silence check that follows a sign of life. The caller holds the
@@ -19,7 +30,7 @@ func (s *storeStream) reportUploadProgress() {
 	}
 	sentID := s.sentID.Load()
 	for id, e := range s.pending {
-		if id <= sentID {
+		if id <= sentID || !e.isConditionalWrite {
 			continue
 		}
 		if onProgress, exists := e.ctx.Value(uploadObserverKey{}).(func()); exists {
