@@ -13,6 +13,10 @@ import (
 // largePageBytes is the size, stored or decoded, from which a page needs a reservation.
 const largePageBytes = 1 << 20
 
+// assumedPageBytes is the first reservation for a dropped value. A larger page is then read once
+// more, with a reservation of its size.
+const assumedPageBytes = 2 * largePageBytes
+
 // PageReserver waits until there is memory for a page of pageBytes. The caller calls release once
 // the page has been handled, and before its next reservation.
 type PageReserver func(ctx context.Context, pageBytes int64) (release func(), err error)
@@ -40,27 +44,43 @@ func dropLargeValues(cells []client.Cell) []client.Cell {
 }
 
 // visitWithReservation passes indexed, a cell of snapshot from dropLargeValues, to visit with its value.
-func visitWithReservation(ctx context.Context, snapshot *client.Snapshot, indexed client.Cell, visit func(client.Cell) error) (err error) {
-	isDropped := indexed.Exists && indexed.Value == nil
-	if reserve, exists := ctx.Value(pageReserverKey{}).(PageReserver); exists {
-		pageBytes := int64(crawl.MaxLinkBytesPerPage)
-		if !isDropped {
-			pageBytes = measureLargePage(indexed)
-		}
+func visitWithReservation(ctx context.Context, snapshot *client.Snapshot, indexed client.Cell, visit func(client.Cell) error) error {
+	reserve, hasReserver := ctx.Value(pageReserverKey{}).(PageReserver)
+	isDropped, pageBytes := indexed.Exists && indexed.Value == nil, int64(0)
+	if hasReserver && isDropped {
+		pageBytes = assumedPageBytes
+	} else if hasReserver {
+		pageBytes = measureLargePage(indexed)
+	}
+	// visitIfReserved raises pageBytes instead of calling visit if the page is larger.
+	visitIfReserved := func() (isVisited bool, err error) {
 		if pageBytes >= largePageBytes {
 			release, err := reserve(ctx, pageBytes)
 			if err != nil {
-				return err
+				return false, err
 			}
 			defer release()
 		}
+		if !isDropped {
+			return true, visit(indexed)
+		}
+		stored, err := snapshot.Get(ctx, indexed.Key)
+		if err != nil {
+			return false, err
+		}
+		if hasReserver {
+			if actualBytes := max(int64(len(stored.Value)), measureLargePage(stored)); actualBytes > pageBytes {
+				pageBytes = actualBytes
+				return false, nil
+			}
+		}
+		return true, visit(stored)
 	}
-	if isDropped {
-		if indexed, err = snapshot.Get(ctx, indexed.Key); err != nil {
+	for {
+		if isVisited, err := visitIfReserved(); isVisited || err != nil {
 			return err
 		}
 	}
-	return visit(indexed)
 }
 
 // measureLargePage returns the decoded size of the links of indexed, or zero if they are too few to

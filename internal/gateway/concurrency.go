@@ -7,6 +7,8 @@ type concurrencyLimit struct {
 	slots *sharedSemaphore
 	// memoryBytes is what each request reserves.
 	memoryBytes int64
+	// needsHeadroom admits a request only if its token could also reserve memory for queries and feeds.
+	needsHeadroom bool
 	// waiting, if not nil, applies instead to requests that have indexed_through or call
 	// moveToWaitingLimit, so that a stalled index does not let them take every slot.
 	waiting *concurrencyLimit

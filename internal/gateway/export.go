@@ -137,7 +137,7 @@ func (s *service) handleExport(ctx context.Context, incoming *request) (any, err
 	var rowCount int64
 	// The client opens its other files once the headers tell it the snapshot.
 	if _, err = output.Write(nil); err == nil {
-		rowCount, err = file.WriteRange(linkindex.WithPageReserver(ctx, s.reservePage), export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}, rows, output)
+		rowCount, err = file.WriteRange(linkindex.WithPageReserver(ctx, s.newExportPageReserver()), export.Source{Cluster: s.cluster, Index: s.index, Snapshot: snapshot, Filter: filter}, rows, output)
 	}
 	if err == nil && endsWithRowCount {
 		_, err = fmt.Fprintf(output, `{"row_count":%d}`+"\n", rowCount)

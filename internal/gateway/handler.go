@@ -134,7 +134,7 @@ func (r *route) serveRequest(s *service, policy accessPolicy, uploads *transfer.
 		if !share.TryAcquire(1) {
 			return nil, newError(api.CodeOverloaded, "gateway is at its limit of %d concurrent %s%s", limit.limit, limit.kind, share.describeLimit())
 		}
-		incoming.heldLimit = limit
+		incoming.heldLimit, incoming.memory.needsHeadroom = limit, limit.needsHeadroom
 		defer func() { incoming.heldLimit.slots.getShare(incoming).Release(1) }()
 		if err := s.reserveMemory(incoming, limit.memoryBytes); err != nil {
 			return nil, classifyError(incoming.Context(), err)

@@ -4,10 +4,13 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/memory"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	readCopyCount = 5
 	// minMeteredBytes exempts the queries whose estimate is below minReservationBytes, unless it is far off.
 	minMeteredBytes = 2 * minReservationBytes
+	// maxHeadroomBytes covers a batch of a change feed and several large queries.
+	maxHeadroomBytes = 24 << 20
 )
 
 // estimatePageMemory assumes the longest links, as they are received in both versions of
@@ -34,12 +39,33 @@ func estimatePageMemory(linkCount int) int64 {
 func (l *ingestLimits) getLargePageBytes() int64 { return l.maxReservedBytes / 2 }
 
 // reservePage is the linkindex.PageReserver of exports and feeds. It waits, since a refusal would cut their responses.
+// A reservation has at most half of the pool, so that one slow client cannot block all others.
 func (s *service) reservePage(ctx context.Context, pageBytes int64) (release func(), _ error) {
-	byteCount := min(readCopyCount*pageBytes, s.limits.getLargePageBytes())
+	byteCount := min(readCopyCount*pageBytes, s.limits.getLargePageBytes()/2)
 	if s.largePageMemory.Acquire(ctx, byteCount) != nil {
 		return nil, context.Cause(ctx)
 	}
 	return func() { s.largePageMemory.Release(byteCount) }, nil
+}
+
+// newExportPageReserver returns reservePage for the concurrent scans of one export. They hold one
+// reservation at a time, since each lasts until the client has received its page.
+func (s *service) newExportPageReserver() linkindex.PageReserver {
+	exportSlot := semaphore.NewWeighted(1)
+	return func(ctx context.Context, pageBytes int64) (func(), error) {
+		if exportSlot.Acquire(ctx, 1) != nil {
+			return nil, context.Cause(ctx)
+		}
+		release, err := s.reservePage(ctx, pageBytes)
+		if err != nil {
+			exportSlot.Release(1)
+			return nil, err
+		}
+		return func() {
+			release()
+			exportSlot.Release(1)
+		}, nil
+	}
 }
 
 // scaleTo returns the limits, which suit memory.DefaultBudget, for another budget.
@@ -55,6 +81,8 @@ func (l ingestLimits) scaleTo(budget memory.Budget) ingestLimits {
 type requestMemory struct {
 	// readBytes is the size of the stores' responses.
 	readBytes atomic.Int64
+	// needsHeadroom is that of the request's concurrencyLimit.
+	needsHeadroom bool
 	// service.reservationMutex guards the rest. err is set once the request has been refused.
 	estimatedBytes, heldBytes int64
 	err                       error
@@ -97,11 +125,16 @@ func (s *service) growReservation(incoming *request, totalBytes int64) error {
 		share.Release(reservation.heldBytes)
 		reservation.heldBytes, reservation.err = 0, cause
 	}
-	if !share.tryGrow(reservation.heldBytes, totalBytes) {
+	var headroomBytes int64
+	if reservation.needsHeadroom {
+		headroomBytes = min(maxHeadroomBytes, s.limits.maxReservedBytes/10)
+	}
+	if !share.tryGrow(reservation.heldBytes, totalBytes+headroomBytes) {
 		release(newError(api.CodeOverloaded, "gateway cannot reserve %d bytes for the request: others hold its %d bytes for large reads, a share of --memory%s",
 			totalBytes, s.limits.maxReservedBytes, share.describeLimit()))
 		return reservation.err
 	}
+	share.Release(headroomBytes)
 	if reservation.heldBytes == 0 {
 		context.AfterFunc(incoming.Context(), func() {
 			s.reservationMutex.Lock()

@@ -43,6 +43,8 @@ func listRoutes() []route {
 	statuses := newConcurrencyLimit("status requests", 64)
 	samples := newConcurrencyLimit("overview and shard list requests", 256)
 	backups := newBufferingLimit("backup and restore requests", 64, 8<<20)
+	exportStreams := newBufferingLimit("export streams", 40, 24<<20)
+	exportStreams.needsHeadroom = true
 	verifications := newBufferingLimit("verifications", 4, 64<<20)
 	// Concurrent sweeps of one shard would fill its backlog.
 	blockChanges := newConcurrencyLimit("block and unblock requests", 4)
@@ -75,7 +77,7 @@ func listRoutes() []route {
 		{get, "/v1/top/clusters", read, (*service).handleTopClusters, reading("limit"), queryTimeout, queries},
 		{post, "/v1/lookup", read, (*service).handleLookup, reading(followRedirectsParameter), queryTimeout, lookups},
 		{get, "/v1/export", read, (*service).handlePlanExport, reading("format", "files", "domain", "url_prefix", "partition"), 0, newConcurrencyLimit("export plans", 16)},
-		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count", "domain", "url_prefix", "range"), 0, newBufferingLimit("export streams", 40, 24<<20)},
+		{get, "/v1/export/{file}", read, (*service).handleExport, reading("row_count", "domain", "url_prefix", "range"), 0, exportStreams},
 		{get, "/v1/changes", read, (*service).handleChanges, []string{"feed", "since", "until", "since_time", "until_time", "views", "domain", "url_prefix", "partition", "totals", "interval", "index_id"}, 0, newConcurrencyLimit("change feeds", 64)},
 		{get, "/v1/feeds", read, (*service).handleListFeeds, nil, queryTimeout, feedRequests},
 		{post, "/v1/feeds/create", write, (*service).handleCreateFeed, []string{"name", "max_lag", "checkpoint"}, queryTimeout, feedRequests},

@@ -20,4 +20,4 @@ Ten streams of twelve pages of 15 MB, at `--memory=1GiB`, whose clients paused f
 
 **Test:** `TestStalledStreamsOfLargePagesStayWithinTheirMemory`. It replaces a test that required a 429 for the second stream, which now waits.
 
-**Cost:** a large value is read two or three times. At 1 GiB one page of the largest size is sent at a time, so a client that stops reading delays the large pages of other streams, until its idle timeout of 2 minutes. A page of over 2 MiB ends its Parquet row group.
+**Cost:** a large value is read two or three times. At 1 GiB one page of the largest size is sent at a time, so a client that stops reading delays the large pages of other streams, until its idle timeout of 2 minutes. A page of over 2 MiB ends its Parquet row group. The delay proved far wider, and [was fixed](bug-gateway-slow-export-stalls-other-feeds.md).
