@@ -32,9 +32,9 @@ func (r *run) checkBackpressure() error {
 	err := runSteps(
 		func() error { return restartWithBacklog(smallBacklog) },
 		func() error { return r.waitForRefusal("backlog limit") },
-		func() error { return r.waitForStatus(`index +lag ([2-9]|\d\d)[.\d]* ?s, backlog [1-9]`) },
 		func() error { return r.waitForProgress("spill notifications", r.checkSpilled) },
 		func() error { return r.waitForProgress("commit without workers", r.storage.TryCommitToAllTables) },
+		func() error { return r.waitForStatus(`index +lag ([2-9]|\d\d)[.\d]* ?s, backlog [1-9]`) },
 		func() error { return restartWithBacklog(0) },
 	)
 	signalWorkers(syscall.SIGCONT)

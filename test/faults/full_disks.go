@@ -85,10 +85,10 @@ func (r *run) checkOneFullDisk() error {
 	return runSteps(
 		func() error { return r.restartStores(store) },
 		r.checkProgress,
-		func() error { return r.waitForStatus(`disk \w+ +` + name + " has") },
 		func() error {
 			return r.waitForProgress("move the replicas off "+name, func(ctx context.Context) error { return r.checkEvacuated(ctx, name) })
 		},
+		func() error { return r.waitForStatus(`disk \w+ +` + name + " has") },
 	)
 }
 
@@ -121,14 +121,14 @@ func (r *run) checkAllDisksFull() error {
 	if err := r.waitForRefusal("disks are full"); err != nil {
 		return err
 	}
-	if err := r.waitForStatus(`disk (full|exhausted) +store`); err != nil {
-		return err
-	}
 	timestamp, err := r.client.AllocateTimestamp(r.ctx)
 	if err = errors.Join(err, r.crawl.TryReads(r.ctx)); err != nil {
 		return err
 	}
 	if err := r.waitForProgress("collect garbage", func(ctx context.Context) error { return r.CheckCollected(ctx, uint64(timestamp)) }); err != nil {
+		return err
+	}
+	if err := r.waitForStatus(`disk (full|exhausted) +store`); err != nil {
 		return err
 	}
 	removeLimits()

@@ -26,7 +26,7 @@ func TestInheritedLeaseEndsWithItsRelease(t *testing.T) {
 	requireFence(10, time.Minute)
 	require.NoError(t, later.update(&pb.PinRequest{PinId: 1}, now))
 	requireFence(20, time.Minute)
-	requireFence(1000, 2*time.Minute)
+	requireFence(1000, time.Minute+leaseSlack+time.Second)
 }
 
 func TestInheritedLeaseLastsForItsTTL(t *testing.T) {
