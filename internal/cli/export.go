@@ -159,6 +159,8 @@ func publishExport(ctx context.Context, stderr *console, directory location.Dire
 				return err
 			}
 		}
+	}
+	for _, fileName := range checkpoint.Options.Format.ListFiles() {
 		if err := directory.RemoveFile(ctx, fileName); err != nil {
 			return err
 		}

@@ -195,3 +195,26 @@ func TestS3DelayedUploadAddsNoFileToLaterExport(t *testing.T) {
 	_, err = location.ReadFile(t.Context(), directory, api.FileDomains)
 	require.ErrorIs(t, err, fs.ErrNotExist)
 }
+
+// Without the abort, a delayed upload could add an omitted file to the export.
+func TestS3ExportFailsIfItCannotAbortUploads(t *testing.T) {
+	server, gateway := s3test.Start(t), startIndex(t)
+	gateway.indexLines(t, sampleLines...)
+	const outputURL = testBucketURL + "/export"
+	gateway.requireSuccess(t, "export", "--output-dir", outputURL)
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method == http.MethodGet && request.URL.Query().Has("uploads") {
+			s3test.RefuseRequest(http.StatusForbidden, "AccessDenied")(response, request, forward)
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	})
+	result := gateway.runCommand(t, "export", "--output-dir", outputURL, "--files", "clusters").requireExitCode(t, exitFailure)
+	require.Contains(t, result.stderr, "s3:ListBucketMultipartUploads")
+	directory, err := location.Open(t.Context(), outputURL)
+	require.NoError(t, err)
+	for _, name := range api.ListExportFiles() {
+		_, err = location.ReadFile(t.Context(), directory, name)
+		require.NoError(t, err)
+	}
+}

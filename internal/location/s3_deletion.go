@@ -19,11 +19,15 @@ import (
 
 // The condition of a deletion is an entity tag, which a later object with the same content has too,
 // and which some servers ignore. So a deletion under a lock is presigned, and expires before that
-// lock can. Its time of signing is one that the server has reported, so no clocks are compared.
+// lock can. Its time of signing is the modification time of the lock, so no clocks are compared.
+// The Date of a response would not do, since a proxy replaces it.
 // After an attempt without a response, the owner neither writes nor unlocks until that has expired.
 
 // expiryMargin allows for clock rates, and for the server's work on a request that it has accepted.
 const expiryMargin = renewalInterval / 2
+
+// deletionValidity counts from the last renewal of the lock. A signature has whole seconds.
+const deletionValidity = (leaseDuration - expiryMargin) / time.Second * time.Second
 
 // expiringDeletionKey is the context key of an *expiringDeletion.
 type expiringDeletionKey struct{}
@@ -31,24 +35,32 @@ type expiringDeletionKey struct{}
 // expiringDeletion is the state of one request, whose attempts all expire at the same time.
 type expiringDeletion struct {
 	lease *lease
-	// serverTime is what the server's clock showed before the request. validity counts from it.
+	// serverTime is the result of readRenewalTime.
 	serverTime time.Time
-	validity   time.Duration
-	// deadline is the local time by which the request has expired, or zero before its first attempt.
-	deadline time.Time
+	// deadline is the local time by which the request has expired.
+	deadline    time.Time
+	isAttempted bool
 }
 
-// beginAttempt follows the check of the lease.
 func (d *expiringDeletion) beginAttempt() {
-	if !d.deadline.IsZero() {
+	if d.isAttempted {
 		d.lease.addUnansweredDeletion(d.deadline)
-		return
 	}
-	if d.validity = (leaseDuration - expiryMargin - d.lease.getAge()).Truncate(time.Second); d.validity <= 0 {
-		// The process was paused after that check, so the request must have expired already.
-		d.serverTime, d.validity = d.serverTime.Add(-leaseDuration), time.Second
+	d.isAttempted = true
+}
+
+// readRenewalTime returns the time, by the server's clock, at which l has last written its object.
+func (l *lease) readRenewalTime(ctx context.Context) (time.Time, error) {
+	if err := waitUntilLocked(ctx); err != nil {
+		return time.Time{}, err
 	}
-	d.deadline = time.Now().Add(d.validity + expiryMargin)
+	file, isOwned, err := l.inspectObject(ctx)
+	if err != nil {
+		return time.Time{}, err
+	} else if !isOwned {
+		return time.Time{}, errLockExpired
+	}
+	return file.download.info.ModTime(), nil
 }
 
 // expiringSigner presigns the requests that have an expiringDeletion.
@@ -63,7 +75,7 @@ func (s expiringSigner) SignHTTP(ctx context.Context, credentials aws.Credential
 	}
 	deletion.beginAttempt()
 	query := request.URL.Query()
-	query.Set("X-Amz-Expires", strconv.Itoa(int(deletion.validity/time.Second)))
+	query.Set("X-Amz-Expires", strconv.Itoa(int(deletionValidity/time.Second)))
 	request.URL.RawQuery = query.Encode()
 	request.Header.Del("X-Amz-Content-Sha256")
 	request.Header.Del("Amz-Sdk-Request") // It has the number of the attempt, and would change the URL.
@@ -76,22 +88,27 @@ func (s expiringSigner) SignHTTP(ctx context.Context, credentials aws.Credential
 }
 
 // sendDeletion reports isExpired if the server has refused the request because it arrived too late.
-func (p *prefix) sendDeletion(ctx context.Context, input *s3.DeleteObjectInput, serverTime time.Time) (isExpired bool, _ error) {
+func (p *prefix) sendDeletion(ctx context.Context, input *s3.DeleteObjectInput) (isExpired bool, _ error) {
 	heldLease, hasLease := ctx.Value(leaseKey{}).(*lease)
 	if !hasLease {
 		_, err := p.client.DeleteObject(ctx, input)
 		return false, err
 	}
-	deletion := &expiringDeletion{lease: heldLease, serverTime: serverTime}
-	_, err := p.client.DeleteObject(context.WithValue(ctx, expiringDeletionKey{}, deletion), input)
+	serverTime, err := heldLease.readRenewalTime(ctx)
+	if err != nil {
+		return false, err
+	}
+	deletion := &expiringDeletion{lease: heldLease, serverTime: serverTime, deadline: time.Now().Add(deletionValidity + expiryMargin)}
+	_, err = p.client.DeleteObject(context.WithValue(ctx, expiringDeletionKey{}, deletion), input)
 	if err == nil {
 		return false, nil
 	}
 	statusCode := 0
 	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok {
 		if statusCode = response.HTTPStatusCode(); statusCode == http.StatusForbidden {
-			responseTime := parseServerTime(response.Response.Header)
-			return !responseTime.Before(deletion.serverTime.Add(deletion.validity - time.Second)), err
+			// The error code is that of any denial. After a step of the server's clock, only the next renewal helps.
+			isExpired := strings.Contains(err.Error(), "expired") || time.Until(deletion.deadline) < deletionValidity/2
+			return isExpired && rpc.Sleep(ctx, renewalInterval/2) == nil, err
 		}
 	}
 	// A proxy can send status 5xx while the request is still in transit.
@@ -102,14 +119,6 @@ func (p *prefix) sendDeletion(ctx context.Context, input *s3.DeleteObjectInput, 
 		err = transportError.Err // Its URL has the signature and the session token.
 	}
 	return false, err
-}
-
-// parseServerTime returns the local time for a response without a Date header.
-func parseServerTime(header http.Header) time.Time {
-	if serverTime, err := http.ParseTime(header.Get("Date")); err == nil {
-		return serverTime
-	}
-	return time.Now()
 }
 
 // addUnansweredDeletion records that a deletion can take effect until deadline.

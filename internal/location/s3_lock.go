@@ -120,19 +120,29 @@ func (l *lease) acquire(ctx context.Context) error {
 
 // readObject updates l.entityTag.
 func (l *lease) readObject(ctx context.Context) (isOwned bool, _ error) {
+	file, isOwned, err := l.inspectObject(ctx)
+	if file != nil {
+		l.entityTag = &file.download.info.entityTag
+	} else if err == nil {
+		l.entityTag = nil
+	}
+	return isOwned, err
+}
+
+// inspectObject returns the object, which it has closed, or nil if that is absent.
+func (l *lease) inspectObject(ctx context.Context) (_ *objectFile, isOwned bool, _ error) {
 	file, err := l.parent.openObject(ctx, lockObjectName)
 	if errors.Is(err, fs.ErrNotExist) {
-		l.entityTag = nil
-		return false, nil
+		return nil, false, nil
 	} else if err != nil {
-		return false, err
+		return nil, false, err
 	}
 	defer func() { _ = file.Close() }()
 	content, err := io.ReadAll(io.LimitReader(file, int64(len(l.ownerID))))
-	if err == nil {
-		l.entityTag = &file.download.info.entityTag
+	if err != nil {
+		return nil, false, err
 	}
-	return string(content) == l.ownerID, err
+	return &file, string(content) == l.ownerID, nil
 }
 
 // writeObject fails with ErrLocked if another process has written the object since it was last seen.

@@ -13,9 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/location/s3test"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Failure: requests that were delayed past the expiry of their lock replace the objects of its next owner.
@@ -133,6 +135,55 @@ func TestS3DelayedDeletionKeepsLaterObject(t *testing.T) {
 	}
 }
 
+// A proxy such as nginx replaces the Date header with the time of its own clock.
+func TestS3DeletionIgnoresClockOfProxy(t *testing.T) {
+	server := s3test.Start(t)
+	directory := openTestPrefix(t, "proxied")
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	for _, clockOffset := range []time.Duration{-time.Minute, time.Minute} {
+		require.NoError(t, WriteBytes(ctx, directory, "file", []byte("content")))
+		server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+			if signingTime, err := time.Parse("20060102T150405Z", request.URL.Query().Get("X-Amz-Date")); err == nil {
+				assert.False(t, signingTime.After(time.Now()), "the deletion outlasts its lock")
+			}
+			response.Header().Set("Date", time.Now().Add(clockOffset).UTC().Format(http.TimeFormat))
+			forward.ServeHTTP(response, request)
+		})
+		require.NoError(t, directory.RemoveFile(ctx, "file"))
+	}
+}
+
+// The server has checked the signature, and executes the deletion after that has expired.
+func TestS3StalledDeletionKeepsLaterObject(t *testing.T) {
+	server, content := s3test.Start(t), []byte("unchanged rows")
+	directory := openTestPrefix(t, "stalled")
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	require.NoError(t, WriteBytes(ctx, directory, "file", content))
+	conditions := make(chan string, 1)
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if request.Method != http.MethodDelete {
+			forward.ServeHTTP(response, request)
+			return
+		}
+		server.SetInterceptor(nil)
+		conditions <- request.Header.Get("If-Match")
+		s3test.RefuseRequest(http.StatusGatewayTimeout, "GatewayTimeout")(response, request, forward)
+	})
+	require.NoError(t, directory.RemoveFile(ctx, "file"))
+	require.NoError(t, WriteBytes(ctx, directory, "file", content))
+	later, err := directory.(*prefix).getVersion(t.Context(), "file")
+	require.NoError(t, err)
+	if condition := <-conditions; condition == "" || condition == *later.entityTag {
+		require.NoError(t, directory.RemoveFile(t.Context(), "file"))
+	}
+	_, err = ReadFile(t.Context(), directory, "file")
+	knownbug.ExpectFailure(t, "stalled-s3-deletion-removes-later-file", func(t require.TestingT) { require.NoError(t, err) })
+}
+
 func TestS3ExpiredDeletionIsRepeated(t *testing.T) {
 	server := s3test.Start(t)
 	directory := openTestPrefix(t, "expired")
@@ -146,9 +197,9 @@ func TestS3ExpiredDeletionIsRepeated(t *testing.T) {
 	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
 		if request.Method == http.MethodDelete {
 			deletionCount.Add(1)
-		} else if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, name) && readCount.Add(1) == 1 {
+		} else if request.Method == http.MethodGet && strings.HasSuffix(request.URL.Path, lockObjectName) && readCount.Add(1) == 1 {
 			// The response has been in transit for a minute.
-			response.Header().Set("Date", time.Now().Add(-time.Minute).UTC().Format(http.TimeFormat))
+			response.Header().Set("Last-Modified", time.Now().Add(-time.Minute).UTC().Format(http.TimeFormat))
 		}
 		forward.ServeHTTP(response, request)
 	})

@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -124,7 +125,6 @@ func (p *prefix) createUpload(ctx context.Context, name, nonce string) (uploadID
 	return aws.ToString(output.UploadId), nil
 }
 
-// AbortStaged does nothing if the caller lacks a permission for it.
 func (p *prefix) AbortStaged(ctx context.Context, name string) error {
 	output, err := p.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &p.bucket, Prefix: aws.String(p.key + name)})
 	if err = p.wrapError("list the uploads of", name, err); err == nil {
@@ -135,7 +135,7 @@ func (p *prefix) AbortStaged(ctx context.Context, name string) error {
 		}
 	}
 	if IsPermissionError(err) {
-		return nil
+		return fmt.Errorf("%w; grant s3:ListBucketMultipartUploads and s3:AbortMultipartUpload", err)
 	}
 	return err
 }

@@ -5,15 +5,11 @@ import (
 	"errors"
 	"io/fs"
 	"net/http"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
-	awsmiddleware "github.com/aws/aws-sdk-go-v2/aws/middleware"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
-	"github.com/aws/smithy-go/middleware"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // A request can be delayed past the end of its lock. So each one that replaces or deletes an object
@@ -23,16 +19,10 @@ import (
 type objectVersion struct {
 	entityTag *string
 	nonce     string
-	// serverTime is that of the response which named the version.
-	serverTime time.Time
 }
 
-func newObjectVersion(entityTag *string, objectMetadata map[string]string, resultMetadata middleware.Metadata) objectVersion {
-	var header http.Header
-	if response, ok := awsmiddleware.GetRawResponse(resultMetadata).(*smithyhttp.Response); ok {
-		header = response.Header
-	}
-	return objectVersion{aws.String(aws.ToString(entityTag)), objectMetadata[nonceMetadataKey], parseServerTime(header)}
+func newObjectVersion(entityTag *string, objectMetadata map[string]string) objectVersion {
+	return objectVersion{aws.String(aws.ToString(entityTag)), objectMetadata[nonceMetadataKey]}
 }
 
 // getConditions returns the headers If-Match and If-None-Match.
@@ -54,7 +44,7 @@ func (p *prefix) getVersion(ctx context.Context, name string) (objectVersion, er
 		return objectVersion{}, err
 	}
 	_ = output.Body.Close()
-	return newObjectVersion(output.ETag, output.Metadata, output.ResultMetadata), nil
+	return newObjectVersion(output.ETag, output.Metadata), nil
 }
 
 // getArchivedVersion is getVersion for an object in a storage class that refuses GET.
@@ -63,7 +53,7 @@ func (p *prefix) getArchivedVersion(ctx context.Context, name string) (objectVer
 	if err != nil {
 		return objectVersion{}, p.wrapError("open", name, err)
 	}
-	return newObjectVersion(output.ETag, output.Metadata, output.ResultMetadata), nil
+	return newObjectVersion(output.ETag, output.Metadata), nil
 }
 
 // replaceObject repeats write until the version that it gets is current. nonce, unless it is
@@ -104,11 +94,11 @@ func (p *prefix) RemoveFile(ctx context.Context, name string) error {
 // removeVersion reports isRetryable if a request with a new result of getVersion can succeed.
 func (p *prefix) removeVersion(ctx context.Context, name string, version objectVersion) (isRetryable bool, _ error) {
 	input := &s3.DeleteObjectInput{Bucket: &p.bucket, Key: aws.String(p.key + name), IfMatch: version.entityTag}
-	isExpired, err := p.sendDeletion(ctx, input, version.serverTime)
+	isExpired, err := p.sendDeletion(ctx, input)
 	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok && response.HTTPStatusCode() == http.StatusNotImplemented {
 		// Some servers have conditional writes, and no conditional deletions.
 		input.IfMatch = nil
-		isExpired, err = p.sendDeletion(ctx, input, version.serverTime)
+		isExpired, err = p.sendDeletion(ctx, input)
 	}
 	if wrapped := p.wrapError("delete", name, err); !errors.Is(wrapped, fs.ErrNotExist) {
 		return isExpired || isPreconditionFailure(err), wrapped
