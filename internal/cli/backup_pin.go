@@ -23,6 +23,9 @@ import (
 // maxPinnedPartitionCount leaves room for a second chain among the named feeds.
 const maxPinnedPartitionCount = 32
 
+// pinLagTolerance is the delay of an extension of a pin after which extendPin repeats it.
+const pinLagTolerance = time.Second
+
 func getPinName(manifest *backup.Manifest) string {
 	switch name := api.BackupPinPrefix + cmp.Or(manifest.PinID, manifest.ChainID); {
 	case manifest.RetainChangesMilliseconds == 0:
@@ -129,8 +132,18 @@ func (r *backupRun) extendPin(ctx context.Context, manifest *backup.Manifest) er
 	lag := time.Duration(pin.LagMilliseconds) * time.Millisecond
 	age := max(lag, min(snapshot.Timestamp().Time().Sub(position.Timestamp().Time()), pinRetention))
 	// A longer lag may be that of a later backup.
-	_, err = gateway.CreateFeedAt(ctx, name, max(age+r.retention, time.Duration(pin.MaxLagMilliseconds)*time.Millisecond), snapshot)
-	return err
+	maxLag := max(age+r.retention, time.Duration(pin.MaxLagMilliseconds)*time.Millisecond)
+	// After a delay, the request may have lowered the limit that another increment has set meanwhile.
+	for tolerance := pinLagTolerance; ; tolerance *= 2 {
+		if pin, err = gateway.CreateFeedAt(ctx, name, maxLag, snapshot); err != nil {
+			return err
+		}
+		currentLag := time.Duration(pin.LagMilliseconds) * time.Millisecond
+		if currentLag-lag <= tolerance {
+			return nil
+		}
+		lag, maxLag = currentLag, max(maxLag, currentLag+pinRetention)
+	}
 }
 
 // deleteExpiredPins returns the feeds that have not expired.

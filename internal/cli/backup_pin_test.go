@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client/admin"
@@ -87,4 +88,31 @@ func TestRetentionChangeAtFeedLimitSharesPinOfBase(t *testing.T) {
 	require.Contains(t, source.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, "pass at most 5h")
 	source.requireSuccess(t, "feed", "delete", "other0")
 	require.NotEqual(t, full.PinName, decodeResult[backupResult](t, source.requireSuccess(t, arguments...)).PinName)
+}
+
+func TestDelayedIncrementKeepsLagLimitOfLaterOne(t *testing.T) {
+	t.Parallel()
+	source, base := startSystem(t, clustertest.Options{}), t.TempDir()
+	pinName := source.writeBackupTo(t, base, "--retain-changes", "1h").PinName
+	getPin := func() admin.Feed {
+		pin, err := admin.New(source.client).GetFeed(t.Context(), pinName)
+		assert.NoError(t, err)
+		return pin
+	}
+	var laterLimit, listingCount atomic.Int64
+	runLaterIncrement := func() {
+		minLag := getPin().LagMilliseconds + 3*pinLagTolerance.Milliseconds()
+		assert.Eventually(t, func() bool { return getPin().LagMilliseconds > minLag }, conditionTimeout, pollInterval)
+		assert.Equal(t, exitSuccess, source.runCommand(t, "backup", "--output-dir", t.TempDir(), "--base", base).exitCode)
+		laterLimit.Store(getPin().MaxLagMilliseconds)
+	}
+	source.interceptRequests(t, "/v1/feeds", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		// The listings are those of checkBasePin, of extendPin, and of CreateFeedAt for its call timestamp.
+		if request.Method == http.MethodGet && listingCount.Add(1) == 3 {
+			runLaterIncrement()
+		}
+		forward.ServeHTTP(response, request)
+	}).writeBackupTo(t, t.TempDir(), "--base", base)
+	require.Positive(t, laterLimit.Load())
+	require.GreaterOrEqual(t, getPin().MaxLagMilliseconds, laterLimit.Load()-pinLagTolerance.Milliseconds())
 }
