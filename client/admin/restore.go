@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -21,6 +22,8 @@ const (
 	// abortTimeout bounds the reopening of the shards after a refused restore.
 	abortTimeout       = 30 * time.Second
 	stablePollInterval = 20 * time.Millisecond
+	// maxImportTimestampOffset is about one second.
+	maxImportTimestampOffset = 1 << 28
 )
 
 // ErrRestoreRefused reports a cluster that has data, or is not restoring the given backup.
@@ -80,12 +83,14 @@ func (c *Client) BeginRestore(ctx context.Context, options RestoreOptions) error
 
 // allocateImportTimestamp must follow the last commit of the closed shards.
 func (c *Client) allocateImportTimestamp(ctx context.Context, snapshot client.Timestamp) (uint64, error) {
-	if snapshot == 0 {
-		now, err := c.cluster.AllocateTimestamp(ctx)
-		if err != nil {
-			return 0, err
-		}
+	switch now, err := c.cluster.AllocateTimestamp(ctx); {
+	case err != nil:
+		return 0, err
+	case snapshot == 0:
 		snapshot = now + rowcodec.MaxImportBatchCount
+	case snapshot >= now:
+		// The result becomes the ID of the index, which must differ from that of another restore of the backup.
+		snapshot += rand.N[client.Timestamp](maxImportTimestampOffset)
 	}
 	if _, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.AdvanceOracle, &pb.AdvanceOracleRequest{Timestamp: uint64(snapshot)}); err != nil {
 		return 0, err
