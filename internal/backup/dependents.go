@@ -55,7 +55,21 @@ func (w *Writer) ConfirmBase(ctx context.Context, backupID string) error {
 	if record, err := newDependentRecord(w.directory, w.baseDirectory, ""); err == nil {
 		_ = w.baseDirectory.RemoveFile(ctx, record.getFileName()) // One that remains only keeps the base.
 	}
+	// These records outlast a base that is deleted, and merged again. A source may be read-only.
+	for _, source := range listSourcesOf(ctx, w.baseDirectory) {
+		if record, err := newDependentRecord(w.directory, source, backupID); err == nil {
+			_ = record.writeFile(ctx, source, record.getFileName())
+		}
+	}
 	return nil
+}
+
+// listSourcesOf returns the result of listSources for the backup in directory, or nil if that has none.
+func listSourcesOf(ctx context.Context, directory location.Directory) (sources []location.Directory) {
+	if manifest, err := ReadManifest(ctx, directory); err == nil {
+		sources, _ = member{manifest, directory}.listSources(ctx)
+	}
+	return sources
 }
 
 func (w *Writer) writeDependentRecord(ctx context.Context, backupID string) error {
@@ -97,32 +111,50 @@ func (w *Writer) checkBase(ctx context.Context) error {
 	return nil
 }
 
-// findDependent returns why a recorded increment may need d, or "" if none does. The increments in
-// removed do not count.
-func (d *PruneDecision) findDependent(ctx context.Context, removed []*PruneDecision) (reason string, _ error) {
-	names, err := listRecordNames(ctx, d.member.directory, dependentFilePrefix)
-	if err != nil {
-		return "", err
-	}
-	for _, name := range names {
-		if slices.ContainsFunc(removed, func(increment *PruneDecision) bool {
-			return slices.Contains(increment.bases, d) && increment.ownsRecord(ctx, d.member.directory, name)
-		}) {
-			continue
+// findDependent returns why an increment that is recorded in d, in its copies or in sources may need
+// d, or "" if none does. The increments in removed do not count.
+func (d *PruneDecision) findDependent(ctx context.Context, sources []location.Directory, removed []*PruneDecision) (reason string, _ error) {
+	for _, holder := range d.listRecordHolders(sources) {
+		names, err := listRecordNames(ctx, holder, dependentFilePrefix)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return "", err
 		}
-		if dependent, err := d.checkDependent(ctx, name); err != nil {
-			return fmt.Sprintf("an increment may need it (%v); if that no longer exists, delete %s/%s", err, d.Location, name), context.Cause(ctx)
-		} else if dependent != nil {
-			return fmt.Sprintf("the increment %s needs it", dependent), nil
+		for _, name := range names {
+			if slices.ContainsFunc(removed, func(increment *PruneDecision) bool {
+				return d.member.isBaseOf(increment.member) && increment.ownsRecord(ctx, holder, name)
+			}) {
+				continue
+			}
+			if dependent, err := d.checkDependent(ctx, holder, name); err != nil {
+				return fmt.Sprintf("an increment may need it (%v); if that no longer exists, delete %s/%s", err, holder, name), context.Cause(ctx)
+			} else if dependent != nil && !d.isServedByCopy(ctx, dependent) {
+				return fmt.Sprintf("the increment %s needs it", dependent.Location), nil
+			}
 		}
 	}
 	return "", nil
 }
 
-// checkDependent returns the directory that the record in the file name refers to, if that needs d.
-// It fails if the increment may be elsewhere.
-func (d *PruneDecision) checkDependent(ctx context.Context, name string) (location.Directory, error) {
-	record, directory, dependent, err := loadDependent(ctx, d.member.directory, name)
+// listRecordHolders returns the distinct directories of d, of its copies in the root, and of sources.
+func (d *PruneDecision) listRecordHolders(sources []location.Directory) []location.Directory {
+	holders := []location.Directory{d.member.directory}
+	for _, other := range d.copies {
+		if !other.isExternal {
+			holders = append(holders, other.member.directory)
+		}
+	}
+	for _, source := range sources {
+		if !slices.ContainsFunc(holders, func(holder location.Directory) bool { return holder.String() == source.String() }) {
+			holders = append(holders, source)
+		}
+	}
+	return holders
+}
+
+// checkDependent returns the backup that the record in the file name of holder refers to, if that is
+// an increment of d. It fails if the increment may be elsewhere.
+func (d *PruneDecision) checkDependent(ctx context.Context, holder location.Directory, name string) (*PruneDecision, error) {
+	record, directory, dependent, err := loadDependent(ctx, holder, name)
 	switch {
 	case err != nil || directory == nil:
 		return nil, err
@@ -132,7 +164,7 @@ func (d *PruneDecision) checkDependent(ctx context.Context, name string) (locati
 		// It may have been moved, or be on another machine or on a disk that is not mounted.
 		return nil, fmt.Errorf("%s has no backup", directory)
 	case dependent != nil && dependent.BaseID == d.ID && (record.ID == "" || dependent.ID == "" || record.ID == dependent.ID):
-		return directory, nil
+		return dependent, nil
 	case record.ID != "":
 		return nil, fmt.Errorf("%s no longer has the increment %s", directory, record.ID)
 	default:
@@ -186,16 +218,21 @@ func (d *PruneDecision) ownsRecord(ctx context.Context, baseDirectory location.D
 func (d *PruneDecision) detachFromBases(ctx context.Context) {
 	if manifest := d.removedManifest; manifest != nil && manifest.IsIncrement() {
 		if baseDirectory, err := location.OpenReference(ctx, d.member.directory, manifest.Base.Location); err == nil {
-			if record, err := newDependentRecord(d.member.directory, baseDirectory, manifest.ID); err == nil {
-				_ = baseDirectory.RemoveFile(ctx, record.getFileName())
+			for _, holder := range append(listSourcesOf(ctx, baseDirectory), baseDirectory) {
+				if record, err := newDependentRecord(d.member.directory, holder, manifest.ID); err == nil {
+					_ = holder.RemoveFile(ctx, record.getFileName())
+				}
 			}
 		}
 	}
 	for _, base := range d.bases {
-		names, _ := listRecordNames(ctx, base.member.directory, dependentFilePrefix)
-		for _, name := range names {
-			if d.ownsRecord(ctx, base.member.directory, name) {
-				_ = base.member.directory.RemoveFile(ctx, name)
+		// The base is last, since a source with a record that its copy lacks does not release that copy.
+		for _, holder := range slices.Backward(base.listRecordHolders(listSourcesOf(ctx, base.member.directory))) {
+			names, _ := listRecordNames(ctx, holder, dependentFilePrefix)
+			for _, name := range names {
+				if d.ownsRecord(ctx, holder, name) {
+					_ = holder.RemoveFile(ctx, name)
+				}
 			}
 		}
 	}

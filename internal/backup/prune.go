@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -48,8 +49,16 @@ type PruneDecision struct {
 	isExternal, hasRemovalFile, isPartlyRemoved bool
 	// removedManifest is the file that a partly removed backup still has, or nil.
 	removedManifest *Manifest
-	// These are set once checkCountedBackups has proved them.
-	hasIntactFiles, isConsistent bool
+	// isConsistent is set once checkCountedBackups has proved it.
+	isConsistent bool
+	// lacksPartitions is set if the backup would count toward keptCount if it were among completeIDs.
+	lacksPartitions bool
+	// verifier is shared by the decisions of a plan.
+	verifier fileVerifier
+	// copies has the other directories of the same partition of the backup.
+	copies []*PruneDecision
+	// isNeededBase is set in the bases of each backup that stays.
+	isNeededBase bool
 	// bases has the directory of the base and then its identical copies, or all copies of a base that was moved.
 	bases []*PruneDecision
 	// chainLength is zero if the backup cannot be restored.
@@ -59,36 +68,54 @@ type PruneDecision struct {
 // PlanPruning decides on all backups under root, newest first. Of each index it keeps the
 // keptCount newest that can be restored, all later ones, and the bases of those. Before it
 // selects any backup for removal, it reads those keptCount. Unless acceptsUnrecorded is set, it
-// also keeps each backup that can have increments of which it has no record.
-func PlanPruning(ctx context.Context, root location.Directory, keptCount int, acceptsUnrecorded bool) ([]*PruneDecision, error) {
+// also keeps each backup that can have increments of which it has no record. A backup of which root
+// has only some partitions counts if it is among completeIDs. Each of those must be intact.
+func PlanPruning(ctx context.Context, root location.Directory, keptCount int, acceptsUnrecorded bool, completeIDs ...string) ([]*PruneDecision, error) {
 	decisions, err := findBackups(ctx, root)
 	if err != nil {
 		return nil, err
 	}
+	verifier := fileVerifier{}
 	for _, decision := range decisions {
-		decision.acceptsUnrecorded = acceptsUnrecorded
+		decision.acceptsUnrecorded, decision.verifier = acceptsUnrecorded, verifier
 	}
 	slices.SortStableFunc(decisions, func(first, second *PruneDecision) int {
 		return cmp.Compare(second.Snapshot.Timestamp(), first.Snapshot.Timestamp())
 	})
 	for {
-		counted := selectActions(decisions, keptCount)
-		var removed []*PruneDecision
-		for _, decision := range decisions {
-			if err := decision.keepIfNeeded(ctx, removed); err != nil {
-				return nil, err
-			} else if decision.Action == ActionRemove && !decision.isPartlyRemoved {
-				removed = append(removed, decision)
-			}
-		}
-		if len(removed) == 0 || checkCountedBackups(ctx, counted) || ctx.Err() != nil {
-			return decisions, context.Cause(ctx)
+		counted := selectActions(decisions, keptCount, completeIDs)
+		removedCount, err := keepNeededBackups(ctx, decisions)
+		if err != nil {
+			return nil, err
+		} else if (removedCount == 0 && len(completeIDs) == 0) || checkCountedBackups(ctx, counted) || ctx.Err() != nil {
+			return decisions, cmp.Or(context.Cause(ctx), checkCompleteIDs(decisions, counted, completeIDs))
 		}
 	}
 }
 
+// keepNeededBackups repeats keepIfNeeded until no action changes, since each backup that stays can keep its copies.
+func keepNeededBackups(ctx context.Context, decisions []*PruneDecision) (removedCount int, _ error) {
+	for isChanged := true; isChanged; {
+		var removed []*PruneDecision
+		isChanged = false
+		for _, decision := range decisions {
+			if decision.Action != ActionRemove || decision.isPartlyRemoved {
+				continue
+			} else if err := decision.keepIfNeeded(ctx, removed); err != nil {
+				return 0, err
+			} else if decision.Action == ActionRemove {
+				removed = append(removed, decision)
+			} else {
+				isChanged = true
+			}
+		}
+		removedCount = len(removed)
+	}
+	return removedCount, nil
+}
+
 // selectActions returns the partitions of each backup that counts toward keptCount, newest first.
-func selectActions(decisions []*PruneDecision, keptCount int) (counted [][]*PruneDecision) {
+func selectActions(decisions []*PruneDecision, keptCount int, completeIDs []string) (counted [][]*PruneDecision) {
 	copiesByID := map[string][]*PruneDecision{}
 	for _, decision := range decisions {
 		if decision.resetAction(); decision.ID != "" {
@@ -97,12 +124,16 @@ func selectActions(decisions []*PruneDecision, keptCount int) (counted [][]*Prun
 	}
 	for _, decision := range slices.Backward(decisions) {
 		decision.linkBases(copiesByID[decision.BaseID])
+		decision.copies = slices.DeleteFunc(slices.Clone(copiesByID[decision.ID]), func(candidate *PruneDecision) bool {
+			return candidate == decision || candidate.member.Partition != decision.member.Partition
+		})
 	}
 	keptCountByIndexID := map[client.Timestamp]int{}
 	for _, decision := range decisions {
 		copies := slices.DeleteFunc(copiesByID[decision.ID], func(candidate *PruneDecision) bool { return candidate.isExternal })
-		if indexID := decision.member.IndexID; len(copies) > 0 && indexID != 0 && keptCountByIndexID[indexID] < keptCount {
-			if partitions := keepCopies(copies); partitions != nil {
+		isComplete := slices.Contains(completeIDs, decision.ID)
+		if indexID := decision.member.IndexID; len(copies) > 0 && indexID != 0 && (isComplete || keptCountByIndexID[indexID] < keptCount) {
+			if partitions := keepCopies(copies, isComplete); partitions != nil {
 				keptCountByIndexID[indexID]++
 				counted = append(counted, partitions)
 			}
@@ -118,6 +149,7 @@ func selectActions(decisions []*PruneDecision, keptCount int) (counted [][]*Prun
 }
 
 func (d *PruneDecision) resetAction() {
+	d.isNeededBase, d.lacksPartitions = false, false
 	switch d.Reason, d.bases, d.chainLength = "", nil, 0; {
 	case d.Problem != "":
 		d.Action = ActionKeepUnusable
@@ -132,26 +164,30 @@ func (d *PruneDecision) resetAction() {
 
 func (d *PruneDecision) keepBases() {
 	for _, base := range d.bases {
-		if base.Action == ActionRemove {
+		if base.isNeededBase = true; base.Action == ActionRemove {
 			base.Action = ActionKeepBase
 			base.keepBases()
 		}
 	}
 }
 
-// keepIfNeeded cancels the removal of a backup that may have an increment outside removed.
+// keepIfNeeded cancels the removal of a backup that may have an increment outside removed, or that a copy cannot replace.
 func (d *PruneDecision) keepIfNeeded(ctx context.Context, removed []*PruneDecision) (err error) {
 	if d.Action != ActionRemove || d.isPartlyRemoved {
 		return nil
 	}
-	switch d.Reason, err = d.findDependent(ctx, removed); {
+	sources, hasAllSources := d.member.listSources(ctx)
+	if d.Reason, err = d.findDependent(ctx, sources, removed); d.Reason == "" && err == nil {
+		d.Reason = d.findUnreliableCopy(ctx)
+	}
+	switch {
 	case d.Reason != "":
 		d.Action = ActionKeepBase
 	case err != nil || d.acceptsUnrecorded:
 		return err
 	case !d.member.RecordsIncrements:
 		d.Action, d.Reason = ActionKeepUnrecorded, "v0.4.0 can have written an increment of it elsewhere"
-	case d.mayReplaceSource(ctx):
+	case !hasAllSources:
 		d.Action, d.Reason = ActionKeepUnrecorded, "it is a merged copy, and the increments of its missing source may need it"
 	default:
 		return nil
@@ -187,9 +223,11 @@ func (d *PruneDecision) refersToBase(candidate *PruneDecision) bool {
 
 // keepCopies keeps all copies of a backup, since two may share their files, or one may replace another
 // meanwhile. If the whole backup can be restored, it returns the shortest chain of each partition.
-func keepCopies(copies []*PruneDecision) []*PruneDecision {
-	shortestByPartition := map[client.Partition]*PruneDecision{}
+// isComplete states that the partitions which copies lacks are intact elsewhere.
+func keepCopies(copies []*PruneDecision, isComplete bool) []*PruneDecision {
+	shortestByPartition, isPresent := map[client.Partition]*PruneDecision{}, map[client.Partition]bool{}
 	for _, candidate := range copies {
+		isPresent[candidate.member.Partition] = true
 		if shortest := shortestByPartition[candidate.member.Partition]; candidate.chainLength > 0 && (shortest == nil || candidate.chainLength < shortest.chainLength) {
 			shortestByPartition[candidate.member.Partition] = candidate
 		}
@@ -197,7 +235,13 @@ func keepCopies(copies []*PruneDecision) []*PruneDecision {
 			candidate.Action = ActionKeep
 		}
 	}
-	if len(shortestByPartition) != copies[0].member.Partition.GetCount() {
+	if len(shortestByPartition) != len(isPresent) {
+		return nil
+	} else if partitionCount := copies[0].member.Partition.GetCount(); len(isPresent) != partitionCount && !isComplete {
+		for _, candidate := range copies {
+			candidate.lacksPartitions = true
+			candidate.Reason = fmt.Sprintf("it does not count, since the directory has only %d of its %d partitions", len(isPresent), partitionCount)
+		}
 		return nil
 	}
 	return slices.SortedFunc(maps.Values(shortestByPartition), func(first, second *PruneDecision) int {

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -18,12 +20,9 @@ func checkCountedBackups(ctx context.Context, counted [][]*PruneDecision) bool {
 	for _, partitions := range counted {
 		for _, partition := range partitions {
 			for _, decision := range partition.listChain() {
-				if !decision.hasIntactFiles {
-					if err := decision.member.checkFiles(ctx); err != nil {
-						decision.Problem = err.Error()
-						return false
-					}
-					decision.hasIntactFiles = true
+				if err := decision.verifier.checkMember(ctx, decision.member); err != nil {
+					decision.Problem = err.Error()
+					return false
 				}
 			}
 		}
@@ -39,6 +38,55 @@ func checkCountedBackups(ctx context.Context, counted [][]*PruneDecision) bool {
 		isCheckedByIndexID[partitions[0].member.IndexID] = true
 	}
 	return true
+}
+
+// checkCompleteIDs fails unless each of completeIDs counts. Otherwise the other machines would
+// remove their partitions of the backups that this one falls back to.
+func checkCompleteIDs(decisions []*PruneDecision, counted [][]*PruneDecision, completeIDs []string) error {
+	for _, backupID := range completeIDs {
+		if !slices.ContainsFunc(counted, func(partitions []*PruneDecision) bool { return partitions[0].ID == backupID }) {
+			cause := "it or one of its bases is missing or damaged"
+			if index := slices.IndexFunc(decisions, func(d *PruneDecision) bool { return d.ID == backupID && d.Problem != "" }); index >= 0 {
+				cause = decisions[index].Location + ": " + decisions[index].Problem
+			}
+			return fmt.Errorf("the backup %s is not complete, so none is removed: %s", backupID, cause)
+		}
+	}
+	return nil
+}
+
+// NeedsCompleteIDs reports whether more than keptCount backups of an index stay, and its oldest
+// stays because the root has only some of its partitions.
+func NeedsCompleteIDs(decisions []*PruneDecision, keptCount int) bool {
+	oldestByIndexID, keptIDsByIndexID := map[client.Timestamp]*PruneDecision{}, map[client.Timestamp][]string{}
+	for _, decision := range decisions {
+		if indexID := decision.member.IndexID; decision.ID != "" && !decision.isExternal && decision.Action != ActionKeepUnusable {
+			if oldestByIndexID[indexID] = decision; !slices.Contains(keptIDsByIndexID[indexID], decision.ID) {
+				keptIDsByIndexID[indexID] = append(keptIDsByIndexID[indexID], decision.ID)
+			}
+		}
+	}
+	for indexID, oldest := range oldestByIndexID {
+		if oldest.lacksPartitions && len(keptIDsByIndexID[indexID]) > keptCount {
+			return true
+		}
+	}
+	return false
+}
+
+// fileVerifier has the result of checkFiles for each directory that a prune has read.
+type fileVerifier map[verifiedMember]error
+
+type verifiedMember struct{ location, backupID, baseID string }
+
+func (v fileVerifier) checkMember(ctx context.Context, m member) error {
+	key := verifiedMember{m.directory.String(), m.ID, m.Base.ID}
+	err, isChecked := v[key]
+	if !isChecked {
+		err = m.checkFiles(ctx)
+		v[key] = err
+	}
+	return err
 }
 
 // listChain returns a restorable backup and its bases, the full backup first.
@@ -76,6 +124,9 @@ func checkConsistency(ctx context.Context, partitions []*PruneDecision) error {
 			return err
 		}
 		summaries = append(summaries, summary)
+	}
+	if len(partitions) < partitions[0].member.Partition.GetCount() {
+		return nil // The totals need the partitions on the other machines.
 	}
 	_, err := JoinSummaries(summaries)
 	return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestPruneKeepsIncrementOfPartitionWhoseCopyIsDamaged(t *testing.T) {
@@ -30,7 +32,7 @@ func TestPruneKeepsIncrementOfPartitionWhoseCopyIsDamaged(t *testing.T) {
 	source.writeBackupTo(t, increment, "--partition", "1/2", "--min-snapshot", source.takeSnapshot(t).Token().String(), "--base", full)
 	mergeBackup(t, increment, merged)
 	editFile(t, filepath.Join(merged, "rows*"), flipLastBit)
-	pruneToNewest(t, root)
+	pruneToNewest(t, root, "--complete-backup", increment)
 	requireReadableChain(t, increment)
 }
 
@@ -104,6 +106,18 @@ func TestRestoreContinuesFromRepeatedPartition(t *testing.T) {
 	require.Equal(t, readTable(t, source.takeSnapshot(t), "zz"), readTable(t, target.takeSnapshot(t), "zz"))
 }
 
+// omitPageChunks returns a proxy that sends empty chunks for the page table.
+func (g testGateway) omitPageChunks(t *testing.T) testGateway {
+	return g.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		cursor, _ := base64.RawURLEncoding.DecodeString(request.URL.Query().Get("cursor"))
+		if rows, _ := admin.DecodeBackupCursor(cursor); strings.HasPrefix(rows.Start, linkindex.PageTable) {
+			sendEmptyChunk(response, request, forward)
+		} else {
+			forward.ServeHTTP(response, request)
+		}
+	})
+}
+
 func TestRevertChecksBackupOfEarlierRelease(t *testing.T) {
 	t.Parallel()
 	gateway, root := startSystem(t, clustertest.Options{}), t.TempDir()
@@ -112,15 +126,7 @@ func TestRevertChecksBackupOfEarlierRelease(t *testing.T) {
 	full, increment, merged, partition := filepath.Join(root, "0"), filepath.Join(root, "1"), filepath.Join(root, "1-full"), filepath.Join(root, "partition")
 	require.NoError(t, gateway.client.Split(t.Context(), linkindex.PageTable, ""))
 	earlier := gateway.omitBackupClusterVersion(t)
-	lossy := earlier.interceptRequests(t, "/v1/backup/chunk", func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
-		cursor, _ := base64.RawURLEncoding.DecodeString(request.URL.Query().Get("cursor"))
-		if rows, _ := admin.DecodeBackupCursor(cursor); strings.HasPrefix(rows.Start, linkindex.PageTable) {
-			sendEmptyChunk(response, request, forward)
-		} else {
-			forward.ServeHTTP(response, request)
-		}
-	})
-	lossy.writeBackupTo(t, full, "--retain-changes", "1h")
+	earlier.omitPageChunks(t).writeBackupTo(t, full, "--retain-changes", "1h")
 	gateway.writeBackupTo(t, increment, "--base", full)
 	mergeBackup(t, increment, merged)
 	earlier.writeBackupTo(t, partition, "--partition", "1/2", "--min-snapshot", gateway.waitForSnapshot(t))
@@ -130,4 +136,51 @@ func TestRevertChecksBackupOfEarlierRelease(t *testing.T) {
 	gateway.requireRevert(t, [4]int64{}, "--from-backup", partition, "--accept-unverified")
 	intact, _ := earlier.writeBackup(t)
 	gateway.requireRevert(t, [4]int64{}, "--from-backup", intact)
+}
+
+func TestPruneOfOnePartitionNeedsCompleteBackups(t *testing.T) {
+	t.Parallel()
+	source, _ := startSpreadIndex(t)
+	root := t.TempDir()
+	for _, name := range []string{"0", "1", "2"} {
+		source.writeBackupTo(t, filepath.Join(root, name), "--partition", "1/2", "--min-snapshot", source.waitForSnapshot(t))
+	}
+	arguments := []string{"backup", "prune", "--input-dir", root, "--keep", "1"}
+	require.Contains(t, runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, "--complete-backup")
+	require.Equal(t, map[string]string{"0": backup.ActionRemove, "1": backup.ActionKeep, "2": backup.ActionKeep}, pruneToNewest(t, root, "--complete-backup", filepath.Join(root, "1")))
+
+	// The other machines must not remove their partitions of backup 1.
+	editFile(t, filepath.Join(root, "2", "rows*"), flipLastBit)
+	result := runCommand(t, append(arguments, "--dry-run", "--complete-backup", filepath.Join(root, "2"))...)
+	require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "is not complete")
+}
+
+// The totals of a backup do not count the pages that no worker has indexed.
+func TestRevertKeepsUnindexedPagesThatEarlierBackupLacks(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startSystem(t, clustertest.Options{}), t.TempDir()
+	gateway.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", strings.Join(sampleLines, "\n")))
+	require.NoError(t, gateway.client.Split(t.Context(), linkindex.PageTable, ""))
+	gateway.omitBackupClusterVersion(t).omitPageChunks(t).writeBackupTo(t, directory)
+	gateway.startWorker(t)
+	gateway.requireSuccess(t, "wait")
+	result := gateway.runCommand(t, "revert", "--from-backup", directory, "--dry-run")
+	knownbug.ExpectFailure(t, "earlier-backup-lacks-uncounted-pages", func(t require.TestingT) { require.Equal(t, exitFailure, result.exitCode, result.stdout) })
+}
+
+// Both oracles continue from the snapshot of the backup, instead of from their clocks.
+func TestRestoresOfBackupAheadOfClockGetDifferentIndexIDs(t *testing.T) {
+	t.Parallel()
+	directory, _ := startSystem(t, clustertest.Options{Clock: func() time.Time { return time.Now().Add(30 * time.Second) }}).writeBackup(t)
+	indexIDs := map[client.Timestamp]bool{}
+	const restoreCount = 3
+	for range restoreCount {
+		target := startSystem(t, clustertest.Options{})
+		target.requireSuccess(t, "restore", "--input-dir", directory)
+		restoredDirectory, _ := target.writeBackup(t)
+		manifest, err := backup.ReadManifest(t.Context(), location.Local(restoredDirectory))
+		require.NoError(t, err)
+		indexIDs[manifest.IndexID] = true
+	}
+	require.Len(t, indexIDs, restoreCount)
 }

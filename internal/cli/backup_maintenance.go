@@ -87,6 +87,7 @@ type pruneResult struct {
 func newBackupPruneCommand() *cobra.Command {
 	var rootLocation string
 	var keptCount int
+	var completeLocations []string
 	var isJSON, acceptsUnrecorded bool
 	var result pruneResult
 	command := &cobra.Command{
@@ -98,18 +99,25 @@ that they are intact. It also keeps the bases of running increments, and of thos
 
 A backup from before 'upgrade finalize' of v0.5.0, and a merged copy whose source was deleted or
 replaced by hand, can have increments of which they have no record. Those backups stay until
---no-unrecorded-increments states that none that you need is outside ROOT.`,
+--no-unrecorded-increments states that none that you need is outside ROOT.
+
+If ROOT has only some partitions of each backup, name N backups with --complete-backup.
+Pass the same backups on every machine, and first succeed with --dry-run on all of them.`,
 		Args: requireNoArguments,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if result.Backups, err = pruneBackups(command.Context(), newConsole(command.ErrOrStderr()), rootLocation, keptCount, acceptsUnrecorded, result.IsDryRun); err != nil {
+			if result.Backups, err = pruneBackups(command.Context(), newConsole(command.ErrOrStderr()), rootLocation, completeLocations, keptCount, acceptsUnrecorded, result.IsDryRun); err != nil {
 				return fmt.Errorf("prune %s: %w", rootLocation, err)
 			}
-			return writeResult(command.OutOrStdout(), isJSON, result, result.addRows)
+			if err := writeResult(command.OutOrStdout(), isJSON, result, result.addRows); err != nil || !backup.NeedsCompleteIDs(result.Backups, keptCount) {
+				return err
+			}
+			return fmt.Errorf("prune %s: the directory has only some partitions of its backups; name %d that are complete on all machines with --complete-backup", rootLocation, keptCount)
 		},
 	}
 	addLocationFlag(command, &rootLocation, "input-dir", "the directory or S3 prefix under which the backups are")
 	addIntegerFlag(command, &keptCount, 1, "keep", "number of backups that stay restorable (required)")
 	_ = command.MarkFlagRequired("keep") // It fails only for a flag that does not exist.
+	command.Flags().StringArrayVar(&completeLocations, "complete-backup", nil, "the `directory` of a backup under ROOT whose other partitions are intact elsewhere; repeatable")
 	command.Flags().BoolVar(&acceptsUnrecorded, "no-unrecorded-increments", false, "also remove the backups that would get keep_unrecorded")
 	command.Flags().BoolVar(&result.IsDryRun, "dry-run", false, "only list the backups, and what would become of each")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")
@@ -131,13 +139,21 @@ func (r *pruneResult) addRows(rows table) {
 	}
 }
 
-func pruneBackups(ctx context.Context, stderr *console, rootLocation string, keptCount int, acceptsUnrecorded, isDryRun bool) ([]*backup.PruneDecision, error) {
+func pruneBackups(ctx context.Context, stderr *console, rootLocation string, completeLocations []string, keptCount int, acceptsUnrecorded, isDryRun bool) ([]*backup.PruneDecision, error) {
 	defer stderr.showElapsed("pruning backups")()
 	root, err := location.Open(ctx, rootLocation)
 	if err != nil {
 		return nil, err
 	}
-	decisions, err := backup.PlanPruning(ctx, root, keptCount, acceptsUnrecorded)
+	var completeIDs []string
+	for _, completeLocation := range completeLocations {
+		reader, err := (&backupSource{location: completeLocation}).openBackup(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("--complete-backup %s: %w", completeLocation, err)
+		}
+		completeIDs = append(completeIDs, reader.ID)
+	}
+	decisions, err := backup.PlanPruning(ctx, root, keptCount, acceptsUnrecorded, completeIDs...)
 	if err == nil && len(decisions) == 0 {
 		err = fmt.Errorf("there is no backup under %s", root)
 	}

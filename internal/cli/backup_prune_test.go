@@ -245,10 +245,21 @@ func TestPruneKeepsMergedCopyOnceItReplacesBase(t *testing.T) {
 		runCommand(t, "backup", "merge", "--input-dir", base, "--output-dir", directory).requireExitCode(t, exitSuccess)
 	}
 	require.NoError(t, errors.Join(os.RemoveAll(base), os.Rename(merged, base)))
-	require.Equal(t, map[string]string{"full": backup.ActionKeepBase, "base": backup.ActionKeepUnrecorded, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+	require.Equal(t, map[string]string{"full": backup.ActionKeepBase, "base": backup.ActionKeepUnrecorded, "unused": backup.ActionKeepBase, "newer": backup.ActionKeep}, pruneToNewest(t, root))
 	requireReadableChain(t, increment)
 	pruneToNewest(t, otherRoot)
-	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root, "--no-unrecorded-increments")["base"])
+	require.NoDirExists(t, increment)
+	requireRemovalOnlyWithFlag(t, root)
+}
+
+// requireRemovalOnlyWithFlag checks the merged copies of a deleted source, whose records could have named further increments.
+func requireRemovalOnlyWithFlag(t *testing.T, root string) {
+	t.Helper()
+	require.Equal(t, backup.ActionKeepUnrecorded, pruneToNewest(t, root)["base"])
+	actions := pruneToNewest(t, root, "--no-unrecorded-increments")
+	require.Subset(t, actions, map[string]string{"base": backup.ActionRemove, "unused": backup.ActionRemove, "newer": backup.ActionKeep})
+	require.NoDirExists(t, filepath.Join(root, "base"))
+	require.NoDirExists(t, filepath.Join(root, "unused"))
 }
 
 func TestPruneKeepsMergedBaseOfMovedIncrement(t *testing.T) {
@@ -271,8 +282,14 @@ func TestPruneKeepsMergedBaseOfMovedIncrement(t *testing.T) {
 		if !movesFirst {
 			require.NoError(t, os.Rename(current, previous))
 		}
-		require.Equal(t, map[string]string{"base": backup.ActionKeepUnrecorded, "unused": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+		require.Equal(t, map[string]string{"base": backup.ActionKeepUnrecorded, "unused": backup.ActionKeepBase, "newer": backup.ActionKeep}, pruneToNewest(t, root))
 		requireReadableChain(t, previous)
+
+		require.NoError(t, os.Rename(previous, current))
+		source.writeBackupTo(t, filepath.Join(otherRoot, "newest"))
+		pruneToNewest(t, otherRoot)
+		require.NoDirExists(t, current)
+		requireRemovalOnlyWithFlag(t, root)
 	}
 }
 

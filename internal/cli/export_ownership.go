@@ -60,19 +60,28 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, options a
 	names := options.Format.ListFiles()
 	owned = slices.DeleteFunc(slices.Clone(record.Files), func(file exportedFile) bool { return slices.Contains(names, file.Name) })
 	otherFormatCount := len(owned)
-	hasRecord := otherFormatCount < len(record.Files)
+	// An export by v0.4.0 leaves the record of an earlier one. Its views reveal that the record is outdated.
+	hasValidRecord := otherFormatCount < len(record.Files)
 	for _, name := range names {
 		file, head, tail, err := readFileEnds(ctx, directory, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return nil, nil, err
-		} else if !slices.Contains(record.Files, file) && (hasRecord || !hasExportLayout(name, head, tail)) {
+		}
+		switch {
+		case slices.Contains(record.Files, file):
+		case !hasExportLayout(name, head, tail):
 			return nil, nil, newForeignFileError(name)
-		} else if !hasRecord && name == api.FilePages && file.ByteCount > 0 {
+		case name != api.FilePages:
+			hasValidRecord = false
+		case file.ByteCount > 0:
 			unrecordedPages = &file
 		}
 		owned = append(owned, file)
+	}
+	if unrecordedPages != nil && hasValidRecord {
+		return nil, nil, fmt.Errorf("%w; if v0.4.0 exported it, delete %s", newForeignFileError(api.FilePages), exportRecordName)
 	}
 	// Exported pages are in the input format. They are likely those of an export only if views are
 	// beside them, and if this export, which repeats that one, selects them.

@@ -94,10 +94,12 @@ func TestPruneOfSourceReleasesItsMergedCopies(t *testing.T) {
 	source.writeBackupTo(t, filepath.Join(root, "next"), "--base", filepath.Join(root, "renamed"))
 	require.Equal(t, map[string]string{"full": backup.ActionRemove, "increment": backup.ActionRemove, "renamed": backup.ActionKeepBase, "next": backup.ActionKeep}, pruneToNewest(t, root))
 	require.NoDirExists(t, filepath.Join(root, "increment"))
-	for directory, name := range map[string]string{root: "renamed", archive: "archived"} {
-		source.writeBackupTo(t, filepath.Join(directory, "newer"))
-		require.Equal(t, backup.ActionRemove, pruneToNewest(t, directory)[name])
-		require.NoDirExists(t, filepath.Join(directory, name))
+	source.writeBackupTo(t, filepath.Join(root, "newer"))
+	require.Equal(t, map[string]string{"renamed": backup.ActionRemove, "next": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, root))
+	source.writeBackupTo(t, filepath.Join(archive, "newer"))
+	require.Equal(t, map[string]string{"archived": backup.ActionRemove, "newer": backup.ActionKeep}, pruneToNewest(t, archive))
+	for _, directory := range []string{filepath.Join(root, "renamed"), filepath.Join(archive, "archived")} {
+		require.NoDirExists(t, directory)
 	}
 }
 
@@ -122,4 +124,23 @@ func TestExportKeepsCrawlInputBesideUnrecordedExport(t *testing.T) {
 		require.Len(t, copyPaths, 1)
 		require.Equal(t, crawl, readDirectory(t, directory)[filepath.Base(copyPaths[0])])
 	}
+}
+
+// An export by v0.4.0 replaces the files, and leaves the record of the export before it.
+func TestExportReplacesFilesWithOutdatedRecord(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startIndex(t), t.TempDir()
+	arguments := []string{"export", "--output-dir", directory}
+	gateway.indexLines(t, sampleLines[0])
+	gateway.requireSuccess(t, arguments...)
+	outdatedRecord, err := os.ReadFile(filepath.Join(directory, exportRecordName))
+	require.NoError(t, err)
+	gateway.indexLines(t, sampleLines...)
+	gateway.requireSuccess(t, arguments...)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, exportRecordName), outdatedRecord, 0o666))
+	require.Contains(t, gateway.requireSuccess(t, arguments...).stderr, ".replaced-")
+
+	// Beside the recorded views, other pages are not those of an export.
+	editFile(t, filepath.Join(directory, api.FilePages), removeLastByte)
+	require.Contains(t, gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, exportRecordName)
 }
