@@ -17,7 +17,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
+
+const reservedBytesAt1GiB = 256 << 20
 
 // stalledExportFixture has indexed pages, and exports whose clients do not read.
 type stalledExportFixture struct {
@@ -67,16 +70,15 @@ func (f stalledExportFixture) serveGet(ctx context.Context, writer http.Response
 	f.handler.ServeHTTP(writer, httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/"+target, nil))
 }
 
-func (f stalledExportFixture) requireLinkCount(target string, expectedCount int) {
+func (f stalledExportFixture) countLinks(target string) int {
 	ctx, cancel := context.WithTimeout(f.t.Context(), 10*time.Second)
 	defer cancel()
 	response := httptest.NewRecorder()
 	f.serveGet(ctx, response, target)
-	require.Equal(f.t, expectedCount, strings.Count(response.Body.String(), `"https://example.com/`), target)
+	return strings.Count(response.Body.String(), `"https://example.com/`)
 }
 
 func TestStalledExportsDoNotBlockLargePagesOfOtherStreams(t *testing.T) {
-	const reservedBytesAt1GiB = 256 << 20
 	for name, test := range map[string]struct{ pageCount, linkCount, exportCount int }{
 		"pages of 1.2 MB": {2, 300, 4},
 		"page of 15 MB":   {1, 3750, 1},
@@ -84,11 +86,20 @@ func TestStalledExportsDoNotBlockLargePagesOfOtherStreams(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				f := startStalledExports(t, reservedBytesAt1GiB, test.pageCount, test.linkCount, test.exportCount)
-				f.requireLinkCount("export/pages.jsonl", test.pageCount*test.linkCount)
-				f.requireLinkCount(f.feedPath, test.pageCount*test.linkCount)
+				require.Equal(t, test.pageCount*test.linkCount, f.countLinks("export/pages.jsonl"))
+				require.Equal(t, test.pageCount*test.linkCount, f.countLinks(f.feedPath))
 			})
 		})
 	}
+}
+
+func TestTwoStalledExportsDoNotBlockFeedOfLargestPage(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const linkCount = 3750
+		f := startStalledExports(t, reservedBytesAt1GiB, 1, linkCount, 2)
+		receivedCount := f.countLinks(f.feedPath)
+		knownbug.ExpectFailure(t, "slow-clients-of-largest-pages-delay-streams", func(t require.TestingT) { require.Equal(t, linkCount, receivedCount) })
+	})
 }
 
 func TestExportHoldsOnePageReservation(t *testing.T) {
@@ -112,7 +123,7 @@ func TestExportsLeaveMemoryForQueriesAndFeeds(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const linkCount = 100
 		f := startStalledExports(t, 192<<20, 1, linkCount, 8)
-		f.requireLinkCount("page?url=https://large0.example/", linkCount)
-		f.requireLinkCount(f.feedPath, linkCount)
+		require.Equal(t, linkCount, f.countLinks("page?url=https://large0.example/"))
+		require.Equal(t, linkCount, f.countLinks(f.feedPath))
 	})
 }

@@ -12,4 +12,4 @@
 
 **Cost:** a page over 2 MiB is read once more, and an export encodes its large pages one at a time. At 1 GiB two of the largest pages fit instead of one: nine Parquet exports of pages of 15 MB peaked at 761 MiB, and nine feeds at 364 MiB, in one run each.
 
-The pool remains a limit. By calculation, two slow clients of the largest pages fill it at 1 GiB, and six at 4 GiB. Other large pages then wait in order of arrival.
+**Still open:** `slow-clients-of-largest-pages-delay-streams`, in `TestTwoStalledExportsDoNotBlockFeedOfLargestPage`. Two slow clients of the largest pages fill the pool at 1 GiB, and six (calculated) at 4 GiB. Other large pages then wait in order of arrival. A fix must stop holding a whole page while its client reads, which was not attempted.
