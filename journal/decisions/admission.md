@@ -62,7 +62,7 @@ One run on real processes showed the first and the third: queries got 503, and a
 
 Both need a cluster without a spare store, or a second fault within one move. With a fourth store, the coordinators replaced that follower in 1.4 s of virtual time (`TestFollowerWithoutHeadroomIsReplacedIfAnotherStoreHasSpace`).
 
-`external-writer-shrinks-headroom` is the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
+`external-writer-shrinks-headroom` was the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. A store now refills its ballast right after each deletion of a file, so a program that polls every 50 ms rarely wins that race. The test therefore gives the program the space of every deleted file. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
 
 The third and the fourth row are fixed: see [the follower](../bugs/bug-exhausted-follower-keeps-deleted-data.md) and [the entry](../bugs/bug-admitted-write-beyond-headroom-stalls-shard.md).
 

@@ -5,6 +5,7 @@ package limiteddisk
 import (
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -17,6 +18,8 @@ const ballastFileName = "BALLAST"
 type Disk struct {
 	// ballastPath is a real file, since one in memory has no blocks.
 	ballastPath string
+	// LosesDeletedSpace simulates another program that takes the space of each deleted file before the node can.
+	LosesDeletedSpace atomic.Bool
 
 	mutex sync.Mutex
 	// availableBytes is the free space plus the blocks of the ballast.
@@ -102,7 +105,7 @@ func (f limitedFS) Stat(name string) (vfs.FileInfo, error) {
 func (f limitedFS) replaceFile(name string, operation func() error) error {
 	info, statErr := f.FS.Stat(name)
 	err := operation()
-	if err == nil && statErr == nil {
+	if err == nil && statErr == nil && !f.disk.LosesDeletedSpace.Load() {
 		f.disk.allocateBytes(-info.Size())
 	}
 	return err

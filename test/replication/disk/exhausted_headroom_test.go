@@ -137,7 +137,7 @@ func TestDeletionCommitsAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T)
 	})
 }
 
-// Failure: the other program takes a part of the space that the store frees, until the headroom is below the limit for deletions.
+// Failure: the other program takes the space of each deleted file before the ballast grows, until the headroom is below the limit for deletions.
 func TestDeletionsCommitWhileAnotherProgramKeepsDiskFull(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		const batchRowCount, keyBytes = 512, 2000
@@ -146,6 +146,7 @@ func TestDeletionsCommitWhileAnotherProgramKeepsDiskFull(t *testing.T) {
 		f.EnableBalancer()
 		commitIncompressibleMebibytes(f, 40)
 		time.Sleep(5 * time.Second)
+		disks[0].LosesDeletedSpace.Store(true)
 		stopFilling := f.StartTask(func(ctx context.Context) { rpc.Repeat(ctx, 50*time.Millisecond, func() { setFreeBytes(disks, 0) }) })
 		var errorWhileFull error
 		keys, rows := fixture.NewIncompressibleValue(batchRowCount*keyBytes), make([]string, batchRowCount)
@@ -160,6 +161,7 @@ func TestDeletionsCommitWhileAnotherProgramKeepsDiskFull(t *testing.T) {
 		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
 
 		stopFilling()
+		disks[0].LosesDeletedSpace.Store(false)
 		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
 		require.NoError(t, deleteWithRetries(f, fixture.LeftRow))
 		knownbug.ExpectFailure(t, "external-writer-shrinks-headroom", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
