@@ -53,7 +53,7 @@ type Change struct {
 	// DeletionReason is zero unless Kind is KindDeleted.
 	DeletionReason DeletionReason
 	// ErasedDigest identifies the version that a block has replaced by this tombstone, or the complete
-	// version of a reverted page with OmitsLinks. Releases before v0.5.0 did not record it.
+	// version of a page with OmitsLinks. It is stored from cluster version 8 on.
 	ErasedDigest string
 	// LastSeenAt is the time of a later not-modified record of a live page or a redirect, or zero.
 	LastSeenAt time.Time

@@ -21,14 +21,11 @@ import (
 // interval contains the end of an upgrade from v0.4.0.
 var ErrPartitionChanged = fmt.Errorf("%w: upgrade finalize has moved the referring_domains events to other partitions", client.ErrSnapshotTooOld)
 
-// referrerPartitionClusterVersion is the first cluster version at which no gateway of v0.4.0 serves a feed.
-const referrerPartitionClusterVersion = 8
-
 // enableReferrerPartitions writes schema.ReferrerPartitionKey, if the cluster version allows it.
 func (x *Index) enableReferrerPartitions(ctx context.Context) error {
 	_, err := x.cluster.UpdateWithOptions(ctx, client.WriteOptions{UsesDiskReserve: true}, func(transaction client.ReadWriter) error {
 		cell, err := transaction.Get(ctx, schema.ReferrerPartitionKey)
-		if err == nil && !cell.Exists && x.cluster.GetClusterVersion() >= referrerPartitionClusterVersion {
+		if err == nil && !cell.Exists && x.writesVersion8() {
 			schema.ReplacementWriter{ReadWriter: transaction}.Set(cell.Key, nil)
 		}
 		return err

@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/client"
@@ -51,6 +52,8 @@ type Index struct {
 	indexer  *indexer.Indexer
 	ranking  *ranking.Views
 	verifier *verify.Verifier
+	// version8Start caches what IsVersion8Snapshot has read.
+	version8Start atomic.Pointer[version8Start]
 }
 
 // Open returns the link index of cluster and creates it on first use. Any number

@@ -3,6 +3,8 @@ package linkindex
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/linkindex/internal/indexer"
@@ -19,11 +21,14 @@ type (
 
 // InitialLoad is one partition of a load that fills an empty cluster without transactions. The cluster
 // serves nothing until that is complete. Package initialload has its stages. Any call may be repeated.
-type InitialLoad struct{ load *initialload.Load }
+type InitialLoad struct {
+	index *Index
+	load  *initialload.Load
+}
 
 // NewInitialLoad sends no request.
 func (x *Index) NewInitialLoad(partition client.Partition) InitialLoad {
-	return InitialLoad{initialload.New(x.cluster, x.metadata, x.ranking, partition)}
+	return InitialLoad{x, initialload.New(x.cluster, x.metadata, x.ranking, partition)}
 }
 
 // NewRestoreOptions describes the restore of backupID into an index that has no page and no block.
@@ -34,7 +39,7 @@ func NewRestoreOptions(backupID string) admin.RestoreOptions {
 // RunStep calls step with a load whose calls belong to attempt, which is that of the last LoadStatus.
 // It fails with admin.ErrRestoreRefused if the cluster has been replaced or rolled back since.
 func (l InitialLoad) RunStep(ctx context.Context, attempt admin.ImportAttempt, step func(InitialLoad) error) error {
-	return l.load.RunStep(ctx, attempt, func(load *initialload.Load) error { return step(InitialLoad{load}) })
+	return l.load.RunStep(ctx, attempt, func(load *initialload.Load) error { return step(InitialLoad{l.index, load}) })
 }
 
 // GetTargetID is equal in all loads whose calls of ImportPages may be merged.
@@ -46,23 +51,58 @@ func (l InitialLoad) Advance(ctx context.Context, inputID string) (LoadStatus, e
 	return l.load.Advance(ctx, inputID)
 }
 
+// maxParallelImports bounds the concurrent rounds of one ImportPages call.
+const maxParallelImports = 16
+
 // ImportPages stores versions in the stage "input". Their winners are chosen across all partitions.
 func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error {
-	versions = listCellVersions(versions)
-	return l.load.ImportCandidates(ctx, func(writer client.ReadWriter) error {
-		keys, winners, err := selectWinners(versions)
-		for index, key := range keys {
-			winner := versions[winners[index]]
-			_, inherited, err := findErasedVersion(winner, winner.value, versions, nil)
-			if err != nil {
-				return err
-			} else if inherited != nil {
-				winner.value = inherited
-			}
-			writer.Set(key, winner.value)
-		}
+	versions, err := l.index.convertVersions(ctx, versions)
+	if err != nil {
 		return err
-	})
+	}
+	rounds, err := listImportRounds(listCellVersions(versions), l.index.writesVersion8())
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelImports)
+	for _, round := range rounds {
+		group.Go(func() error {
+			return l.load.ImportCandidates(ctx, func(writer client.ReadWriter) error {
+				for _, version := range round {
+					writer.Set(client.Key{Table: schema.PageTable, Row: version.row, Column: version.getColumn()}, version.value)
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// listImportRounds returns groups with at most one version of each cell. The first has the winners. The
+// others have the live pages and redirects that lose, since a digest in another batch may identify one.
+func listImportRounds(versions []Version, isVersion8 bool) ([][]Version, error) {
+	_, winners, err := selectWinners(versions, isVersion8)
+	if err != nil {
+		return nil, err
+	}
+	rounds, isWinner := [][]Version{make([]Version, len(winners))}, make([]bool, len(versions))
+	for index, versionIndex := range winners {
+		rounds[0][index], isWinner[versionIndex] = versions[versionIndex], true
+	}
+	loserCountByRow := map[string]int{}
+	for index, version := range versions {
+		if isWinner[index] || version.IsDeletion() || version.getColumn() != schema.SourceColumn {
+			continue
+		}
+		loserCountByRow[version.row]++
+		roundIndex := loserCountByRow[version.row]
+		if roundIndex == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[roundIndex] = append(rounds[roundIndex], version)
+	}
+	return rounds, nil
 }
 
 // DeriveViews advances a cursor of the stage "views" by one batch. next is nil at the end of its range.

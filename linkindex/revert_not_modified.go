@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 )
 
 // A revert treats the not-modified record of a page like its source version, and independently of it.
+// Below cluster version 8 it leaves the record unchanged.
 
 // recordCandidateBytes is what a record counts towards revertStepBytes, apart from its row.
 const recordCandidateBytes = 512
@@ -26,7 +26,7 @@ type StoredNotModifiedRecord struct {
 }
 
 func (s *revertStep) addRecordCandidate(row string, earlierValue, startValue []byte) {
-	if s.earlier != nil || !bytes.Equal(earlierValue, startValue) {
+	if s.index.writesVersion8() && (s.earlier != nil || !bytes.Equal(earlierValue, startValue)) {
 		s.byteCount += len(row) + recordCandidateBytes
 		s.candidates = append(s.candidates, revertCandidate{row: row, isNotModifiedRecord: true, earlierValue: earlierValue, startValue: bytes.Clone(startValue)})
 	}
@@ -85,8 +85,9 @@ func decodeOptionalRecord(value []byte) (schema.NotModifiedRecord, error) {
 	return schema.DecodeNotModifiedRecord(value)
 }
 
-// buildRecord returns the record that replaces c.startValue, if that needs a change.
-func (c *revertCandidate) buildRecord() (_ schema.NotModifiedRecord, needsChange bool, _ error) {
+// buildRecord returns the record that replaces c.startValue, if that needs a change. It revokes no
+// time after startTime: correct records would lose until then, and their pages would expire.
+func (c *revertCandidate) buildRecord(startTime time.Time) (_ schema.NotModifiedRecord, needsChange bool, _ error) {
 	record, err := decodeOptionalRecord(c.earlierValue)
 	if err != nil {
 		return record, false, fmt.Errorf("%w: earlier not-modified record of page %s: %w", ErrInvalidRevert, c.URL, err)
@@ -98,10 +99,8 @@ func (c *revertCandidate) buildRecord() (_ schema.NotModifiedRecord, needsChange
 	if record.Rank > revoked.Rank {
 		return record, true, nil
 	}
-	// No time in int64 nanoseconds follows the last microsecond.
-	needsChange = record.SeenAt != revoked.SeenAt && revoked.Rank <= math.MaxInt64-int64(time.Microsecond)
-	record.Rank = getNextMicrosecond(time.Unix(0, revoked.Rank)).UnixNano()
-	return record, needsChange, nil
+	record.Rank = max(record.Rank, getNextMicrosecond(time.Unix(0, min(revoked.Rank, startTime.UnixNano()))).UnixNano())
+	return record, record.SeenAt != revoked.SeenAt, nil
 }
 
 // revertRecords is revertBatch for not-modified records. They notify no observer, so it returns no
@@ -115,7 +114,7 @@ func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate)
 	var recordKeys, pageKeys []client.Key
 	for index := range batch {
 		candidate := &batch[index]
-		if record, needsChange, err := candidate.buildRecord(); err != nil {
+		if record, needsChange, err := candidate.buildRecord(s.Start.Timestamp().Time()); err != nil {
 			return err
 		} else if needsChange {
 			changed, records, recordKeys = append(changed, candidate), append(records, record), append(recordKeys, candidate.getKey())
@@ -140,9 +139,11 @@ func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate)
 				return &MalformedRowError{Key: cell.Key, Cause: err}
 			}
 			action := RevertRestored
-			if stored.Rank < records[index].Rank && !s.IsDryRun {
+			// The revoked record has the greater rank if it is dated after the start.
+			isReplaced := stored.Rank < records[index].Rank || cell.Timestamp <= s.Start.Timestamp()
+			if isReplaced && !s.IsDryRun {
 				transaction.Set(cell.Key, records[index].EncodeRecord())
-			} else if stored.Rank >= records[index].Rank && stored != records[index] {
+			} else if !isReplaced && stored != records[index] {
 				action = RevertKept
 			}
 			if schema.GetKind(pages[index].Value) > crawl.KindDeleted {

@@ -45,7 +45,7 @@ type replacement struct {
 }
 
 // buildReplacement returns nil if the page needs no change.
-func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
+func (c *revertCandidate) buildReplacement(isVersion8 bool) (_ *replacement, err error) {
 	var earlier, revoked *crawl.Change
 	if len(c.startValue) > 0 {
 		if revoked, err = schema.DecodeOriginalPage(c.URL, c.startValue); err != nil {
@@ -68,6 +68,9 @@ func (c *revertCandidate) buildReplacement() (_ *replacement, err error) {
 		if earlier, err = schema.BuildBlockTombstone(c.URL, c.earlierValue); err != nil {
 			return nil, fmt.Errorf("%w: earlier version of page %s: %w", ErrInvalidRevert, c.URL, err)
 		}
+	}
+	if !isVersion8 {
+		earlier.ErasedDigest = ""
 	}
 	if revoked != nil {
 		if isSameFetch(earlier, revoked) {
@@ -93,10 +96,10 @@ func isSameFetch(earlier, current *crawl.Change) bool {
 	if earlier.DeletionReason == crawl.DeletionBlocked {
 		if !schema.HasSameFetch(earlier, current) || (current.Kind == crawl.KindDeleted && current.DeletionReason != crawl.DeletionBlocked) {
 			return false
-		} else if earlier.ErasedDigest == "" {
+		} else if earlier.ErasedDigest == "" || (current.Kind == crawl.KindDeleted && current.ErasedDigest == "") {
+			// Without a digest, only the fetch time and the revision identify the erased version.
 			return true
 		}
-		// A current tombstone without a digest may have erased another parse of the fetch.
 		blocked, err := schema.BuildBlockTombstone(current.URL, schema.EncodePage(current))
 		return err == nil && schema.HasSameErasedDigest(earlier, blocked)
 	}
@@ -184,7 +187,7 @@ func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandid
 		return nil, err
 	}
 	for index := range batch {
-		if built, err := batch[index].buildReplacement(); err != nil {
+		if built, err := batch[index].buildReplacement(s.index.writesVersion8()); err != nil {
 			return nil, err
 		} else if built != nil {
 			replacements = append(replacements, built)

@@ -37,11 +37,21 @@ func (x *Index) SubmitPages(ctx context.Context, versions []Version, report func
 
 // SubmitPagesWithOptions is SubmitPages with options for each write.
 func (x *Index) SubmitPagesWithOptions(ctx context.Context, options client.WriteOptions, versions []Version, report func([]PageResult)) {
-	if slices.ContainsFunc(versions, Version.hasNotModifiedRecord) {
+	if versions, err := x.convertVersions(ctx, versions); err != nil {
+		report(listFailedResults(len(versions), err))
+	} else if slices.ContainsFunc(versions, Version.hasNotModifiedRecord) {
 		x.submitWithNotModifiedRecords(ctx, options, versions, report)
 	} else {
 		x.submitColumn(ctx, options, versions, report)
 	}
+}
+
+func listFailedResults(versionCount int, err error) []PageResult {
+	results := make([]PageResult, versionCount)
+	for index := range results {
+		results[index] = PageResult{Index: index, Err: err}
+	}
+	return results
 }
 
 // submitColumn writes versions, which all belong to one column, if their fetch times are later.
@@ -50,13 +60,9 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 		return
 	}
 	column := schema.GetVersionedColumn(versions[0].getColumn())
-	_, winners, err := selectWinners(versions)
+	_, winners, err := selectWinners(versions, x.writesVersion8())
 	if err != nil {
-		results := make([]PageResult, len(versions))
-		for index := range results {
-			results[index] = PageResult{Index: index, Err: err}
-		}
-		report(results)
+		report(listFailedResults(len(versions), err))
 		return
 	}
 	s := &pageSubmission{index: x, options: options, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}

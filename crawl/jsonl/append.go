@@ -12,16 +12,26 @@ import (
 // as objects. ParseLine returns the same change for that line, with FetchedAt in
 // UTC. change must be in canonical form.
 func AppendLine(buffer []byte, change *crawl.Change) []byte {
-	return appendChange(buffer, change, false)
+	return appendChange(buffer, change, false, false)
 }
 
 // AppendExportedLine is AppendLine, except that every deletion states its reason, also the default one,
 // and that further fields repeat the digits of times and revisions that data tools drop.
 func AppendExportedLine(buffer []byte, change *crawl.Change) []byte {
-	return appendChange(buffer, change, true)
+	return appendChange(buffer, change, true, true)
 }
 
-func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
+// AppendVersion7Line is AppendExportedLine without the fields that a reader derives from cluster version 8 on:
+// the repeated digits, and the ErasedDigest of a live page.
+func AppendVersion7Line(buffer []byte, change *crawl.Change) []byte {
+	if change.Kind == crawl.KindLive && change.ErasedDigest != "" {
+		change = new(*change)
+		change.ErasedDigest = ""
+	}
+	return appendChange(buffer, change, true, false)
+}
+
+func appendChange(buffer []byte, change *crawl.Change, statesDefaultReason, repeatsDigits bool) []byte {
 	writer := &jx.Writer{Buf: buffer}
 	writeStringAfter(writer, `{"url":`, change.URL)
 	writer.RawStr(`,"fetched_at":"`)
@@ -44,7 +54,7 @@ func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 		writer.RawStr(`,"not_modified":true`)
 	case crawl.KindDeleted:
 		writer.RawStr(`,"deleted":true`)
-		if isExport || change.DeletionReason != crawl.DeletionGone {
+		if statesDefaultReason || change.DeletionReason != crawl.DeletionGone {
 			writeStringAfter(writer, `,"deletion_reason":`, change.GetDeletionReasonName())
 		}
 	case crawl.KindRedirect:
@@ -73,7 +83,7 @@ func appendChange(buffer []byte, change *crawl.Change, isExport bool) []byte {
 	if change.ErasedDigest != "" {
 		writeStringAfter(writer, `,"erased_digest":`, change.ErasedDigest)
 	}
-	if isExport {
+	if repeatsDigits {
 		writePrecisionFields(writer, change)
 	}
 	return append(writer.Buf, "}\n"...)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -104,4 +105,19 @@ func TestRevertOfNotModifiedRecordsSpansSteps(t *testing.T) {
 			require.Len(t, gateway.listExpiredURLs(t, 4), pageCount)
 		})
 	}
+}
+
+func TestRevertOfFutureNotModifiedRecordAdmitsCorrectOnes(t *testing.T) {
+	t.Parallel()
+	const seenURL, unseenURL = "https://a.example/seen", "https://a.example/unseen"
+	formatRecord := func(url string, offset time.Duration) string {
+		return fmt.Sprintf(`{"url":%q,"fetched_at":%q,%s}`, url, time.Now().Add(offset).Format(time.RFC3339Nano), notModifiedFields)
+	}
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatDatedLine(seenURL, 1, goodFields), formatDatedLine(unseenURL, 1, goodFields))
+	target := gateway.getSnapshot(t)
+	gateway.indexLines(t, formatRecord(seenURL, 20*time.Hour), formatRecord(unseenURL, 20*time.Hour))
+	gateway.requireRevert(t, [4]int64{2}, "--to", target)
+	gateway.indexLines(t, formatRecord(seenURL, time.Minute), formatDatedLine(unseenURL, 5, notModifiedFields))
+	require.Equal(t, []string{unseenURL}, gateway.listExpiredURLs(t, 4))
 }

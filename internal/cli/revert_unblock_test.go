@@ -246,3 +246,17 @@ func TestErasedVersionReturnsIfExportedTombstoneArrivesLast(t *testing.T) {
 	linkCount := reloaded.getCount(t, goodTarget)
 	knownbug.ExpectFailure(t, "late-tombstone-misses-erased-version", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
 }
+
+func TestCompleteRecordReplacesExportedPageAfterItsRevert(t *testing.T) {
+	t.Parallel()
+	source, reloaded := startIndex(t), startIndex(t)
+	completeLine := formatDatedLine(revertedURL, 1, goodFields)
+	source.indexLines(t, completeLine)
+	source.requireSuccess(t, "block", goodTarget)
+	reloaded.indexLines(t, source.exportPageText(t))
+	target := reloaded.getSnapshot(t)
+	reloaded.indexLines(t, formatDatedLine(revertedURL, 2, badFields))
+	reloaded.requireRevert(t, [4]int64{1}, "--to", target)
+	reloaded.indexLines(t, completeLine)
+	require.EqualValues(t, 1, reloaded.getCount(t, goodTarget))
+}

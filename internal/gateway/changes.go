@@ -173,6 +173,13 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 			return err
 		}
 	}
+	format := changefeed.Format{HasTotals: c.options.HasTotals}
+	if c.query.Views&linkindex.PageChanges != 0 {
+		var err error
+		if format.IsVersion8, err = c.index.IsVersion8Snapshot(ctx, until); err != nil {
+			return err
+		}
+	}
 	if _, err := fmt.Fprintf(c, `{"type":%q,"since":"%s","until":"%s","index_id":"%s"}`+"\n", api.EventBegin, c.checkpoint, until.Token(), c.indexID); err != nil {
 		return err
 	}
@@ -180,7 +187,7 @@ func (c *changeStream) sendBatch(ctx context.Context, until *client.Snapshot) er
 	err := c.feedMemory.SendBatch(ctx, c.memoryShare, c, func(output io.Writer, reservePage linkindex.PageReserver) (err error) {
 		eventCount, err = changefeed.WriteEvents(ctx, output, reservePage, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
 			return c.index.SplitChanges(ctx, until, c.checkpoint.Timestamp(), c.query)
-		}, c.options.HasTotals)
+		}, format)
 		return err
 	})
 	if err == nil {

@@ -43,7 +43,7 @@ func BenchmarkChangeBatch(b *testing.B) {
 	for b.Loop() {
 		eventCount, err = changefeed.WriteEvents(b.Context(), io.Discard, nil, func(ctx context.Context) iter.Seq2[linkindex.ChangePart, error] {
 			return index.SplitChanges(ctx, until, since, query)
-		}, false)
+		}, changefeed.Format{})
 		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(eventCount), "events/op")

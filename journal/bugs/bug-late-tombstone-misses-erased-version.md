@@ -6,7 +6,7 @@
 
 **Cause:** the revoked version has replaced the good one before anything says that it is revoked.
 
-**Attempt:** the tombstone is compared with the stored version, with all of its batch, and in an initial load with all stored candidates. That leaves this order, and an initial load in which both records share a batch without the tombstone.
+**Attempt:** the tombstone is compared with the stored version, with all of its batch, and in an initial load with all stored candidates. That leaves this order in a plain ingest.
 
 **Open:** a fix must keep every version that has ever lost, and the index keeps one.
 

@@ -10,7 +10,7 @@
 
 Using the page's `revoked_through` was rejected. It would hide the good records before it, also of pages that v0.4.0 has reverted, and `expire` would delete those pages.
 
-**Compatibility:** v0.4.0 reads only the header, and so postpones the expiry as it did. A cluster that was rolled back to it verified, exported and replayed such a cell. By its code, it fails a record of exactly the header's time. Its gateways ignore a backup's records. Its command sends none, which leaves them unchanged.
+**Compatibility:** the form [needs cluster version 8](bug-versions-rollback-cannot-ingest-its-export.md). The gateways of v0.4.0 ignore a backup's records. Its command sends none, which leaves them unchanged.
 
 **Test:** `TestRevertedNotModifiedRecordDoesNotPostponeExpiry`, `TestRevertOfNotModifiedRecordsSpansSteps`, `TestRevertRequestOfEarlierReleaseKeepsNotModifiedRecords`, `TestVersionsFollowModelThroughRevertsBlocksExpiriesAndExports`.
 

@@ -6,9 +6,9 @@
 
 **Cause:** a tombstone identified the erased version only by those two fields. [The digest](bug-jobs-revoked-parse-returns-after-unblock.md) existed only for pages that were reverted before, in a table that exports and reverts do not carry.
 
-**Fix:** every tombstone of a block has the digest, and exports write it as `erased_digest`. The table's cells are no longer used. `revert` compares digests, and revokes if the current tombstone has none. The erased version replaces a revoking tombstone whichever arrives first, also in an initial load.
+**Fix:** every tombstone of a block has the digest, and exports write it as `erased_digest`. The table's cells are no longer used. `revert` compares digests, [if both sides have one](bug-versions-revert-revokes-page-blocked-by-v040.md). The erased version replaces a revoking tombstone whichever arrives first, also in an initial load.
 
-The digest is in the field of the content hash, which v0.4.0 accepts in a tombstone, so it needs no gate. A cluster that was rolled back verified, exported and backed it up. v0.4.0 shows it as `content_hash`, with the prefix `erased:`.
+The digest is in the field of the content hash, and is stored [from cluster version 8 on](bug-raft-mixed-gateways-return-different-feed.md).
 
 Revoking every blocked page of the target was rejected: it rewrites pages that the bad crawl never changed, and a revert to a tombstone would still have no digest.
 

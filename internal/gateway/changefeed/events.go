@@ -14,9 +14,9 @@ import (
 // eventEncoder encodes the events of one part of a batch. Each line of a feed starts
 // with its type, on which api.Watcher relies.
 type eventEncoder struct {
-	ctx       context.Context
-	hasTotals bool
-	buffer    []byte
+	ctx    context.Context
+	format Format
+	buffer []byte
 	// targetField is the encoding of target.
 	target, targetField []byte
 	// chunks receives whole lines. Once it is closed, eventCount and err are final.
@@ -44,7 +44,11 @@ func (e *eventEncoder) getHandlers() linkindex.ChangeHandlers {
 			return e.addEvent(append(export.AppendNumberField(line, `,"referring_domains":`, count.ReferringDomains), "}\n"...))
 		},
 		OnPage: func(page *crawl.Change) error {
-			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, jsonl.AppendExportedLine, page))
+			appendLine := jsonl.AppendExportedLine
+			if !e.format.IsVersion8 {
+				appendLine = jsonl.AppendVersion7Line
+			}
+			return e.addEvent(appendRowEvent(e.buffer, api.EventPage, appendLine, page))
 		},
 	}
 }
@@ -111,7 +115,7 @@ func (e *eventEncoder) appendTarget(typeField string, target []byte) []byte {
 
 func (e *eventEncoder) addCount(target []byte, delta, total int64) error {
 	line := e.appendTarget(`{"type":"`+api.EventCount+`"`, target)
-	if e.hasTotals {
+	if e.format.HasTotals {
 		line = export.AppendNumberField(line, `,"count":`, total)
 	}
 	return e.addEvent(append(export.AppendNumberField(line, `,"delta":`, delta), "}\n"...))
@@ -119,7 +123,7 @@ func (e *eventEncoder) addCount(target []byte, delta, total int64) error {
 
 func (e *eventEncoder) addDomain(delta, total linkindex.DomainSummary) error {
 	line := export.AppendStringField(e.buffer, `{"type":"`+api.EventDomain+`","domain":`, delta.Domain)
-	if e.hasTotals {
+	if e.format.HasTotals {
 		line = export.AppendDomainTotals(append(line, ','), total)
 	}
 	return e.addEvent(append(export.AppendDomainTotals(append(line, `,"delta":{`...), delta), "}}\n"...))

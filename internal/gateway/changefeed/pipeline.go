@@ -22,9 +22,16 @@ const (
 
 var eventChunkPool = sync.Pool{New: func() any { return new([eventChunkCapacity]byte) }}
 
+// Format selects the optional fields of events.
+type Format struct {
+	HasTotals bool
+	// IsVersion8 is the result of linkindex.Index.IsVersion8Snapshot. It affects only page events.
+	IsVersion8 bool
+}
+
 // WriteEvents encodes the parts of split in parallel, writes their lines to output in order, and
 // returns the number of lines. It holds at most one reservation of reservePage.
-func WriteEvents(ctx context.Context, output io.Writer, reservePage linkindex.PageReserver, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], hasTotals bool) (eventCount int64, err error) {
+func WriteEvents(ctx context.Context, output io.Writer, reservePage linkindex.PageReserver, split func(context.Context) iter.Seq2[linkindex.ChangePart, error], format Format) (eventCount int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -34,7 +41,7 @@ func WriteEvents(ctx context.Context, output io.Writer, reservePage linkindex.Pa
 	tasks.Go(func() {
 		defer close(encoders)
 		for part, err := range split(ctx) {
-			encoder := &eventEncoder{ctx: ctx, hasTotals: hasTotals, chunks: make(chan []byte, maxQueuedChunks), drained: make(chan struct{}, 1)}
+			encoder := &eventEncoder{ctx: ctx, format: format, chunks: make(chan []byte, maxQueuedChunks), drained: make(chan struct{}, 1)}
 			if scanError = err; scanError == nil {
 				scanError = sendUnlessCanceled(ctx, encoders, encoder)
 			}

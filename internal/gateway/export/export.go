@@ -4,6 +4,7 @@ package export
 import (
 	"context"
 	"io"
+	"maps"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -57,17 +58,37 @@ func init() {
 	addFiles(api.FileInlinks, linkindex.InlinkScan, appendInlinkLine, newInlinkRecord)
 	addFiles(api.FileClusters, linkindex.ClusterScan, AppendClusterLine, newClusterRecord)
 	addFiles(api.FileDomains, linkindex.RankedDomainScan, appendDomainLine, newDomainRecord)
-	addFiles(api.FilePages, linkindex.PageScan, jsonl.AppendExportedLine, newPageRecord)
+	addPageFiles()
 	addFiles(api.FileLinkFeatures, linkindex.FeatureScan, AppendFeaturesLine, newFeaturesRecord)
 	addFiles(api.FileDomainLinks, linkindex.DomainLinkScan, AppendDomainLinkLine, newDomainLinkRecord)
 }
 
+// addPageFiles registers the files of pages, which have the fields of their snapshot's cluster version.
+func addPageFiles() {
+	version7Files := newFiles(api.FilePages, linkindex.PageScan, jsonl.AppendVersion7Line, newVersion7PageRecord)
+	for fileName, file := range newFiles(api.FilePages, linkindex.PageScan, jsonl.AppendExportedLine, newPageRecord) {
+		fileByName[fileName] = &File{file.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
+			if isVersion8, err := source.Index.IsVersion8Snapshot(ctx, source.Snapshot); err != nil {
+				return 0, err
+			} else if !isVersion8 {
+				return version7Files[fileName].WriteRange(ctx, source, rows, output)
+			}
+			return file.WriteRange(ctx, source, rows, output)
+		}}
+	}
+}
+
 // addFiles registers the JSON Lines file fileName and its Parquet form.
 func addFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) {
-	fileByName[fileName] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
+	maps.Copy(fileByName, newFiles(fileName, scan, appendLine, newRecord))
+}
+
+func newFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], appendLine func([]byte, Row) []byte, newRecord func(Row) (Record, int)) map[string]*File {
+	files := map[string]*File{}
+	files[fileName] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
 		return encodeRows(ctx, source, scan, rows, func() rowEncoder[Row] { return &lineEncoder[Row]{output: output, appendLine: appendLine} })
 	}}
-	fileByName[api.FormatParquet.GetFileName(fileName)] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
+	files[api.FormatParquet.GetFileName(fileName)] = &File{scan.GetRange, func(ctx context.Context, source Source, rows client.Range, output io.Writer) (int64, error) {
 		file := newParquetFile(output, source.Snapshot.Token(), newRecord)
 		rowCount, err := encodeRows(ctx, source, scan, rows, file.newEncoder)
 		if err != nil {
@@ -75,6 +96,7 @@ func addFiles[Row, Record any](fileName string, scan linkindex.BulkScan[Row], ap
 		}
 		return rowCount, file.writer.Close()
 	}}
+	return files
 }
 
 // encodeRows scans rows on up to scanParallelism goroutines, each with its own encoder,

@@ -17,9 +17,10 @@ import (
 func parseParquetRow(t *testing.T, page *crawl.Change) crawl.Change {
 	record, _ := newPageRecord(page)
 	columns := map[string]any{}
-	for field, value := range reflect.ValueOf(record).Fields() {
+	for _, field := range reflect.VisibleFields(reflect.TypeOf(record)) {
+		value := reflect.ValueOf(record).FieldByIndex(field.Index)
 		name, _, _ := strings.Cut(field.Tag.Get("parquet"), ",")
-		if !value.IsZero() {
+		if name != "" && !value.IsZero() {
 			columns[name] = value.Interface()
 		}
 	}
@@ -43,6 +44,11 @@ func TestParquetRowKeepsExactRankOfPage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			page.URL, page.FetchedAt = "https://example.com/", fetchTime
 			require.Equal(t, page, parseParquetRow(t, &page))
+			// A tool may drop the remainder. The column alone must not follow a page of the same fetch.
+			record, _ := newPageRecord(&page)
+			version7Record, _ := newVersion7PageRecord(&page)
+			require.Equal(t, fetchTime.UnixMicro(), record.FetchedAt)
+			require.Equal(t, fetchTime.UnixMicro(), version7Record.FetchedAt)
 		})
 	}
 }

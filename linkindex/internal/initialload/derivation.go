@@ -3,6 +3,7 @@ package initialload
 import (
 	"context"
 	"fmt"
+	"iter"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/client/admin"
@@ -20,6 +21,9 @@ const (
 	urlCopyCount      = 3
 )
 
+// maxLoserBytes bounds the memory of the candidates of one cell.
+const maxLoserBytes = 4 << 20
+
 // DeriveViews imports the views of the next batch of pages at cursor. next is nil at the end of the range.
 func (l *Load) DeriveViews(ctx context.Context, cursor Cursor) (next *Cursor, pageCount int, _ error) {
 	timeline := l.cluster.GetTimeline()
@@ -30,14 +34,14 @@ func (l *Load) DeriveViews(ctx context.Context, cursor Cursor) (next *Cursor, pa
 	if err != nil {
 		return nil, 0, err
 	}
-	countsURLs, err := l.admin.HasKeyedCandidates(ctx, l.options)
+	isVersion8, err := l.admin.HasKeyedCandidates(ctx, l.options)
 	if err != nil {
 		return nil, 0, err
 	}
 	var b batch
 	var resumeRow string
 	err = l.admin.ImportBatch(ctx, l.options.BackupID, cursor.getBatchNumber(), func(writer client.ReadWriter) (err error) {
-		b = batch{writer: writer, countsURLs: countsURLs, deriver: indexer.NewDeriver(writer, l.metadata.GetDomains(), state.Phase.IsEnabled())}
+		b = batch{writer: writer, isVersion8: isVersion8, deriver: indexer.NewDeriver(writer, l.metadata.GetDomains(), state.Phase.IsEnabled())}
 		defer b.deriver.Flush()
 		resumeRow, err = l.fillBatch(ctx, &b, client.Range{Table: schema.PageTable, Start: string(cursor.Start), End: string(cursor.End)})
 		return err
@@ -76,25 +80,43 @@ func (l *Load) fillBatch(ctx context.Context, b *batch, rows client.Range) (resu
 }
 
 // finishCell writes the winner of the current cell. If that is what a block has left of a reverted
-// page, it reads the candidates again, since the complete version replaces it.
+// page, the complete version among the losers replaces it.
 func (l *Load) finishCell(ctx context.Context, b *batch) error {
-	hasLosers := b.hasLosers
-	if b.hasLosers = false; !hasLosers || !schema.MayPassRevocationOn(b.winner.Value) {
-		return b.writeWinner()
-	}
-	search := schema.ErasedVersionSearch{URL: schema.GetRowURL(b.winner.Row), Winner: b.winner.Value}
-	for candidate, err := range l.admin.ScanCandidates(ctx, l.options.BackupID, client.Range{Table: schema.PageTable, Start: b.winner.Row, End: b.winner.Row + "\x00"}) {
-		if err == nil && candidate.Key == b.winner.Key {
-			_, err = search.AddLoser(candidate.Value)
+	if b.loserBytes > 0 && schema.MayPassRevocationOn(b.winner.Value) {
+		search := schema.ErasedVersionSearch{URL: schema.GetRowURL(b.winner.Row), Winner: b.winner.Value}
+		for value, err := range l.scanLosers(ctx, b) {
+			if err == nil {
+				_, err = search.AddLoser(value)
+			}
+			if err != nil {
+				return fmt.Errorf("compare the versions of page %s: %w", search.URL, err)
+			}
 		}
-		if err != nil {
-			return fmt.Errorf("compare the versions of page %s: %w", search.URL, err)
+		if search.Result != nil {
+			b.winner.Value, b.winner.Timestamp = search.Result, admin.ImportTimestamp
 		}
 	}
-	if search.Result != nil {
-		b.winner.Value, b.winner.Timestamp = search.Result, admin.ImportTimestamp
-	}
+	b.losers, b.loserBytes = nil, 0
 	return b.writeWinner()
+}
+
+// scanLosers yields b.losers, or reads all candidates of the current cell again if that is incomplete.
+func (l *Load) scanLosers(ctx context.Context, b *batch) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
+		if b.loserBytes <= maxLoserBytes {
+			for _, value := range b.losers {
+				if !yield(value, nil) {
+					return
+				}
+			}
+			return
+		}
+		for candidate, err := range l.admin.ScanCandidates(ctx, l.options.BackupID, client.Range{Table: schema.PageTable, Start: b.winner.Row, End: b.winner.Row + "\x00"}) {
+			if (err != nil || candidate.Key == b.winner.Key) && !yield(candidate.Value, err) {
+				return
+			}
+		}
+	}
 }
 
 // batch chooses the winners of consecutive cells, and derives their views.
@@ -105,27 +127,33 @@ type batch struct {
 	// store keeps, it has admin.ImportTimestamp.
 	winner               client.Cell
 	pageCount, byteCount int
-	countsURLs           bool
-	// hasLosers reports that the current cell has several candidates.
-	hasLosers bool
+	// isVersion8 reports that the load began at cluster version 8 or later.
+	isVersion8 bool
+	// losers has the other candidates of the current cell, while loserBytes is at most maxLoserBytes.
+	losers     [][]byte
+	loserBytes int
 }
 
 func (b *batch) isFull() bool { return b.byteCount+b.deriver.CountBytes() >= maxBatchBytes }
 
 func (b *batch) compareCandidate(candidate client.Cell) error {
 	url := schema.GetRowURL(candidate.Row)
-	order, err := schema.CompareEncodedPages(url, candidate.Value, b.winner.Value)
+	order, err := schema.CompareEncodedPages(url, candidate.Value, b.winner.Value, b.isVersion8)
 	if err != nil {
 		return fmt.Errorf("compare the versions of page %s: %w", url, err)
 	}
-	if b.hasLosers = true; order > 0 {
-		b.winner.Value, b.winner.Timestamp = candidate.Value, admin.ImportTimestamp
+	loser := candidate.Value
+	if order > 0 {
+		loser, b.winner.Value, b.winner.Timestamp = b.winner.Value, candidate.Value, admin.ImportTimestamp
+	}
+	if b.loserBytes += len(loser); b.loserBytes <= maxLoserBytes {
+		b.losers = append(b.losers, loser)
 	}
 	return nil
 }
 
 func (b *batch) writeWinner() error {
-	if b.countsURLs {
+	if b.isVersion8 {
 		b.byteCount += urlCopyCount * len(b.winner.Row)
 	}
 	if b.byteCount += len(b.winner.Value) + pageOverheadBytes; b.winner.Timestamp == admin.ImportTimestamp {

@@ -11,7 +11,7 @@ import (
 
 // The tombstone of a block has the rank of the version that it has erased, and loses the tie. If that
 // version was reverted, its record has a lower rank. The tombstone then recognizes it by a digest.
-// So does the exported form of a reverted page, which lacks its hidden links.
+// So does the exported form of a page, which lacks its hidden links. Digests need cluster version 8.
 
 // erasedDigestPrefix precedes the digest in the field of the content hash. v0.4.0 accepts a tombstone
 // with a content hash, and derives nothing from it.
@@ -143,7 +143,7 @@ func (s *ErasedVersionSearch) AddLoser(loser []byte) (bool, error) {
 		return false, err
 	}
 	if s.Result != nil {
-		if order, err := CompareEncodedPages(s.URL, inherited, s.Result); order <= 0 {
+		if order, err := CompareEncodedPages(s.URL, inherited, s.Result, true); order <= 0 {
 			return false, err
 		}
 	}

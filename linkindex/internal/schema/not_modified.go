@@ -16,8 +16,8 @@ import (
 //	int64  the time before which records are revoked, which the stores compare
 //	int64  the time of the restored record, or NeverSeen
 //
-// The first time is after the revoked record, so that a replay needs no comparison of values. v0.4.0 reads
-// it as that of a record.
+// The first time is after the revoked record or the start of the revert, so that a replay needs no
+// comparison of values. The form needs cluster version 8.
 const (
 	revokingRecordFlags = byte(crawl.KindNotModified) | rewrittenFlag
 	revokingRecordBytes = FixedHeaderBytes + 8

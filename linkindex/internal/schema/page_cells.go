@@ -49,8 +49,8 @@ func DecodePageCell(cell client.Cell) (*crawl.Change, error) {
 	}
 	var decoder PageDecoder
 	change, err := decoder.ReadPage(url, cell.Value)
-	if err == nil && change.OmitsLinks && !decoder.originalOmitsLinks && !change.Revocation.IsZero() {
-		// An export of the page outranks the record that has the hidden links.
+	if err == nil && change.OmitsLinks && !decoder.originalOmitsLinks {
+		// After a revert, here or in a cluster that ingests it, the exported form outranks the complete record.
 		change.ErasedDigest = decoder.computeOriginalDigest(*change)
 	}
 	if err != nil {
@@ -60,8 +60,9 @@ func DecodePageCell(cell client.Cell) (*crawl.Change, error) {
 }
 
 // CompareEncodedPages is crawl.CompareVersions on two encodings of the page url.
-// It decodes links only for different versions with the same fetch time.
-func CompareEncodedPages(url string, a, b []byte) (int, error) {
+// It decodes links only for different versions with the same fetch time. Unless isVersion8 is set,
+// crawl.DeletionGone wins the tie against crawl.DeletionNonHTML, as in v0.4.0.
+func CompareEncodedPages(url string, a, b []byte, isVersion8 bool) (int, error) {
 	timeA, errA := DecodeFetchTime(a)
 	timeB, errB := DecodeFetchTime(b)
 	if err := cmp.Or(errA, errB); err != nil {
@@ -77,6 +78,10 @@ func CompareEncodedPages(url string, a, b []byte) (int, error) {
 	changeB, errB := DecodeOriginalPage(url, b)
 	if err := cmp.Or(errA, errB); err != nil {
 		return 0, err
+	}
+	reasonA, reasonB := changeA.DeletionReason, changeB.DeletionReason
+	if !isVersion8 && min(reasonA, reasonB) == crawl.DeletionNonHTML && max(reasonA, reasonB) == crawl.DeletionGone && changeA.Kind == changeB.Kind {
+		changeA.DeletionReason, changeB.DeletionReason = reasonB, reasonA
 	}
 	return crawl.CompareVersions(changeA, changeB), nil
 }

@@ -53,4 +53,13 @@ func IsRedirectViewComplete(ctx context.Context, reader client.Reader) (bool, er
 
 // ReferrerPartitionKey exists from the snapshot on at which the change feed has the referring domains of a
 // domain in the partition of its other fields.
+// Exports and feeds have the page fields of cluster version 8 from the same snapshot on.
 var ReferrerPartitionKey = client.Key{Table: MetadataTable, Row: "referrer_partition", Column: ValueColumn}
+
+// clusterVersion8 is the first cluster version without nodes of v0.4.0.
+const clusterVersion8 = 8
+
+// IsVersion8 reports whether cluster has learned that no node of v0.4.0 can read what it writes.
+func IsVersion8(cluster *client.Client) bool {
+	return cluster.GetClusterVersion() >= clusterVersion8
+}

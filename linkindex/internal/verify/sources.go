@@ -74,13 +74,17 @@ func (v *Verification) readAtWatermark(ctx context.Context, keys []client.Key) (
 	return cells, err
 }
 
-// winsOver reports whether source is a valid version that wins over indexed.
+// winsOver reports whether source is a valid version that wins over indexed, at either cluster version.
 func winsOver(source, indexed client.Cell) bool {
+	return winsAtClusterVersion(source, indexed, true) || winsAtClusterVersion(source, indexed, false)
+}
+
+func winsAtClusterVersion(source, indexed client.Cell, isVersion8 bool) bool {
 	sourceChange, err := schema.DecodePageCell(source)
 	if err != nil || !indexed.Exists {
 		return err == nil
 	}
-	order, err := schema.CompareEncodedPages(sourceChange.URL, source.Value, indexed.Value)
+	order, err := schema.CompareEncodedPages(sourceChange.URL, source.Value, indexed.Value, isVersion8)
 	return err == nil && order > 0
 }
 

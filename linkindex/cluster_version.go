@@ -1,0 +1,72 @@
+package linkindex
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/crawl"
+	"github.com/cutwater/cutwater/linkindex/internal/schema"
+)
+
+// Below cluster version 8, the index stores and returns what v0.4.0 does. Writes follow the version
+// that the client knows. Reads follow their snapshot, so that a request keeps its result.
+
+func (x *Index) writesVersion8() bool { return schema.IsVersion8(x.cluster) }
+
+// convertVersions returns versions in the forms that the cluster version allows, at the same indexes.
+func (x *Index) convertVersions(ctx context.Context, versions []Version) ([]Version, error) {
+	if x.writesVersion8() || !slices.ContainsFunc(versions, func(version Version) bool { return version.needsVersion8 }) {
+		return versions, nil
+	}
+	// The response that has a timestamp also has the current cluster version.
+	if _, err := x.cluster.NewSnapshot(ctx); err != nil || x.writesVersion8() {
+		return versions, err
+	}
+	converted := slices.Clone(versions)
+	for index, version := range versions {
+		if !version.needsVersion8 {
+			continue
+		}
+		var err error
+		if converted[index], err = version.convertToVersion7(); err != nil {
+			return versions, fmt.Errorf("%w: page %.120q: %w", ErrInvalidChange, version.url, err)
+		}
+	}
+	return converted, nil
+}
+
+// convertToVersion7 drops ErasedDigest and NotModifiedRevokedBefore, which v0.4.0 ignores in its input.
+func (v Version) convertToVersion7() (Version, error) {
+	if v.kind == crawl.KindNotModified {
+		return v, nil
+	}
+	page, err := schema.DecodeOriginalPage(v.url, v.value)
+	if err == nil {
+		err = applyNotModifiedRecord(page, client.Cell{Value: v.notModified, Exists: v.notModified != nil})
+	}
+	if err != nil {
+		return Version{}, err
+	}
+	page.ErasedDigest, page.NotModifiedRevokedBefore = "", time.Time{}
+	return NewVersion(page)
+}
+
+// version8Start is the first snapshot of cluster version 8, in the history that begins at historyStart.
+type version8Start struct{ timestamp, historyStart client.Timestamp }
+
+// IsVersion8Snapshot reports whether the exports and feeds of snapshot have the fields of cluster
+// version 8. That holds from the first ConfigureRankingViews at that version on.
+func (x *Index) IsVersion8Snapshot(ctx context.Context, snapshot *client.Snapshot) (bool, error) {
+	historyStart := x.cluster.GetHistoryStart()
+	if start := x.version8Start.Load(); start != nil && start.historyStart == historyStart && start.timestamp <= snapshot.Timestamp() {
+		return true, nil
+	}
+	cell, err := snapshot.Get(ctx, schema.ReferrerPartitionKey)
+	if err == nil && cell.Exists {
+		x.version8Start.Store(&version8Start{cell.Timestamp, historyStart})
+	}
+	return cell.Exists, err
+}
