@@ -144,6 +144,8 @@ func (b *backupTree) findRestorableBackups() map[string]restorability {
 type pruneModel struct {
 	*backupTree
 	random *rand.Rand
+	// Without copiesAndMoves, no backup is exempt by isUnprotected.
+	copiesAndMoves bool
 	// hasUnlinkedCopy has the IDs of the backups with a copy that cannot find the records of the others.
 	hasUnlinkedCopy map[string]bool
 	// isCopied has the IDs of the backups that copyBackup has copied, and baseIDByID the base of each increment.
@@ -187,6 +189,9 @@ func (m *pruneModel) runStep(step int) {
 		m.t.Log("merge", name, "into", newName)
 		m.mergeBackup(name, newName)
 		m.sourceByName[newName], m.selectedName = name, newName
+	case (choice == 7 || choice == 8) && !m.copiesAndMoves:
+		m.t.Log("damage", name)
+		m.damageBackup(name, choice == 7)
 	case choice == 7:
 		m.t.Log("copy", name, "to", newName)
 		m.copyBackup(name, newName)
@@ -258,9 +263,14 @@ func TestPruneKeepsRestorableBackupsAfterRandomOperations(t *testing.T) {
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			model := &pruneModel{newBackupTree(t), rand.New(rand.NewPCG(seed, 0)), map[string]bool{}, map[string]bool{}, map[string]string{}, map[string]string{}, ""}
+			model := &pruneModel{newBackupTree(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0, map[string]bool{}, map[string]bool{}, map[string]string{}, map[string]string{}, ""}
 			for step := range 40 {
 				model.runStep(step)
+			}
+			// Now only its records protect a backup.
+			for _, rootName := range modelRootNames {
+				model.writeBackup(rootName+"/last", "")
+				model.checkPrune(rootName, 1)
 			}
 		})
 	}

@@ -10,6 +10,6 @@
 
 **Failed attempts:** keeping all copies of each needed backup is simpler, but never frees space: the source of each merged base needs the previous merged base. That was rejected on paper.
 
-**Test:** `TestPruneKeepsIntactCopyOfNeededBase`, `TestDailyMergeAndPruneFreesSpace`, and the model `TestPruneKeepsRestorableBackupsAfterRandomOperations`. The model passed 1,200 seeds, of which 120 run by default. It exempts [two cases without a record](bug-prune-removes-base-of-copied-increment.md). Before those exemptions were final, 23 of 600 seeds failed without the fix, and 3 with it.
+**Test:** `TestPruneKeepsIntactCopyOfNeededBase`, `TestDailyMergeAndPruneFreesSpace`, and the model `TestPruneKeepsRestorableBackupsAfterRandomOperations`. Of 1,000 seeds, 44 fail without the fixes, and none with them. The first 120 run by default, of which 7 fail without them. Half of the seeds copy and move backups, and exempt [two cases without a record](bug-prune-removes-base-of-copied-increment.md). An earlier model without final prunes found nothing in 120 seeds.
 
 **Cost:** prune reads a kept base once more, when it removes a copy of it. Equal copies stay together, and a damaged backup keeps its intact copies until it is deleted.
