@@ -51,8 +51,9 @@ func (l InitialLoad) Advance(ctx context.Context, inputID string) (LoadStatus, e
 	return l.load.Advance(ctx, inputID)
 }
 
-// maxParallelImports bounds the concurrent rounds of one ImportPages call.
-const maxParallelImports = 16
+// maxParallelImports bounds the concurrent rounds of one ImportPages call. A store waits for further
+// imports before it commits them together, so sequential rounds are slow.
+const maxParallelImports = 1024
 
 // ImportPages stores versions in the stage "input". Their winners are chosen across all partitions.
 func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error {

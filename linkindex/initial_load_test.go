@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,4 +93,19 @@ func TestInitialLoadSendsNoScanForEachTombstone(t *testing.T) {
 	require.Less(t, scanCount.Load(), int64(pageCount/2))
 	f = openFixture(t, nodes)
 	require.Equal(t, expected, f.readViews(f.takeSnapshot()).pages)
+}
+
+func TestInitialLoadImportsVersionsOfOnePageConcurrently(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T, f *fixture) {
+		var changes []*crawl.Change
+		for fetchSecond := range int64(2000) {
+			changes = append(changes, parseChange(t, pageURL, fetchSecond+1, `"links":[]`))
+		}
+		load := f.index.NewInitialLoad(client.Partition{})
+		_, err := load.Advance(t.Context(), "")
+		require.NoError(t, err)
+		startTime := time.Now()
+		require.NoError(t, load.ImportPages(t.Context(), encodeVersions(t, changes...)))
+		require.Less(t, time.Since(startTime), time.Second)
+	})
 }

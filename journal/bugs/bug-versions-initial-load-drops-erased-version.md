@@ -8,6 +8,8 @@
 
 **Fix:** the live pages and redirects that lose in a batch are candidates too. Only the derivation searches for the erased version.
 
-**Cost:** a request holds one version of a cell, so a batch with N versions of a URL takes N imports, 16 at a time. The stores hold those versions as they do the losers of other batches.
+**Cost:** a request holds one version of a cell, so a batch with N versions of a URL takes N imports, 1,024 at a time. The stores hold those versions as they do the losers of other batches. In one run each, 30,000 versions of one URL took 2.6 s instead of 1.1 s, and 200,000 skewed ones 1.9 s as before.
 
-**Test:** `TestInitialLoadFindsErasedVersionInAnotherBatch`.
+A first limit of 16 imports failed: those loads took over 60 s and 7.7 s, because a store waits 25 ms for further imports.
+
+**Test:** `TestInitialLoadFindsErasedVersionInAnotherBatch`, `TestInitialLoadImportsVersionsOfOnePageConcurrently`.
