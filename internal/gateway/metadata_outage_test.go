@@ -32,6 +32,27 @@ func TestGatewayStartsWhileShardOfMetadataIsUnavailable(t *testing.T) {
 	require.Contains(t, status.IndexError, "the index is not open")
 	require.NotEmpty(t, status.Cluster.Shards)
 	require.False(t, slices.ContainsFunc(status.Cluster.Shards, func(shard admin.ShardStatus) bool { return shard.Available }))
+	// No earlier gateway has stored a copy of the metadata.
+	require.Error(t, gateway.CheckReady(t.Context()))
+}
+
+func TestRestartedGatewayIsReadyWhileShardOfMetadataIsUnavailable(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.Options{StoreCount: 1})
+	first := startGateway(t, cluster, defaultIngestLimits)
+	waitUntil(t, func() bool {
+		probeClient, err := client.Open(client.Config{Coordinators: cluster.Coordinators()})
+		if err != nil {
+			return false
+		}
+		defer func() { _ = probeClient.Close() }()
+		metadataCopy, _ := admin.New(probeClient).GetMetadataCopy(t.Context())
+		return len(metadataCopy) > 0
+	})
+	first.stop()
+	cluster.StoreNodes[0].Stop()
+	restarted := launchGateway(t, cluster.Coordinators(), defaultIngestLimits)
+	waitUntil(t, func() bool { return restarted.CheckReady(t.Context()) == nil })
 }
 
 func TestRestartedGatewayOpensIndexWhileShardOfMetadataIsUnavailable(t *testing.T) {
