@@ -20,19 +20,28 @@ func (s *Queues) ListRedundant(observer string) (redundant []RowNotifications) {
 	isFinishing := s.listFinishingRows(observer)
 	for _, row := range q.rows {
 		// A claim that is granted later covers the newest, and so all that are deleted.
-		if row.claim == nil && len(row.timestamps) > 2 && !isFinishing[row.key] {
-			redundant = append(redundant, RowNotifications{[]byte(row.key), row.listRedundant()})
+		if row.claim != nil || isFinishing[row.key] {
+			continue
+		}
+		if timestamps := row.listRedundant(); len(timestamps) > 0 {
+			redundant = append(redundant, RowNotifications{[]byte(row.key), timestamps})
 		}
 	}
 	return redundant
 }
 
-// listRedundant returns the timestamps of the row without the oldest and the newest.
+// listRedundant returns the timestamps of the row without the oldest and the newest, and without
+// the oldest that no failed run has seen, from which on a quarantine does not end a wait.
 func (r *notifiedRow) listRedundant() []uint64 {
 	if len(r.timestamps) <= 2 {
 		return nil
 	}
-	return slices.Sorted(slices.Values(r.timestamps))[1 : len(r.timestamps)-1]
+	redundant := slices.Sorted(slices.Values(r.timestamps))[1 : len(r.timestamps)-1]
+	if r.blockage == nil {
+		return redundant
+	}
+	untried := r.findUntriedTimestamp()
+	return slices.DeleteFunc(redundant, func(timestamp uint64) bool { return timestamp == untried })
 }
 
 // needsCoalescing holds at the latest once redundant notifications take half of the weight that is left for them.

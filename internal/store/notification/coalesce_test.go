@@ -79,3 +79,30 @@ func TestFrequentlyWrittenRowDoesNotExhaustMemoryLimit(t *testing.T) {
 		})
 	}
 }
+
+// Failure: a wait through the correction reports the quarantine, although no run has seen that version.
+func TestCoalescingKeepsOldestUntriedVersionOfQuarantinedRow(t *testing.T) {
+	t.Parallel()
+	s := newTestShard(t)
+	s.notifyRow("a")
+	var correction uint64
+	for range quarantineFailureCount {
+		claim := s.claimRows(1)
+		require.Len(t, claim.rows, 1)
+		s.finishClaim(claim, "invalid value")
+		correction = s.notifyRow("a")
+		s.advanceTime(maxQuarantineDelay)
+	}
+	for range 2 * testBacklog {
+		s.notifyRow("a")
+	}
+	s.coalesceNotifications()
+	require.LessOrEqual(t, len(s.writer.ListNotifications()), 3)
+	progress := s.getProgress()
+	require.True(t, progress.BlockedRows[0].IsQuarantined)
+	require.Equal(t, correction, progress.BlockedRows[0].UntriedTimestamp)
+	require.Less(t, progress.ProcessedExceptQuarantined, correction)
+
+	s.finishClaim(s.claimRows(1), "")
+	require.Empty(t, s.writer.ListNotifications())
+}
