@@ -50,3 +50,21 @@ func TestReleaseOfLeaseOutlivesCoordinatorLeader(t *testing.T) {
 		})
 	}
 }
+
+// Failure: only the first lease is stored, since it covers the second.
+func TestLeaseOutlivesCoordinatorLeaderAndReleaseOfLongerLease(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		// With this retention, the collector stores its state only every 5 s.
+		const retention = 40 * time.Second
+		f := startFixture(t, clustertest.Options{Retention: retention})
+		timestamp := client.Timestamp(f.allocateTimestamp())
+		longerLease := f.client.NewSnapshotLease(timestamp)
+		require.NoError(t, longerLease.Renew(f.ctx, time.Hour))
+		require.NoError(t, f.client.NewSnapshotLease(timestamp).Renew(f.ctx, 10*time.Minute))
+		f.cluster.CoordinatorNodes[0].Stop()
+		f.cluster.CoordinatorNodes[0].Start()
+		require.NoError(t, longerLease.Release(f.ctx))
+		time.Sleep(2 * retention)
+		require.NoError(t, f.client.PinSnapshotWithTTL(t.Context(), timestamp))
+	})
+}

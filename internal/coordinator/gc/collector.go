@@ -177,8 +177,10 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	// A lease may outlive its holder, so the next leader needs it. The stored time is up to a tick old.
+	// Another holder's lease covers nothing, since that holder can release it.
 	coversRequest := func(stored *pb.PinRequest) bool {
-		return stored.Timestamp <= request.Timestamp && stored.TtlNs >= maxTickInterval.Nanoseconds()+request.TtlNs
+		return (stored.PinId == request.PinId || stored.PinId == c.pins.summaryPinID) &&
+			stored.Timestamp <= request.Timestamp && stored.TtlNs >= maxTickInterval.Nanoseconds()+request.TtlNs
 	}
 	// It needs the release too, unless the stored lease is about to end.
 	isReleased := func(stored *pb.PinRequest) bool {

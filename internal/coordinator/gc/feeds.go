@@ -85,6 +85,7 @@ func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
 }
 
 // updateFeedWarnings notes since when each feed has lagged past the retention while a disk was low.
+// Once no disk is low, it forgets the loss of space, to which no feed may yield in a later shortage.
 func (c *Collector) updateFeedWarnings() {
 	warningTimes, lowDiskTime := map[string]time.Time{}, c.lowDiskTime.Load()
 	hasLowDisk := lowDiskTime != nil && time.Since(*lowDiskTime) < lowDiskTimeout
@@ -94,6 +95,10 @@ func (c *Collector) updateFeedWarnings() {
 		}
 	}
 	c.feedWarningTimes = warningTimes
+	// A new leader first needs the heartbeats of the stores.
+	if !hasLowDisk && time.Since(c.term.StartTime) >= lowDiskTimeout && c.pins.resetYield() {
+		c.state.YieldedBelow = 0
+	}
 }
 
 // listFeedTimestamps returns the positions of the feeds that have neither expired nor yielded to a disk.

@@ -82,3 +82,30 @@ func TestFlushMeterSkipsFirstTotalAndRestart(t *testing.T) {
 	}
 	require.Equal(t, []int64{34, 0}, []int64{meter.takeIncrease(), meter.takeIncrease()})
 }
+
+// Failure: the feed yields to the loss of space during the first shortage.
+func TestFeedSurvivesLowDiskThatFilledOnlyInEarlierShortage(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		term := leadership.NewTerm(t.Context(), 1, leadership.Config{State: metadata.Load(&pb.CoordinatorState{}, 1), Logger: slog.New(slog.DiscardHandler)})
+		collector, now := NewCollector(term, nil, 0), &sample{Timestamp: 100, ElapsedNs: 1000}
+		collector.state = &pb.CollectorState{Samples: []*sample{{}}, ElapsedNs: now.ElapsedNs}
+		require.NoError(t, collector.changeFeed(&pb.FeedRequest{Operation: pb.FeedRequest_CREATE, Name: "feed", Timestamp: 10}, now))
+		collector.state.Samples = []*sample{now}
+		reportDisk := func(level pb.DiskStatus_Level, availableBytes int64, duration time.Duration) (expiryCause string) {
+			for range duration / maxTickInterval {
+				disk := &pb.DiskStatus{Level: level, AvailableBytes: availableBytes, ReserveBytes: 100 * pinCostDivisor}
+				collector.RecordHeartbeat(&pb.HeartbeatRequest{Store: &pb.StoreRecord{NodeId: 1}, Disk: disk, LastTimestamp: 20})
+				collector.raiseFence()
+				collector.expireFeeds()
+				time.Sleep(maxTickInterval)
+			}
+			return collector.state.Feeds[0].ExpiryCause
+		}
+		require.Empty(t, reportDisk(pb.DiskStatus_LOW, 1000, time.Minute))
+		require.Empty(t, reportDisk(pb.DiskStatus_LOW, 900, time.Minute))
+		require.Empty(t, reportDisk(pb.DiskStatus_OK, 9000, time.Minute))
+		require.Empty(t, reportDisk(pb.DiskStatus_LOW, 1000, 2*feedWarningPeriod))
+		require.Equal(t, "disk_space", reportDisk(pb.DiskStatus_LOW, 900, time.Minute))
+	})
+}

@@ -178,6 +178,17 @@ func (t *pinTable) raiseYield(timestamp uint64) uint64 {
 	return t.yieldedBelow
 }
 
+// resetYield lets all pins hold the fence again, unless a store has last reported a low disk. It reports whether it did.
+func (t *pinTable) resetYield() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.marks) > 0 {
+		return false
+	}
+	t.yieldedBelow = 0
+	return true
+}
+
 // raiseFence raises the fence to retained, to the oldest pin that has not yielded, or to the oldest feed. It
 // returns the fence, and the pins that the fence has passed.
 func (t *pinTable) raiseFence(retained uint64, now time.Time, feedTimestamps ...uint64) (fence uint64, revoked []*pb.PinRequest) {
