@@ -60,7 +60,8 @@ func (m *Manager) RetireStore(request *pb.RetireStoreRequest) error {
 	return m.term.Propose(&pb.CoordinatorCommand{Stores: []*pb.StoreRecord{target}})
 }
 
-// checkDrainSpace fails if the replicas of a store that is not draining yet do not fit on targets.
+// checkDrainSpace fails if the replicas of a store that is not draining yet do not fit on targets,
+// beside those that running drains have yet to move.
 func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreRecord) error {
 	if store.IsDraining {
 		return nil
@@ -74,21 +75,31 @@ func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreReco
 	for index, domain := range resolvePlacementDomains(stores) {
 		domains[stores[index].NodeId] = domain
 	}
-	for _, shard := range m.stores.ListShardStatuses(nil, math.MaxInt) {
-		membership, diskBytes := shard.Report.Shard.Membership, shard.Report.DiskBytes
-		candidates := slices.DeleteFunc(slices.Clone(targets), func(target *pb.StoreRecord) bool { return membership.FindNode(target.NodeId) != nil })
-		if membership.FindNode(store.NodeId) == nil || len(targets)-len(candidates) >= m.replicaCount {
-			continue
-		}
-		// RetireStore has checked that there are at least replicaCount targets.
-		candidates = keepFailureDomain(candidates, membership, store.NodeId, domains)
-		best := slices.MaxFunc(candidates, func(first, second *pb.StoreRecord) int {
-			return cmp.Compare(spareBytes[first.NodeId], spareBytes[second.NodeId])
-		})
-		if spareBytes[best.NodeId] -= diskBytes; spareBytes[best.NodeId] < 0 {
-			return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d, "+
-				"in a failure domain that keeps the replicas apart; add a store or disk space first",
-				store.Name, shard.Report.Shard.Id)
+	shards, plannedNodeIDs := m.stores.ListShardStatuses(nil, math.MaxInt), map[uint64][]uint64{}
+	runningDrains := slices.DeleteFunc(slices.Clone(stores), func(other *pb.StoreRecord) bool { return !other.IsDraining || other.IsLost })
+	for _, drained := range append(runningDrains, store) {
+		for _, shard := range shards {
+			shardID, membership := shard.Report.Shard.Id, shard.Report.Shard.Membership
+			if membership.FindNode(drained.NodeId) == nil {
+				continue
+			}
+			candidates := slices.DeleteFunc(slices.Clone(targets), func(target *pb.StoreRecord) bool {
+				return membership.FindNode(target.NodeId) != nil || slices.Contains(plannedNodeIDs[shardID], target.NodeId)
+			})
+			if len(targets)-len(candidates) >= m.replicaCount {
+				continue
+			}
+			// RetireStore has checked that there are at least replicaCount targets.
+			candidates = keepFailureDomain(candidates, membership, drained.NodeId, domains)
+			best := slices.MaxFunc(candidates, func(first, second *pb.StoreRecord) int {
+				return cmp.Compare(spareBytes[first.NodeId], spareBytes[second.NodeId])
+			})
+			plannedNodeIDs[shardID] = append(plannedNodeIDs[shardID], best.NodeId)
+			// A running drain may have added its replacement already, so this one can be that of store.
+			if spareBytes[best.NodeId] -= shard.Report.DiskBytes; spareBytes[best.NodeId] < 0 && membership.FindNode(store.NodeId) != nil {
+				return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d, "+
+					"in a failure domain that keeps the replicas apart; add a store or disk space first", store.Name, shardID)
+			}
 		}
 	}
 	return nil

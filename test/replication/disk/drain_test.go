@@ -26,11 +26,7 @@ func TestDrainNeedsStoreWithSpaceForEachReplica(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		f.SetCell(fixture.LeftRow, "value")
 		drained := f.StoreNodes[0]
-		requestDrain := func() error {
-			f.AdvanceTime(10 * time.Second)
-			_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: drained.Name})
-			return err
-		}
+		requestDrain := func() error { return drainAfterHeartbeats(f, drained) }
 		f.GetStoreID(f.AddStore())
 		restartWithFullDisk(f.StoreNodes[3])
 		require.ErrorContains(t, requestDrain(), "no other live store has disk space")
@@ -73,4 +69,26 @@ func TestDrainKeepsZoneThatHasAnotherStore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: both drains count on the only store with space, which can hold one replica of the shard.
+func TestDrainNeedsSpaceBesideRunningDrain(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		f.SetCell(fixture.LeftRow, "value")
+		f.GetStoreID(f.AddStore())
+		f.GetStoreID(f.AddStore())
+		restartWithFullDisk(f.StoreNodes[4])
+		require.NoError(t, drainAfterHeartbeats(f, f.StoreNodes[0]))
+		require.ErrorContains(t, drainAfterHeartbeats(f, f.StoreNodes[1]), "no other live store has disk space")
+
+		f.GetStoreID(f.AddStore())
+		require.NoError(t, drainAfterHeartbeats(f, f.StoreNodes[1]))
+	})
+}
+
+func drainAfterHeartbeats(f *fixture.Fixture, store *clustertest.Node) error {
+	f.AdvanceTime(10 * time.Second)
+	_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: store.Name})
+	return err
 }
