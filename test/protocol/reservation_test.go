@@ -12,6 +12,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // repeatInBackground calls each of actions in a loop until the test ends.
@@ -129,5 +130,38 @@ func TestReservationOutlastsCommitThatWasInFlight(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.Equal(t, 6, attemptCount)
+	})
+}
+
+// Failure: the reservation of a read lock excludes other read locks, as that of a write does.
+func TestReservationOfReadLockAdmitsOtherReadLocks(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f, attemptCount := startFixture(t, clustertest.Options{}), 0
+		commitWithReadLock := func() error {
+			ctx, cancel := context.WithTimeout(f.ctx, time.Second)
+			defer cancel()
+			_, err := f.client.Update(ctx, func(transaction client.ReadWriter) error {
+				transaction.LockForRead(parseKey("t:a"))
+				transaction.Set(parseKey("t:c"), nil)
+				return nil
+			})
+			return err
+		}
+		var errorWhileReserved error
+		_, err := f.client.Update(f.ctx, func(transaction client.ReadWriter) error {
+			transaction.LockForRead(parseKey("t:a"))
+			transaction.Set(parseKey("t:b"), nil)
+			if attemptCount++; attemptCount <= 4 {
+				require.NoError(t, commitWithReadLock())
+				f.setCells("x", "t:a")
+			} else {
+				errorWhileReserved = commitWithReadLock()
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 5, attemptCount)
+		require.NoError(t, commitWithReadLock())
+		knownbug.ExpectFailure(t, "reserved-read-lock-delays-readers", func(t require.TestingT) { require.NoError(t, errorWhileReserved) })
 	})
 }

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"sync"
@@ -10,8 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -85,6 +88,38 @@ func TestCoordinatorsElectLeaderPromptlyWhileEveryPathIsDelayed(t *testing.T) {
 					require.NoError(t, err)
 				}
 				require.Zero(t, voteCount.Load())
+			})
+		})
+	}
+}
+
+// Each pair of nodes has the delay, so a tunnel or the choice of the leader avoids none.
+func TestCommitsResumeAfterFailoverWhileAllCoordinatorLinksAreDelayed(t *testing.T) {
+	t.Parallel()
+	for _, coordinatorCount := range []int{3, 6} {
+		t.Run(fmt.Sprint("coordinatorCount=", coordinatorCount), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				network := new(memnet.Network)
+				f := fixture.Start(t, clustertest.Options{CoordinatorCount: coordinatorCount, StoreCount: 1, Network: network})
+				f.WaitForCoordinatorRecovery()
+				leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+				followers := fixture.ExcludeNode(f.CoordinatorNodes, leader)
+				for index := range followers {
+					delayLinks(t, network, followers[index:index+1], slices.Concat(followers[index+1:], f.StoreNodes, []*clustertest.Node{{Name: "client"}}), 2200*time.Millisecond)
+				}
+				leader.Kill()
+				_, err := f.Client.AllocateTimestamp(f.NewDeadline(150 * time.Second))
+				require.NoError(t, err)
+				measureCommit := func(version uint64) time.Duration {
+					startTime := time.Now()
+					rows, results := []client.RowValue{{Row: "a", Value: binary.BigEndian.AppendUint64(nil, version)}}, make(chan error, 1)
+					f.Client.SetIfNewer(f.NewDeadline(time.Minute), client.VersionedColumn{Table: "t", Column: "c"}, rows, func(set []client.SetResult) { results <- set[0].Err })
+					require.NoError(t, <-results)
+					return time.Since(startTime)
+				}
+				// The first commit can include the rest of the failover.
+				measureCommit(1)
+				require.Less(t, measureCommit(2), 2*timing.IngestWriteTimeout, "the extended timeout of an ingest")
 			})
 		})
 	}
