@@ -24,12 +24,12 @@ import (
 const FailVariable = "CUTWATER_FAIL_KNOWN_BUGS"
 
 // ExpectFailure runs check, whose assertions the bug bugName breaks, and ends the test as
-// skipped. The reason for the skip says whether the bug showed, and how.
+// skipped, with the failure as the reason. The test fails if the bug does not show.
 func ExpectFailure(t testing.TB, bugName string, check func(require.TestingT)) {
 	t.Helper()
 	switch failures := collectFailures(check); {
 	case len(failures) == 0:
-		t.Skipf("known bug %s did not show; if it is fixed, remove the mark and its row in README.md", bugName)
+		t.Fatalf("known bug %s did not show; if it is fixed, remove the mark and its row in README.md", bugName)
 	case os.Getenv(FailVariable) != "":
 		t.Fatalf("known bug %s: %s", bugName, strings.Join(failures, "\n"))
 	default:

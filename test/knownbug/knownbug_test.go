@@ -20,7 +20,7 @@ func (r *outcomeRecorder) Fatalf(format string, arguments ...any) {
 	r.outcome = "fail: " + fmt.Sprintf(format, arguments...)
 }
 
-func TestOnlyTheVariableMakesKnownBugFail(t *testing.T) {
+func TestOnlyABugThatShowsSkipsItsTest(t *testing.T) {
 	getOutcome := func(rowCount int) string {
 		recorder := &outcomeRecorder{TB: t}
 		ExpectFailure(recorder, "lost-row", func(t require.TestingT) { require.Equal(t, 2, rowCount, "row count") })
@@ -28,7 +28,7 @@ func TestOnlyTheVariableMakesKnownBugFail(t *testing.T) {
 	}
 	t.Setenv(FailVariable, "")
 	require.Regexp(t, `(?s)^skip: known bug lost-row failed as expected: .*row count`, getOutcome(1))
-	require.Regexp(t, `^skip: known bug lost-row did not show`, getOutcome(2))
+	require.Regexp(t, `^fail: known bug lost-row did not show`, getOutcome(2))
 	t.Setenv(FailVariable, "1")
 	require.Regexp(t, `(?s)^fail: known bug lost-row: .*row count`, getOutcome(1))
 }
