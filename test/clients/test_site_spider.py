@@ -220,6 +220,11 @@ class SiteSpiderTest(unittest.TestCase):
         self.assert_live_pages("/e?", "/m;", "/m;?page=2", "/final;?", "/d//e", "//f")
         self.assertNotIn("/e", self.server.requested_paths)
 
+    def test_start_url_with_empty_query_is_crawled(self):
+        self.run_spider(self.site_url + "/start?")
+        self.assert_live_pages("/start?")
+        self.assertNotIn("/start", self.server.requested_paths)
+
     def test_targets_of_page_in_another_charset_are_crawled(self):
         self.server.responses["/"] = 200, {}, format_links("/utf-16", "/latin-1")
         for charset in ("utf-16", "latin-1"):

@@ -181,11 +181,12 @@ func TestHandshakeAndBodyToSuspendedServerFail(t *testing.T) {
 }
 
 func TestAbortedHTTP10ResponseResetsConnection(t *testing.T) {
-	t.Run("plain", func(t *testing.T) { testAbortedHTTP10Response(t, false) })
-	t.Run("TLS", func(t *testing.T) { testAbortedHTTP10Response(t, true) })
+	t.Run("plain", func(t *testing.T) { testAbortedHTTP10Response(t, false, "") })
+	t.Run("plain with header", func(t *testing.T) { testAbortedHTTP10Response(t, false, "Connection: close\r\n") })
+	t.Run("TLS", func(t *testing.T) { testAbortedHTTP10Response(t, true, "Connection: close\r\n") })
 }
 
-func testAbortedHTTP10Response(t *testing.T, usesTLS bool) {
+func testAbortedHTTP10Response(t *testing.T, usesTLS bool, headerLines string) {
 	server := httptest.NewUnstartedServer(addFraming(func(writer http.ResponseWriter, request *http.Request) {
 		_, _ = io.WriteString(writer, "row\n")
 		if _ = http.NewResponseController(writer).Flush(); request.URL.Path == "/aborted" {
@@ -204,7 +205,7 @@ func testAbortedHTTP10Response(t *testing.T, usesTLS bool) {
 	for _, path := range []string{"/complete", "/aborted"} {
 		connection, err := dial("tcp", server.Listener.Addr().String())
 		require.NoError(t, err)
-		fmt.Fprintf(connection, "GET %s HTTP/1.0\r\nConnection: close\r\n\r\n", path)
+		fmt.Fprintf(connection, "GET %s HTTP/1.0\r\n%s\r\n", path, headerLines)
 		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
 		if err == nil {
 			require.Equal(t, usesTLS, slices.Contains(response.TransferEncoding, "chunked"))
