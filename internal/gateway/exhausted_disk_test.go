@@ -1,18 +1,28 @@
 package gateway
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 )
 
-// waitForDiskRefusal repeats the first version of a page until the store refuses it.
+// waitForDiskRefusal repeats the first version of a page until the store refuses it. It first waits until
+// all stores report the reserve of a small disk: a store reads its free space before its capacity, and in
+// between refuses writes by the former reserve, which it may accept again until it has the disk quota.
 func (g *testGateway) waitForDiskRefusal(t *testing.T, url string) {
+	const maxReserveBytes = 1 << 30
+	waitUntil(t, func() bool {
+		return !slices.ContainsFunc(g.getStatus().Cluster.Stores, func(store admin.StoreStatus) bool {
+			return store.Disk == nil || store.Disk.Level != "full" || store.Disk.ReserveBytes > maxReserveBytes
+		})
+	})
 	waitUntil(t, func() bool {
 		_, err := g.Ingest(t.Context(), strings.NewReader(formatLine(url, 1, linkToTarget)))
 		return err != nil && strings.Contains(err.Error(), "disks are full")
