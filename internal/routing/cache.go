@@ -30,6 +30,9 @@ const (
 	electionTimeout = 3 * time.Second
 	// maxElectionDelay bounds how much longer a call waits for an election on slow disks.
 	maxElectionDelay = 20 * time.Second
+	// electionsPerOutage allows for a second election: on slow disks, a stopping store may reach
+	// timing.ShutdownTransferTimeout before the target of its transfer has won.
+	electionsPerOutage = 2
 )
 
 // route is the cached guess at a shard's leader.
@@ -45,7 +48,7 @@ type route struct {
 
 type outage struct {
 	start, lastFailure time.Time
-	// electionDelay is the greatest that a member has reported since start.
+	// electionDelay is electionsPerOutage times the greatest that a member has reported since start.
 	electionDelay time.Duration
 }
 
@@ -62,7 +65,7 @@ func (r *route) recordFailure(locations []*pb.ShardLocation) *outage {
 	now := time.Now()
 	next := &outage{start: now, lastFailure: now}
 	if len(locations) > 0 {
-		next.electionDelay = min(time.Duration(locations[0].ElectionDelayMs)*time.Millisecond, maxElectionDelay)
+		next.electionDelay = min(electionsPerOutage*time.Duration(locations[0].ElectionDelayMs)*time.Millisecond, maxElectionDelay)
 	}
 	if previous := r.outage.Load(); previous != nil && now.Sub(previous.lastFailure) < timing.ShardUnavailableTimeout {
 		next.start, next.electionDelay = previous.start, max(next.electionDelay, previous.electionDelay)

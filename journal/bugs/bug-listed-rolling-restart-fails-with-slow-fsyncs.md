@@ -12,4 +12,4 @@ With only that change, the test passed, but the script failed in 3 of 3 runs on 
 
 **Tests:** `TestRollingRestartWithSlowDisksFailsNoRead` failed without the fix. `TestSlowElectionExtendsWriteTimeout` checks the extension, its end, and the failure without a quorum.
 
-**Cost:** on slow disks, a shard that loses its quorum during an election is reported later. An ingest waits for at most 20 s, so fsyncs of several seconds can still cause a 503.
+**Cost:** on slow disks, a shard that loses its quorum during an election is reported later. An ingest waited for at most 20 s, which [was too short](bug-raft-rolling-restart-still-fails-with-slow-fsyncs.md).

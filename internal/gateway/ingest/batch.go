@@ -65,7 +65,7 @@ func (b *batch) writePages(isPaced bool) {
 	}
 	defer time.AfterFunc(timeout, func() {
 		if config.GetTimeoutExtension != nil {
-			extension := min(config.GetTimeoutExtension(), config.WriteTimeout).Round(time.Second)
+			extension := min(config.GetTimeoutExtension(), 2*config.WriteTimeout).Round(time.Second)
 			timeout += extension
 			_ = rpc.Sleep(ctx, extension)
 		}

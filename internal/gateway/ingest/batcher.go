@@ -55,8 +55,8 @@ type Config struct {
 	FindShardID func(row string) uint64
 	// GetSchedule returns the cluster's present schedule.
 	GetSchedule func() pacing.Schedule
-	// GetTimeoutExtension, if not nil, returns what a delayed coordinator adds to WriteTimeout,
-	// which at most doubles.
+	// GetTimeoutExtension, if not nil, returns what a delayed coordinator or an election on slow
+	// disks adds to WriteTimeout, which at most triples.
 	GetTimeoutExtension func() time.Duration
 	// Expansion admits pages with very many links. Each batcher needs its own, or the
 	// pages that stores refuse to one delay those of the other.

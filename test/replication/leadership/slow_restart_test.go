@@ -27,7 +27,8 @@ func TestSlowElectionExtendsWriteTimeout(t *testing.T) {
 		require.Zero(t, f.Client.GetTimeoutExtension())
 		f.StoreNodes[0].Kill()
 		require.Equal(t, "value", f.GetCell(fixture.LeftRow))
-		require.GreaterOrEqual(t, f.Client.GetTimeoutExtension(), 8*time.Second)
+		// The extension covers two changes of the leader, of eight fsyncs each.
+		require.GreaterOrEqual(t, f.Client.GetTimeoutExtension(), 16*time.Second)
 		time.Sleep(30 * time.Second)
 		require.Zero(t, f.Client.GetTimeoutExtension())
 
