@@ -8,18 +8,27 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
 const (
-	// shardStatusTimeout is how long GetStatus waits for each shard's leader.
+	// shardStatusTimeout is how long GetStatus waits for each shard's leader, unless the coordinators answer late.
 	shardStatusTimeout     = 2 * time.Second
 	shardStatusParallelism = 256
 	// slowProbeThreshold is the age at which a probe stops counting toward
 	// shardStatusParallelism, so that unavailable shards do not delay the others.
 	slowProbeThreshold = 50 * time.Millisecond
+	// delayQueryThreshold is the age of a probe at which its leader is asked for the delay of the registry.
+	delayQueryThreshold = 250 * time.Millisecond
+	// registryDelaysPerProbe covers the call to the registry that is in flight and the probe's own. Each
+	// takes two or three round trips, and the last one may have taken two.
+	registryDelaysPerProbe = 3
+	maxProbeExtension      = 15 * time.Second
 )
 
 // Status describes a cluster.
@@ -139,25 +148,52 @@ func (c *Client) GetStatusWithCoordinatorTimeout(ctx context.Context, timeout ti
 }
 
 func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, error) {
-	cluster, err := routing.CallCoordinator(coordinatorContext, c.router, pb.CoordinatorClient.GetStatus, &pb.Empty{})
+	// coordinatorDelay is the duration of the last attempt, and so omits an election of the coordinators.
+	var coordinatorDelay time.Duration
+	getTimedStatus := func(coordinator pb.CoordinatorClient, ctx context.Context, request *pb.Empty, options ...grpc.CallOption) (*pb.ClusterStatus, error) {
+		defer func(startTime time.Time) { coordinatorDelay = time.Since(startTime) }(time.Now())
+		return coordinator.GetStatus(ctx, request, options...)
+	}
+	cluster, err := routing.CallCoordinator(coordinatorContext, c.router, getTimedStatus, &pb.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("check that the coordinators have a leader: %w", err)
 	}
 	status, health := newStatus(cluster), pb.NewReplicaHealth(cluster)
 	runProbes(len(cluster.Shards), func(index int) {
-		ctx, cancel := context.WithTimeout(ctx, shardStatusTimeout)
-		defer cancel()
-		response, err := c.router.CallRow(ctx, cluster.Shards[index].Report.Shard.Start, &pb.Request{Body: &pb.Request_Progress{Progress: &pb.ProgressRequest{ConfirmsLeadership: true}}})
 		target, shard := &status.Shards[index], cluster.Shards[index]
+		progress, err := c.probeShard(ctx, shard.Report.Shard.Start, coordinatorDelay)
 		target.Available = err == nil && !health.HasStalledQuorum(shard.Report.Shard)
-		target.LockCount = int(response.GetProgress().GetLockedRowCount())
-		target.StableTimestamp = client.Timestamp(response.GetProgress().GetStableTimestamp())
+		target.LockCount = int(progress.GetLockedRowCount())
+		target.StableTimestamp = client.Timestamp(progress.GetStableTimestamp())
 	})
 	if ctx.Err() != nil {
 		// A probe that ctx has ended says nothing about its shard.
 		return nil, fmt.Errorf("probe the leaders of %d shards: %w", len(cluster.Shards), context.Cause(ctx))
 	}
 	return status, nil
+}
+
+// probeShard returns the progress of the shard of row, from a leader that has confirmed its leadership. That
+// needs the commit registry, so the timeout grows with the duration of the leader's last call to it, or with
+// coordinatorDelay, since an idle leader's last call is old. The loss of a fast link extends nothing.
+func (c *Client) probeShard(ctx context.Context, row []byte, coordinatorDelay time.Duration) (*pb.ProgressResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readProgress := func(ctx context.Context, request *pb.ProgressRequest) (*pb.ProgressResponse, error) {
+		response, err := c.router.CallRow(ctx, row, &pb.Request{Body: &pb.Request_Progress{Progress: request}})
+		return response.GetProgress(), err
+	}
+	deadline := time.Now().Add(shardStatusTimeout)
+	defer time.AfterFunc(delayQueryThreshold, func() {
+		defer cancel()
+		queryContext, cancelQuery := context.WithDeadline(ctx, deadline)
+		defer cancelQuery()
+		progress, _ := readProgress(queryContext, &pb.ProgressRequest{}) // After an error, the delay is zero.
+		registryDelay := max(time.Duration(progress.GetRegistryDelayMs())*time.Millisecond, coordinatorDelay)
+		extension := min(registryDelaysPerProbe*registryDelay, maxProbeExtension)
+		_ = rpc.Sleep(ctx, time.Until(deadline)+extension)
+	}).Stop()
+	return readProgress(ctx, &pb.ProgressRequest{ConfirmsLeadership: true})
 }
 
 // runProbes calls probe for each index below probeCount, and waits for all calls.

@@ -25,7 +25,13 @@ func (g *Group) EstimateElectionDelay() time.Duration {
 	if !g.IsCandidateOrLeader() {
 		return 0
 	}
-	return time.Duration(syncsPerElection*g.host.lastSyncDuration.Load() + registrationsPerElection*g.host.commitRequests.lastCallDuration.Load())
+	return syncsPerElection*time.Duration(g.host.lastSyncDuration.Load()) + registrationsPerElection*g.GetRegistryDelay()
+}
+
+// GetRegistryDelay returns the duration of this node's last finished call to the commit registry, which
+// must be set. It does not block.
+func (g *Group) GetRegistryDelay() time.Duration {
+	return time.Duration(g.host.commitRequests.lastCallDuration.Load())
 }
 
 // TransferLeadership transfers the leadership to the voter on targetNodeID or, if that is zero, to any

@@ -3666,8 +3666,10 @@ type ProgressResponse struct {
 	IsSpilled bool `protobuf:"varint,30,opt,name=is_spilled,json=isSpilled,proto3" json:"is_spilled,omitempty"`
 	// The greatest timestamp that the store knows to be allocated, such as that of a recent read.
 	LastTimestamp uint64 `protobuf:"varint,31,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The duration of the store's last finished call to the commit registry.
+	RegistryDelayMs uint32 `protobuf:"varint,32,opt,name=registry_delay_ms,json=registryDelayMs,proto3" json:"registry_delay_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProgressResponse) Reset() {
@@ -3773,6 +3775,13 @@ func (x *ProgressResponse) GetIsSpilled() bool {
 func (x *ProgressResponse) GetLastTimestamp() uint64 {
 	if x != nil {
 		return x.LastTimestamp
+	}
+	return 0
+}
+
+func (x *ProgressResponse) GetRegistryDelayMs() uint32 {
+	if x != nil {
+		return x.RegistryDelayMs
 	}
 	return 0
 }
@@ -5079,7 +5088,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0fProgressRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12*\n" +
 	"\x10expects_backfill\x18\x90\x03 \x01(\bR\x0fexpectsBackfill\x120\n" +
-	"\x13confirms_leadership\x18\x92\x04 \x01(\bR\x12confirmsLeadership\"\xec\x03\n" +
+	"\x13confirms_leadership\x18\x92\x04 \x01(\bR\x12confirmsLeadership\"\x98\x04\n" +
 	"\x10ProgressResponse\x12)\n" +
 	"\x10stable_timestamp\x18\x01 \x01(\x04R\x0fstableTimestamp\x12/\n" +
 	"\x13processed_timestamp\x18\x02 \x01(\x04R\x12processedTimestamp\x12\x18\n" +
@@ -5092,7 +5101,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x0eis_backfilling\x18\r \x01(\bR\risBackfilling\x12\x1d\n" +
 	"\n" +
 	"is_spilled\x18\x1e \x01(\bR\tisSpilled\x12%\n" +
-	"\x0elast_timestamp\x18\x1f \x01(\x04R\rlastTimestamp\"\xed\x01\n" +
+	"\x0elast_timestamp\x18\x1f \x01(\x04R\rlastTimestamp\x12*\n" +
+	"\x11registry_delay_ms\x18  \x01(\rR\x0fregistryDelayMs\"\xed\x01\n" +
 	"\x0eInspectRequest\x12:\n" +
 	"\asubject\x18\x01 \x01(\x0e2 .cutwater.InspectRequest.SubjectR\asubject\x12\x16\n" +
 	"\x06column\x18\x02 \x01(\fR\x06column\x12\x14\n" +

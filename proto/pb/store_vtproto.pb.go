@@ -1303,6 +1303,7 @@ func (m *ProgressResponse) CloneVT() *ProgressResponse {
 	r.IsBackfilling = m.IsBackfilling
 	r.IsSpilled = m.IsSpilled
 	r.LastTimestamp = m.LastTimestamp
+	r.RegistryDelayMs = m.RegistryDelayMs
 	if rhs := m.BlockedRows; rhs != nil {
 		tmpContainer := make([]*BlockedRow, len(rhs))
 		for k, v := range rhs {
@@ -4004,6 +4005,9 @@ func (this *ProgressResponse) EqualVT(that *ProgressResponse) bool {
 		return false
 	}
 	if this.LastTimestamp != that.LastTimestamp {
+		return false
+	}
+	if this.RegistryDelayMs != that.RegistryDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7827,6 +7831,13 @@ func (m *ProgressResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RegistryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegistryDelayMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.LastTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTimestamp))
 		i--
@@ -10241,6 +10252,9 @@ func (m *ProgressResponse) SizeVT() (n int) {
 	}
 	if m.LastTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastTimestamp))
+	}
+	if m.RegistryDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RegistryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18593,6 +18607,25 @@ func (m *ProgressResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistryDelayMs", wireType)
+			}
+			m.RegistryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegistryDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -28657,6 +28690,25 @@ func (m *ProgressResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegistryDelayMs", wireType)
+			}
+			m.RegistryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegistryDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

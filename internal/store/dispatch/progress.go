@@ -25,7 +25,9 @@ func GetProgress(l *leader.Leader, c leader.Call, request *pb.ProgressRequest) (
 		return nil, pb.NewFailure(pb.Failure_INVALID, "observer %q is not registered", request.Observer)
 	}
 	defer l.UnlockIndexes()
-	return computeProgress(l, indexes, column, c.Start, c.End), nil
+	response := computeProgress(l, indexes, column, c.Start, c.End)
+	response.RegistryDelayMs = uint32(l.Replica.Group.GetRegistryDelay().Milliseconds())
+	return response, nil
 }
 
 // computeProgress covers the notifications of column, which may be nil, in the rows
