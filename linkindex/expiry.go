@@ -195,8 +195,14 @@ func (x *Index) readVersionHeaders(ctx context.Context, urls []string) (cells []
 	return cells, err
 }
 
+// mayHideFetch reports whether a fetch since both commitTimestamp and the cutoff may have lost to
+// revocation. That requires a revert of a future-dated fetch. A losing fetch is not stored.
+func (e Expiry) mayHideFetch(revocation crawl.Revocation, commitTimestamp client.Timestamp) bool {
+	return revocation.FetchedAt.After(commitTimestamp.Time()) && !revocation.FetchedAt.Before(e.NotSeenSince)
+}
+
 // scanRange returns the result of a step without its ExpiredURLs, and the live pages and redirects
-// that were fetched before the cutoff.
+// that were last fetched before the cutoff.
 func (e Expiry) scanRange(ctx context.Context, transaction client.ReadWriter, rows client.Range) (result ExpiryResult, candidates []*crawl.Change, _ error) {
 	result.Timestamp = transaction.StartTimestamp()
 	var decoder schema.PageDecoder
@@ -212,7 +218,9 @@ func (e Expiry) scanRange(ctx context.Context, transaction client.ReadWriter, ro
 			result.LastURL = url
 		}
 		if fetchedAt := time.Unix(0, decoder.FetchedAt); decoder.Kind != crawl.KindDeleted && fetchedAt.Before(e.NotSeenSince) {
-			candidates = append(candidates, decoder.GetChange(url))
+			if !e.mayHideFetch(decoder.Revocation, cell.Timestamp) {
+				candidates = append(candidates, decoder.GetChange(url))
+			}
 		} else if decoder.Kind == crawl.KindDeleted && !fetchedAt.After(e.NotSeenSince) {
 			result.deletions = append(result.deletions, storedDeletion{url, cell.Timestamp})
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/location"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const revertedURL, goodTarget, spamTarget = "https://a.example/", "https://good.example/", "https://spam.example/"
@@ -78,6 +79,21 @@ func TestInterruptedRestartAdvisesCommandWithoutRestart(t *testing.T) {
 		writeErrorResponse(response, api.Error{Code: api.CodeForbidden})
 	})
 	require.Contains(t, proxy.runCommand(t, "revert", "--from-backup", target, "--restart").requireExitCode(t, exitFailure).stderr, "without --restart")
+}
+
+func TestRerunOfUnsentRestartRevertsOrFails(t *testing.T) {
+	t.Parallel()
+	gateway := startRevertedIndex(t, badFields)
+	target := gateway.getSnapshot(t)
+	gateway.requireRevert(t, [4]int64{}, "--to", target)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 3, badFields))
+	gateway.failRequests(t, "/v1/revert", 0).runCommand(t, "revert", "--to", target, "--restart").requireExitCode(t, exitFailure)
+	rerun := gateway.runCommand(t, "revert", "--to", target)
+	isWrongSuccess := rerun.exitCode == exitSuccess && gateway.getCount(t, spamTarget) > 0
+
+	gateway.requireSuccess(t, "revert", "--to", target, "--restart")
+	require.Zero(t, gateway.getCount(t, spamTarget), "a restart that reaches the gateway reverts the page")
+	knownbug.ExpectFailure(t, "unsent-revert-restart-is-forgotten", func(t require.TestingT) { require.False(t, isWrongSuccess) })
 }
 
 func TestStepOfRestartedRevertIsSuperseded(t *testing.T) {

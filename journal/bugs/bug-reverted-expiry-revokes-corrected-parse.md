@@ -6,11 +6,15 @@
 
 **Cause:** the tombstone of an expiry is dated 1 µs after its page. The revert revokes all versions up to that time, and so every revision of the fetch.
 
-**Options, none of them built:**
+**Failed attempt:** the tombstone took the fetch time and revision of its page, and won by a revocation. The marked test then passed. `TestExpiryDateIsAWholeMicrosecondUnlessThatFollowsTheCutoff` and the model of versions failed, since both check the released date of the tombstone.
+
+By the order of versions, any new parse of an old crawl would then revive its expired pages, which is worse. No change of ranks alone avoids both: the parse would lose to the tombstone, the tombstone to the restored page, and that page to the parse.
+
+**Options that were not built:**
 
 - Restore the page without a revocation. It would then lose to the tombstone in every cluster that ingests both from exports or feeds.
 - Admit greater revisions under such a revocation. The tombstone does not record the revision that expired, so a bad parse that expired and was revoked would return.
-- Record that revision in the tombstone and the revocation. This should work for new expiries, and changes the stored format and the exports.
+- Record that revision in the tombstone and the revocation. Ingest would pass the revocation on to a greater revision, as it does after a block. This should work for new expiries, and changes the stored format and the exports.
 
 **Open:** the last option remains to be tried.
 
