@@ -83,7 +83,6 @@ func TestNewLeaderTakesNoFirstStableTimestampThatPrecedesIt(t *testing.T) {
 	}
 }
 
-// For a second, a deposed leader answers a View at its last stable timestamp, unless the request's minimum is above that.
 func TestViewIsNotBelowStableTimestampThatClientHasSeen(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixture(t, clustertest.Options{})
@@ -135,5 +134,29 @@ func TestStableRoundConfirmsLeadershipAfterItsTimestampIsAllocated(t *testing.T)
 		}
 		require.Positive(t, stableTimestamp, "the leader answered no read")
 		require.Less(t, stableTimestamp, cutTimestamp)
+	})
+}
+
+// Failure: a leader trusts a recent confirmation, although followers whose connections are refused elect immediately.
+func TestLeaderStartsNoViewImmediatelyAfterPartition(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{StoreCount: 3, CoordinatorCount: 1})
+		f.waitForStable("t:a")
+		startView := func(nodeID uint64) error {
+			read := &pb.ReadRequest{MinTimestamp: 1, Keys: []*pb.Cell{{Row: []byte("t:a"), Column: []byte(column)}}}
+			_, err := f.router.CallStore(f.ctx, nodeID, &pb.Request{Start: []byte("t:a"), End: []byte("t:b"), Body: &pb.Request_Read{Read: read}})
+			return err
+		}
+		var leaderID uint64
+		for _, store := range f.router.GetDirectory().Stores {
+			if startView(store.NodeId) == nil {
+				leaderID = store.NodeId
+			}
+		}
+		require.NotZero(t, leaderID)
+		// The coordinator would relay the messages between the stores.
+		nodes := []string{"store-1", "store-2", "store-3", "coordinator-1"}
+		defer f.network.Block(nodes, nodes)()
+		require.Error(t, startView(leaderID))
 	})
 }

@@ -55,10 +55,10 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 	if err := validateRead(c, request); err != nil {
 		return nil, err
 	}
-	if request.Timestamp == 0 && request.MinTimestamp != 0 {
-		if err := l.ensureViewLease(); err != nil {
-			return nil, err
-		}
+	// A deposed leader would choose a timestamp below a takedown that its successor has confirmed. The
+	// check needs no coordinator, since default queries continue without them.
+	if isViewStart := request.Timestamp == 0 && request.MinTimestamp != 0; isViewStart && l.Replica.Group.ConfirmQuorum(l.Term) != nil {
+		return nil, pb.ErrWrongStore
 	}
 	l.reads.mutex.Lock()
 	stable, confirmed := l.reads.stableTimestamp, l.reads.confirmedTimestamp

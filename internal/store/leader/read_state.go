@@ -4,17 +4,10 @@ import (
 	"hash/crc32"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/store/concurrency"
-	"github.com/cutwater/cutwater/internal/timing"
-	"github.com/cutwater/cutwater/proto/pb"
 )
-
-// viewLeaseDuration is how long after a confirmation of its leadership began a leader chooses the timestamp of
-// a View without another. Followers wait longer for a silent leader, so no successor has confirmed a later takedown.
-const viewLeaseDuration = timing.ElectionTimeout
 
 // readState is all that a read at the stable timestamp needs, so that it does not wait while the
 // locks of a large transaction are added or released.
@@ -27,26 +20,10 @@ type readState struct {
 	confirmedBound routing.Maximum[uint64]
 	// confirmedViewTimestamp covers no lower timestamp, since it may be of a lost timeline.
 	confirmedViewTimestamp atomic.Uint64
-	// confirmationTime is when a successful confirmation began, or nil.
-	confirmationTime atomic.Pointer[time.Time]
-	rollups          map[counterAddress]struct{}
+	rollups                map[counterAddress]struct{}
 	// sampledCounters has the hashes of the counters of recent samples, each in one possible slot.
 	sampledCounters [256]atomic.Uint32
 	load            loadMeter
-}
-
-// ensureViewLease sends no message while the updates of the stable timestamp succeed. It needs no
-// coordinator, since default queries continue without them.
-func (l *Leader) ensureViewLease() error {
-	startTime := time.Now()
-	if last := l.reads.confirmationTime.Load(); last != nil && startTime.Sub(*last) < viewLeaseDuration {
-		return nil
-	}
-	if l.Replica.Group.ConfirmQuorum(l.Term) != nil {
-		return pb.ErrWrongStore
-	}
-	l.reads.confirmationTime.Store(&startTime)
-	return nil
 }
 
 // publishTimestamps shows readers the timestamps of the lock manager. The caller holds

@@ -63,15 +63,11 @@ func (s *Set) startStableUpdate(leaders []*Leader, timestamp uint64, maxUpdateCo
 			confirmations = append(confirmations, multiraft.Confirmation{Group: l.Replica.Group, Term: l.Term, Done: func(err error) { results <- result{l, err} }})
 		}
 	}
-	startTime := time.Now()
 	s.ConfirmAll(confirmations)
 	s.Tasks.Go(func() {
 		defer close(done)
 		for range confirmations {
 			r := <-results
-			if r.err == nil {
-				r.leader.reads.confirmationTime.Store(&startTime)
-			}
 			r.leader.AdvanceStableTimestamp(timestamp, r.err == nil)
 		}
 	})
