@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // startFirstStage indexes pages, and leaves the ranking views behind.
@@ -101,4 +102,47 @@ func newLinkingVersions(t *testing.T, url string, fetchTime time.Time) []linkind
 	version, err := linkindex.NewVersion(&crawl.Change{URL: url, FetchedAt: fetchTime, Kind: crawl.KindLive, Links: []crawl.Link{{URL: targetURL}}})
 	require.NoError(t, err)
 	return []linkindex.Version{version}
+}
+
+func TestWaitReturnsNoCollectedSnapshotWhileShardIsUnavailable(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startTakedownFixture(t, 10*time.Second)
+		through := f.service.cluster.GetTimeline().NewToken(f.service.watermarks.Load().processedByAllStages.Load())
+		time.Sleep(time.Minute)
+		f.cluster.StoreNodes[0].Stop()
+		require.Contains(t, f.serveRequest("POST /v1/wait?through="+through.String(), nil, nil), `"code":"unavailable"`)
+		f.cluster.StoreNodes[0].Start()
+		time.Sleep(10 * time.Second)
+		f.requireAccepted(countRequest+"&snapshot=%s", findToken(t, f.requireAccepted("POST /v1/wait?through=%s", through), "snapshot"))
+	})
+}
+
+// repeatUnblockAfterOtherBlock returns the response to an unblock that all views reflect. The ranking
+// views have then been stopped for rankingLag, and precede the block of another domain.
+func repeatUnblockAfterOtherBlock(t *testing.T, retention, rankingLag time.Duration) string {
+	f := startTakedownFixture(t, retention)
+	stopWorker := startWorker(t, f.cluster)
+	f.requireAccepted("POST /v1/block?domain=b.com")
+	f.requireAccepted("POST /v1/unblock?domain=b.com")
+	stopWorker()
+	f.startFirstStage()
+	otherBlock := linkindex.Block{Kind: linkindex.BlockDomain, Pattern: "a.com"}
+	require.NoError(t, f.service.index.AddBlock(t.Context(), otherBlock))
+	time.Sleep(rankingLag)
+	response := f.serveRequest("POST /v1/unblock?domain=b.com&timeout=20s", nil, nil)
+	require.Contains(t, f.serveRequest("POST /v1/unblock?domain=a.com&timeout=20s", nil, nil), `"error"`, "the ranking views lack this unblock")
+	return response
+}
+
+func TestRepeatedUnblockWaitsForNoOtherBlock(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		require.NotContains(t, repeatUnblockAfterOtherBlock(t, 10*time.Minute, 0), `"error"`)
+	})
+}
+
+func TestRepeatedUnblockWaitsForNoOtherBlockIfRankingLagExceedsRetention(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		response := repeatUnblockAfterOtherBlock(t, 10*time.Second, time.Minute)
+		knownbug.ExpectFailure(t, "repeated-unblock-waits-for-other-blocks", func(t require.TestingT) { require.NotContains(t, response, `"error"`) })
+	})
 }

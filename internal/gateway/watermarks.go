@@ -12,12 +12,8 @@ import (
 	"github.com/cutwater/cutwater/observer"
 )
 
-const (
-	// maxWaitSnapshotAge is how much of the retention period the cached snapshot of a wait may have lost.
-	maxWaitSnapshotAge = time.Second
-	// stablePollTimeout bounds the delay that an unavailable shard adds to a wait with a cached result.
-	stablePollTimeout = time.Second
-)
+// maxWaitSnapshotAge is how much of the retention period the cached snapshot of a wait may have lost.
+const maxWaitSnapshotAge = time.Second
 
 // watermarks caches the progress of one timeline. A request raises those of the timeline in which
 // it began, so a result from before a rollback never reaches those of a later one.
@@ -85,7 +81,7 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 		}
 		err = s.waitAndRaise(ctx, marks, cmp.Or(through, marks.timeline.NewToken(now)), processed, wait)
 		if err == nil && now.Time().Sub(marks.visible.Load().Time()) > maxWaitSnapshotAge {
-			s.advanceVisibleTimestamp(ctx, marks)
+			err = s.advanceVisibleTimestamp(ctx, marks)
 		}
 		// Loading processed first ensures that visible reflects its changes.
 		response.Processed = processed.Load()
@@ -96,14 +92,14 @@ func (s *service) handleWait(ctx context.Context, incoming *request) (any, error
 }
 
 // advanceVisibleTimestamp replaces the snapshot of an earlier wait, which garbage collection may have passed.
-// The wait itself has succeeded, so an unavailable shard only leaves that snapshot.
-func (s *service) advanceVisibleTimestamp(ctx context.Context, marks *watermarks) {
-	ctx, cancel := context.WithTimeout(ctx, stablePollTimeout)
-	defer cancel()
-	if stable, err := s.cluster.GetStableTimestamp(ctx); err == nil {
-		marks.floor.Raise(stable)
-		marks.visible.Raise(stable)
+func (s *service) advanceVisibleTimestamp(ctx context.Context, marks *watermarks) error {
+	stable, err := s.cluster.GetStableTimestamp(ctx)
+	if err != nil {
+		return fmt.Errorf("the changes are indexed, but a snapshot of them needs the stable timestamp of every shard: %w", err)
 	}
+	marks.floor.Raise(stable)
+	marks.visible.Raise(stable)
+	return nil
 }
 
 // waitUntilIndexed returns once every snapshot at or above marks.floor reflects all changes
