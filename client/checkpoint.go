@@ -19,6 +19,9 @@ import (
 // It exceeds the time in which the locks of a dead client expire, and that of a shard's failover.
 const checkpointLockTimeout = 4 * time.Second
 
+// shardCheckpointTimeout is how long the checkpoint of a range then waits for the other rows of its shards.
+const shardCheckpointTimeout = 500 * time.Millisecond
+
 // NewCheckpoint is NewSnapshot followed by CommitCheckpoint, for a program that stores the
 // snapshot's Token. Its reads check that token, like those of OpenSnapshot.
 func (c *Client) NewCheckpoint(ctx context.Context) (*Snapshot, error) {
@@ -49,7 +52,7 @@ func (c *Client) newCheckpoint(ctx context.Context, limitToken func(Token) Token
 //
 // It waits until every transaction that can commit at or below the snapshot is decided, and fails
 // with ErrUnavailable if a shard is. For a token from LimitToRanges it waits only some seconds for
-// the other rows. The checkpoint then covers only the tokens with a limit within those ranges.
+// the other rows. The checkpoint may then cover only the tokens with a limit within those ranges.
 func (c *Client) CommitCheckpoint(ctx context.Context, snapshot *Snapshot) error {
 	timeline, err := c.checkAllocated(ctx, snapshot.Timestamp())
 	if err != nil {
@@ -86,9 +89,26 @@ func (c *Client) addDecidedCheckpoints(ctx context.Context, token Token, request
 	}
 	request.RangeCheckpoints, err = token.listRangeCheckpoints()
 	for index := 0; index < len(request.RangeCheckpoints) && err == nil; index++ {
-		err = c.waitForDecisions(ctx, request.RangeCheckpoints[index])
+		request.RangeCheckpoints[index], err = c.waitForDecisionsInShards(ctx, request.RangeCheckpoints[index])
 	}
 	return err
+}
+
+// waitForDecisionsInShards is waitForDecisions, and returns checkpoint extended to the bounds of its shards, so that
+// a timeline needs about one for each shard. It returns checkpoint itself if their other rows have an undecided lock.
+func (c *Client) waitForDecisionsInShards(ctx context.Context, checkpoint *pb.RangeCheckpoint) (*pb.RangeCheckpoint, error) {
+	if err := c.waitForDecisions(ctx, checkpoint); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardCheckpointTimeout)
+	defer cancel()
+	if shards, err := c.router.ListShards(ctx, checkpoint.Start, checkpoint.End); err == nil && len(shards) > 0 {
+		extended := &pb.RangeCheckpoint{Start: shards[0].Start, End: shards[len(shards)-1].End, Timestamp: checkpoint.Timestamp}
+		if extended.CoversCheckpoint(checkpoint) && c.waitForDecisions(ctx, extended) == nil {
+			return extended, nil
+		}
+	}
+	return checkpoint, nil
 }
 
 // waitForDecisions returns once no row of checkpoint has a lock that can commit at or below it.

@@ -114,6 +114,11 @@ func (x *Index) Reload(ctx context.Context) error { return x.metadata.Reload(ctx
 // otherwise sends no request. Domains computed after it match those reads.
 func (x *Index) Refresh(ctx context.Context) error { return x.metadata.Refresh(ctx) }
 
+// RefreshInCurrentHistory is Refresh after a request to the coordinators, which report a new history.
+func (x *Index) RefreshInCurrentHistory(ctx context.Context) error {
+	return x.metadata.RefreshInCurrentHistory(ctx)
+}
+
 // UpgradeSchema returns once the index has SchemaVersion. Every gateway calls it at its
 // start and after a restore. It works under load, and any number of calls may run concurrently.
 func (x *Index) UpgradeSchema(ctx context.Context) error {

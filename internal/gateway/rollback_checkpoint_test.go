@@ -193,21 +193,31 @@ func TestFeedKeepsPositionAcrossPowerFailureDespiteUnrelatedLock(t *testing.T) {
 
 // The reader of other rows may have seen a commit that is undecided in the copy.
 func TestCheckpointOfRangesCoversNoOtherRowsAndNoLaterToken(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startRollbackFixture(t, 1)
-		ctx, stopWriter := context.WithCancel(t.Context())
-		holdUndecidedLock(ctx, t, f.cluster, lockedKey)
-		checkpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now&domain=a.com"), "checkpoint")
-		rollBack := f.copyRunningCluster()
-		lostCheckpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now&domain=a.com"), "checkpoint")
-		stopWriter()
-		rollBack()
-		f.requireAccepted("GET /v1/changes?until=now&views=inlinks&url_prefix=http://a.com/b&since=%s", checkpoint)
-		for _, filter := range []string{"", "domain=b.com", "domain=a.com&views=inlinks,pages"} {
-			f.requireRejected("GET /v1/changes?until=now&%s&since=%s", filter, checkpoint)
-		}
-		f.requireRejected("GET /v1/changes?until=now&domain=a.com&since=%s", lostCheckpoint)
-	})
+	for name, other := range map[string]struct {
+		lockedKey client.Key
+		domain    string
+	}{
+		"lock in another shard":  {lockedKey, "b.org"},
+		"lock in the same shard": {client.Key{Table: "ln", Row: "com.c", Column: "c"}, "b.com"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startRollbackFixture(t, 1)
+				ctx, stopWriter := context.WithCancel(t.Context())
+				holdUndecidedLock(ctx, t, f.cluster, other.lockedKey)
+				checkpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now&domain=a.com"), "checkpoint")
+				rollBack := f.copyRunningCluster()
+				lostCheckpoint := findToken(t, f.requireAccepted("GET /v1/changes?until=now&domain=a.com"), "checkpoint")
+				stopWriter()
+				rollBack()
+				f.requireAccepted("GET /v1/changes?until=now&views=inlinks&url_prefix=http://a.com/b&since=%s", checkpoint)
+				for _, filter := range []string{"", "domain=" + other.domain, "domain=a.com&views=inlinks,pages"} {
+					f.requireRejected("GET /v1/changes?until=now&%s&since=%s", filter, checkpoint)
+				}
+				f.requireRejected("GET /v1/changes?until=now&domain=a.com&since=%s", lostCheckpoint)
+			})
+		})
+	}
 }
 
 func TestCheckpointIsNotConfirmedAboveUndecidedLockInItsRows(t *testing.T) {

@@ -13,7 +13,7 @@ func (s *service) getFilter(ctx context.Context, incoming *request) (filter link
 		return filter, err
 	} else if host != "" {
 		// This may be the gateway's first request since a restore replaced the suffix list.
-		if err := s.index.Reload(ctx); err != nil {
+		if err := s.index.RefreshInCurrentHistory(ctx); err != nil {
 			return filter, err
 		}
 		filter.Domain = s.index.GetDomain(host)

@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+// The lock stands for an unavailable shard: both make each read of the metadata wait.
+func TestFeedOfDomainReadsNoMetadata(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startRollbackFixture(t, 1)
+		holdUndecidedLock(t.Context(), t, f.cluster, client.Key{Table: linkindex.MetadataTable, Row: "suffix_list", Column: "v"})
+		f.stepClock(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		filter, err := f.service.getFilter(ctx, &request{parameters: map[string][]string{"domain": {"www.a.com"}}})
+		require.NoError(t, err)
+		require.Equal(t, "a.com", filter.Domain)
+	})
+}
+
+// createRangeCheckpoints holds a lock on lockedKey, and commits checkpoints of ranges of table
+// whose bounds together exceed the size limit of a timeline.
+func createRangeCheckpoints(t *testing.T, table string) (err error) {
+	f := startRollbackFixture(t, 1)
+	holdUndecidedLock(t.Context(), t, f.cluster, lockedKey)
+	for index := 0; index < 40 && err == nil; index++ {
+		rows := client.NewPrefixRange(table, fmt.Sprintf("z%d-%s", index, strings.Repeat("x", 4<<10)))
+		_, err = f.service.cluster.NewCheckpointOfRanges(t.Context(), rows)
+	}
+	return err
+}
+
+func TestRangeCheckpointsOfOneShardDoNotAccumulate(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) { require.NoError(t, createRangeCheckpoints(t, "ln")) })
+}
+
+func TestRangeCheckpointsOfShardWithUndecidedLockDoNotAccumulate(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		err := createRangeCheckpoints(t, lockedKey.Table)
+		if err != nil {
+			require.ErrorContains(t, err, "the checkpoints of ranges would exceed")
+		}
+		knownbug.ExpectFailure(t, "undecided-lock-exhausts-range-checkpoints", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
