@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/cutwater/cutwater/client"
-	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // getFeedPosition returns the token of parameter name, or one for the time of parameter name_time.
@@ -37,11 +37,7 @@ func (s *service) getFeedPosition(ctx context.Context, incoming *request, name, 
 		return client.Token{}, newError(api.CodeSnapshotTooOld, "parameter %s is %s, which precedes the creation of this index at %s; %s",
 			timeName, text, indexID.Time().UTC().Format(time.RFC3339Nano), feedAdvice)
 	}
-	timestamp, err := admin.New(s.cluster).FindTimestampAt(ctx, position)
-	if err != nil {
-		return client.Token{}, err
-	}
-	snapshot, err := s.cluster.NewSnapshotAt(ctx, max(timestamp, s.index.GetCreationTimestamp()))
+	snapshot, err := s.cluster.NewSnapshotAt(ctx, client.Timestamp(position.UnixMilli())<<pb.TimestampCounterBits)
 	if err != nil {
 		return client.Token{}, err
 	}

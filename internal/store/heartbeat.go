@@ -151,7 +151,6 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 		LeaderlessRows:   h.listLeaderlessRows(),
 		Events:           h.events.GetTotals(),
 		UptimeMs:         time.Since(h.startTime).Milliseconds(),
-		ClockMs:          time.Now().UnixMilli(),
 		DelayUs:          h.peakDelay.Microseconds(),
 		Generation:       h.node.GetGeneration(),
 		LastTimestamp:    h.router.GetLastTimestamp(),

@@ -1305,10 +1305,8 @@ type HeartbeatRequest struct {
 	// The store has not caught up since it started.
 	IsCatchingUp bool `protobuf:"varint,71,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The store's age when it read events, so that rates need no other clock.
-	UptimeMs int64 `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	// The Unix time of the store's clock. Zero in v0.4.0.
-	ClockMs int64         `protobuf:"varint,870,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
-	Usage   *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
+	UptimeMs int64         `protobuf:"varint,15,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	Usage    *ProcessUsage `protobuf:"bytes,20,opt,name=usage,proto3" json:"usage,omitempty"`
 	// As in NodeIdentity.
 	Generation uint64 `protobuf:"varint,40,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The greatest timestamp that the store has allocated, or that a shard it leads holds.
@@ -1456,13 +1454,6 @@ func (x *HeartbeatRequest) GetIsCatchingUp() bool {
 func (x *HeartbeatRequest) GetUptimeMs() int64 {
 	if x != nil {
 		return x.UptimeMs
-	}
-	return 0
-}
-
-func (x *HeartbeatRequest) GetClockMs() int64 {
-	if x != nil {
-		return x.ClockMs
 	}
 	return 0
 }
@@ -3548,10 +3539,8 @@ type CollectorState struct {
 	YieldedBelow uint64 `protobuf:"varint,412,opt,name=yielded_below,json=yieldedBelow,proto3" json:"yielded_below,omitempty"`
 	// Leases that cover all snapshot leases, with the ttl_ns that remains at elapsed_ns.
 	InheritedLeases []*PinRequest `protobuf:"bytes,413,rep,name=inherited_leases,json=inheritedLeases,proto3" json:"inherited_leases,omitempty"`
-	// Oldest first.
-	ClockLags     []*ClockLag `protobuf:"bytes,870,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CollectorState) Reset() {
@@ -3650,13 +3639,6 @@ func (x *CollectorState) GetYieldedBelow() uint64 {
 func (x *CollectorState) GetInheritedLeases() []*PinRequest {
 	if x != nil {
 		return x.InheritedLeases
-	}
-	return nil
-}
-
-func (x *CollectorState) GetClockLags() []*ClockLag {
-	if x != nil {
-		return x.ClockLags
 	}
 	return nil
 }
@@ -4441,7 +4423,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xb7\r\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\x9b\r\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4457,8 +4439,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x12mean_loop_delay_us\x18\xe3\x04 \x01(\x03R\x0fmeanLoopDelayUs\x12X\n" +
 	"\x10append_delays_us\x18F \x03(\v2..cutwater.HeartbeatRequest.AppendDelaysUsEntryR\x0eappendDelaysUs\x12$\n" +
 	"\x0eis_catching_up\x18G \x01(\bR\fisCatchingUp\x12\x1b\n" +
-	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12\x1a\n" +
-	"\bclock_ms\x18\xe6\x06 \x01(\x03R\aclockMs\x12,\n" +
+	"\tuptime_ms\x18\x0f \x01(\x03R\buptimeMs\x12,\n" +
 	"\x05usage\x18\x14 \x01(\v2\x16.cutwater.ProcessUsageR\x05usage\x12\x1e\n" +
 	"\n" +
 	"generation\x18( \x01(\x04R\n" +
@@ -4683,7 +4664,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rstore_outages\x18\xc8\x06 \x01(\v2\x16.cutwater.StoreOutagesR\fstoreOutages\x1aV\n" +
 	"\x11ShardCommitsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xf1\x06\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardCommitR\x05value:\x028\x01J\x04\b(\x10)J\x04\bZ\x10[J\x06\b\xf2\x01\x10\xf3\x01\"\xbd\x06\n" +
 	"\x0eCollectorState\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x129\n" +
@@ -4696,9 +4677,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05feeds\x18\a \x03(\v2\x1d.cutwater.CollectorState.FeedR\x05feeds\x123\n" +
 	"\x15last_delete_timestamp\x18\x9a\x03 \x01(\x06R\x13lastDeleteTimestamp\x12$\n" +
 	"\ryielded_below\x18\x9c\x03 \x01(\x04R\fyieldedBelow\x12@\n" +
-	"\x10inherited_leases\x18\x9d\x03 \x03(\v2\x14.cutwater.PinRequestR\x0finheritedLeases\x122\n" +
-	"\n" +
-	"clock_lags\x18\xe6\x06 \x03(\v2\x12.cutwater.ClockLagR\tclockLags\x1aj\n" +
+	"\x10inherited_leases\x18\x9d\x03 \x03(\v2\x14.cutwater.PinRequestR\x0finheritedLeases\x1aj\n" +
 	"\x06Sample\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x03R\telapsedNs\x12\x1c\n" +
@@ -4877,20 +4856,19 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	(*LegacyEpoch)(nil),                   // 68: cutwater.LegacyEpoch
 	(*TermCommand)(nil),                   // 69: cutwater.TermCommand
 	(*EventLog)(nil),                      // 70: cutwater.EventLog
-	(*ClockLag)(nil),                      // 71: cutwater.ClockLag
-	(*RegisterCommitsRequest)(nil),        // 72: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 73: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 74: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 75: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 76: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 77: cutwater.LinkReport
-	(*MaintenanceRequest)(nil),            // 78: cutwater.MaintenanceRequest
-	(*Event)(nil),                         // 79: cutwater.Event
-	(*ListEventsRequest)(nil),             // 80: cutwater.ListEventsRequest
-	(*TimestampResponse)(nil),             // 81: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 82: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 83: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 84: cutwater.RegisterCommitsResponse
+	(*RegisterCommitsRequest)(nil),        // 71: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 72: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 74: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 75: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 76: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 77: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 78: cutwater.Event
+	(*ListEventsRequest)(nil),             // 79: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 80: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 81: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 82: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 83: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
@@ -4969,83 +4947,82 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	53,  // 73: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
 	54,  // 74: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
 	19,  // 75: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
-	71,  // 76: cutwater.CollectorState.clock_lags:type_name -> cutwater.ClockLag
-	4,   // 77: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	61,  // 78: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	61,  // 79: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	72,  // 80: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 81: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	67,  // 82: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	67,  // 83: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	68,  // 84: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	61,  // 85: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 86: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	65,  // 87: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	70,  // 88: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	44,  // 89: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	55,  // 90: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	43,  // 91: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	73,  // 92: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	53,  // 93: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 94: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	74,  // 95: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 96: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 97: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 98: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 99: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 100: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 101: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	75,  // 102: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 103: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	67,  // 104: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	76,  // 105: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 106: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 107: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 108: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 109: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	72,  // 110: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 111: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 112: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	77,  // 113: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 114: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 115: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 116: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	78,  // 117: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	79,  // 118: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	80,  // 119: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	66,  // 120: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 121: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	81,  // 122: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 123: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 124: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 125: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 126: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 127: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 128: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	82,  // 129: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 130: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 131: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	83,  // 132: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 133: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 134: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 135: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 136: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	84,  // 137: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 138: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 139: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 140: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 141: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 142: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 143: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 144: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 145: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	70,  // 146: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 147: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	121, // [121:148] is the sub-list for method output_type
-	94,  // [94:121] is the sub-list for method input_type
-	94,  // [94:94] is the sub-list for extension type_name
-	94,  // [94:94] is the sub-list for extension extendee
-	0,   // [0:94] is the sub-list for field type_name
+	4,   // 76: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	61,  // 77: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	61,  // 78: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	71,  // 79: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 80: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	67,  // 81: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	67,  // 82: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	68,  // 83: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	61,  // 84: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 85: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	65,  // 86: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	70,  // 87: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	44,  // 88: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	55,  // 89: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	43,  // 90: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	72,  // 91: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	53,  // 92: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 93: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	73,  // 94: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 95: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 96: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 97: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 98: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 99: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 100: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	74,  // 101: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 102: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	67,  // 103: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	75,  // 104: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 105: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 106: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 107: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 108: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	71,  // 109: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 110: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 111: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	76,  // 112: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 113: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 114: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 115: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	77,  // 116: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	78,  // 117: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	79,  // 118: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	66,  // 119: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 120: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	80,  // 121: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 122: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 123: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 124: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 125: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 126: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 127: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	81,  // 128: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 129: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 130: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	82,  // 131: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 132: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 133: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 134: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 135: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	83,  // 136: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 137: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 138: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 139: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 140: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 141: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 142: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 143: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 144: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	70,  // 145: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 146: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	120, // [120:147] is the sub-list for method output_type
+	93,  // [93:120] is the sub-list for method input_type
+	93,  // [93:93] is the sub-list for extension type_name
+	93,  // [93:93] is the sub-list for extension extendee
+	0,   // [0:93] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }

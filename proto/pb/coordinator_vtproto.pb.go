@@ -391,7 +391,6 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.MeanLoopDelayUs = m.MeanLoopDelayUs
 	r.IsCatchingUp = m.IsCatchingUp
 	r.UptimeMs = m.UptimeMs
-	r.ClockMs = m.ClockMs
 	r.Usage = m.Usage.CloneVT()
 	r.Generation = m.Generation
 	r.LastTimestamp = m.LastTimestamp
@@ -1205,13 +1204,6 @@ func (m *CollectorState) CloneVT() *CollectorState {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.InheritedLeases = tmpContainer
-	}
-	if rhs := m.ClockLags; rhs != nil {
-		tmpContainer := make([]*ClockLag, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.ClockLags = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2133,9 +2125,6 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		}
 	}
 	if this.IsDiskStalled != that.IsDiskStalled {
-		return false
-	}
-	if this.ClockMs != that.ClockMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3384,23 +3373,6 @@ func (this *CollectorState) EqualVT(that *CollectorState) bool {
 			}
 			if q == nil {
 				q = &PinRequest{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.ClockLags) != len(that.ClockLags) {
-		return false
-	}
-	for i, vx := range this.ClockLags {
-		vy := that.ClockLags[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ClockLag{}
-			}
-			if q == nil {
-				q = &ClockLag{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -4818,13 +4790,6 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ClockMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMs))
-		i--
-		dAtA[i] = 0x36
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.IsDiskStalled {
 		i--
@@ -7244,20 +7209,6 @@ func (m *CollectorState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.ClockLags) > 0 {
-		for iNdEx := len(m.ClockLags) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ClockLags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x36
-			i--
-			dAtA[i] = 0xb2
-		}
-	}
 	if len(m.InheritedLeases) > 0 {
 		for iNdEx := len(m.InheritedLeases) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.InheritedLeases[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -8420,9 +8371,6 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.IsDiskStalled {
 		n += 3
 	}
-	if m.ClockMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClockMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9271,12 +9219,6 @@ func (m *CollectorState) SizeVT() (n int) {
 	}
 	if len(m.InheritedLeases) > 0 {
 		for _, e := range m.InheritedLeases {
-			l = e.SizeVT()
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.ClockLags) > 0 {
-		for _, e := range m.ClockLags {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -13367,25 +13309,6 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
-		case 870:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockMs", wireType)
-			}
-			m.ClockMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClockMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19053,40 +18976,6 @@ func (m *CollectorState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 870:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockLags", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockLags = append(m.ClockLags, &ClockLag{})
-			if err := m.ClockLags[len(m.ClockLags)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24330,25 +24219,6 @@ func (m *HeartbeatRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskStalled = bool(v != 0)
-		case 870:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockMs", wireType)
-			}
-			m.ClockMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ClockMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30106,40 +29976,6 @@ func (m *CollectorState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InheritedLeases = append(m.InheritedLeases, &PinRequest{})
 			if err := m.InheritedLeases[len(m.InheritedLeases)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 870:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockLags", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockLags = append(m.ClockLags, &ClockLag{})
-			if err := m.ClockLags[len(m.ClockLags)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

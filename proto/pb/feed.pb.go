@@ -165,7 +165,6 @@ type FeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// By name.
 	Feeds         []*FeedStatus `protobuf:"bytes,1,rep,name=feeds,proto3" json:"feeds,omitempty"`
-	ClockLags     []*ClockLag   `protobuf:"bytes,870,rep,name=clock_lags,json=clockLags,proto3" json:"clock_lags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,76 +206,6 @@ func (x *FeedResponse) GetFeeds() []*FeedStatus {
 	return nil
 }
 
-func (x *FeedResponse) GetClockLags() []*ClockLag {
-	if x != nil {
-		return x.ClockLags
-	}
-	return nil
-}
-
-// ClockLag is a period in which new timestamps were behind the median of the nodes' clocks. It is
-// stored on disk.
-type ClockLag struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unix times. No timestamp of the period is below start_ms.
-	StartMs       int64 `protobuf:"varint,1,opt,name=start_ms,json=startMs,proto3" json:"start_ms,omitempty"`
-	EndMs         int64 `protobuf:"varint,2,opt,name=end_ms,json=endMs,proto3" json:"end_ms,omitempty"`
-	MaxLagMs      int64 `protobuf:"varint,3,opt,name=max_lag_ms,json=maxLagMs,proto3" json:"max_lag_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockLag) Reset() {
-	*x = ClockLag{}
-	mi := &file_cutwater_feed_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockLag) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockLag) ProtoMessage() {}
-
-func (x *ClockLag) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_feed_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockLag.ProtoReflect.Descriptor instead.
-func (*ClockLag) Descriptor() ([]byte, []int) {
-	return file_cutwater_feed_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ClockLag) GetStartMs() int64 {
-	if x != nil {
-		return x.StartMs
-	}
-	return 0
-}
-
-func (x *ClockLag) GetEndMs() int64 {
-	if x != nil {
-		return x.EndMs
-	}
-	return 0
-}
-
-func (x *ClockLag) GetMaxLagMs() int64 {
-	if x != nil {
-		return x.MaxLagMs
-	}
-	return 0
-}
-
 type FeedStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -292,7 +221,7 @@ type FeedStatus struct {
 
 func (x *FeedStatus) Reset() {
 	*x = FeedStatus{}
-	mi := &file_cutwater_feed_proto_msgTypes[3]
+	mi := &file_cutwater_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +233,7 @@ func (x *FeedStatus) String() string {
 func (*FeedStatus) ProtoMessage() {}
 
 func (x *FeedStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_feed_proto_msgTypes[3]
+	mi := &file_cutwater_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +246,7 @@ func (x *FeedStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeedStatus.ProtoReflect.Descriptor instead.
 func (*FeedStatus) Descriptor() ([]byte, []int) {
-	return file_cutwater_feed_proto_rawDescGZIP(), []int{3}
+	return file_cutwater_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FeedStatus) GetName() string {
@@ -381,16 +310,9 @@ const file_cutwater_feed_proto_rawDesc = "" +
 	"\x06CREATE\x10\x01\x12\x0f\n" +
 	"\vACKNOWLEDGE\x10\x02\x12\n" +
 	"\n" +
-	"\x06DELETE\x10\x03\"n\n" +
+	"\x06DELETE\x10\x03\":\n" +
 	"\fFeedResponse\x12*\n" +
-	"\x05feeds\x18\x01 \x03(\v2\x14.cutwater.FeedStatusR\x05feeds\x122\n" +
-	"\n" +
-	"clock_lags\x18\xe6\x06 \x03(\v2\x12.cutwater.ClockLagR\tclockLags\"Z\n" +
-	"\bClockLag\x12\x19\n" +
-	"\bstart_ms\x18\x01 \x01(\x03R\astartMs\x12\x15\n" +
-	"\x06end_ms\x18\x02 \x01(\x03R\x05endMs\x12\x1c\n" +
-	"\n" +
-	"max_lag_ms\x18\x03 \x01(\x03R\bmaxLagMs\"\xb5\x01\n" +
+	"\x05feeds\x18\x01 \x03(\v2\x14.cutwater.FeedStatusR\x05feeds\"\xb5\x01\n" +
 	"\n" +
 	"FeedStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -414,23 +336,21 @@ func file_cutwater_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_cutwater_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_cutwater_feed_proto_goTypes = []any{
 	(FeedRequest_Operation)(0), // 0: cutwater.FeedRequest.Operation
 	(*FeedRequest)(nil),        // 1: cutwater.FeedRequest
 	(*FeedResponse)(nil),       // 2: cutwater.FeedResponse
-	(*ClockLag)(nil),           // 3: cutwater.ClockLag
-	(*FeedStatus)(nil),         // 4: cutwater.FeedStatus
+	(*FeedStatus)(nil),         // 3: cutwater.FeedStatus
 }
 var file_cutwater_feed_proto_depIdxs = []int32{
 	0, // 0: cutwater.FeedRequest.operation:type_name -> cutwater.FeedRequest.Operation
-	4, // 1: cutwater.FeedResponse.feeds:type_name -> cutwater.FeedStatus
-	3, // 2: cutwater.FeedResponse.clock_lags:type_name -> cutwater.ClockLag
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 1: cutwater.FeedResponse.feeds:type_name -> cutwater.FeedStatus
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_feed_proto_init() }
@@ -444,7 +364,7 @@ func file_cutwater_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_feed_proto_rawDesc), len(file_cutwater_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

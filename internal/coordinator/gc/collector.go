@@ -44,7 +44,6 @@ type Collector struct {
 	oracle      *oracle.Oracle
 	retention   time.Duration
 	flushes     flushMeter
-	clocks      storeClocks
 	pins        *pinTable
 	inheritance sync.Once
 
@@ -63,15 +62,11 @@ type Collector struct {
 
 // NewCollector returns a collector that keeps each snapshot readable for retention.
 func NewCollector(term *leadership.Term, oracle *oracle.Oracle, retention time.Duration) *Collector {
-	return &Collector{term: term, oracle: oracle, retention: retention, pins: newPinTable(), flushes: flushMeter{totalByNodeID: map[uint64]uint64{}},
-		clocks: storeClocks{sampleByNodeID: map[uint64]clockSample{}}}
+	return &Collector{term: term, oracle: oracle, retention: retention, pins: newPinTable(), flushes: flushMeter{totalByNodeID: map[uint64]uint64{}}}
 }
 
 // Run returns when the term ends.
 func (c *Collector) Run() {
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	tasks.Go(c.recordClockLags)
 	roundInterval := max(c.retention/roundsPerRetention, minRoundInterval)
 	// The holders of pins need time to renew them with a new leader.
 	renewalDelay := min(max(c.retention, timing.PinTTL/2), timing.PinTTL)
@@ -194,10 +189,9 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 	return c.term.ConfirmLeadership()
 }
 
-// RecordHeartbeat takes the safe point, the flushed bytes, the clock and the disk space of a store.
+// RecordHeartbeat takes the safe point, the flushed bytes and the disk space of a store.
 func (c *Collector) RecordHeartbeat(request *pb.HeartbeatRequest) {
 	c.pins.raiseFloor(request.SafePoint)
-	c.clocks.recordClock(request.Store.GetNodeId(), request.ClockMs)
 	c.flushes.recordTotal(request.Store.GetNodeId(), request.Events[pb.EventFlushedBytes])
 	c.pins.recordDisk(request.Store.GetNodeId(), request.Disk, request.LastTimestamp)
 	if request.Disk.GetLevel() != pb.DiskStatus_OK {

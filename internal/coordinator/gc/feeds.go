@@ -37,8 +37,7 @@ func (c *Collector) UpdateFeeds(request *pb.FeedRequest) (*pb.FeedResponse, erro
 	if err != nil {
 		return nil, err
 	}
-	state := c.term.State.GetCollectorState()
-	return &pb.FeedResponse{Feeds: listFeedStatuses(state), ClockLags: state.GetClockLags()}, nil
+	return &pb.FeedResponse{Feeds: listFeedStatuses(c.term.State.GetCollectorState())}, nil
 }
 
 func (c *Collector) changeFeed(request *pb.FeedRequest, now *sample) error {
