@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/test/knownbug"
 )
 
@@ -33,5 +35,25 @@ func TestFeedSinceTimeHasLaterPageAfterBackwardClockStep(t *testing.T) {
 		require.Contains(t, readFeed("http://a.com/", 0), "http://a.com/")
 		batch := readFeed("http://b.com/", -10*time.Second)
 		knownbug.ExpectFailure(t, "since-time-omits-commits-after-clock-step", func(t require.TestingT) { require.Contains(t, batch, "http://b.com/") })
+	})
+}
+
+// Otherwise adjacent time windows overlap.
+func TestFeedTimeKeepsItsTokenWhileClockFallsBehind(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var clockLag atomic.Int64
+		f := &rollbackFixture{t: t, cluster: clustertest.Start(t, clustertest.Options{
+			Network: new(memnet.Network), Clock: func() time.Time { return time.Now().Add(-time.Duration(clockLag.Load())) },
+		})}
+		f.restartService()
+		time.Sleep(time.Second)
+		clockLag.Store(int64(2 * time.Second))
+		time.Sleep(20 * time.Second)
+		sinceTime := time.Now().UTC().Format(time.RFC3339Nano)
+		time.Sleep(5 * time.Second)
+		first := findToken(t, f.requireAccepted("GET /v1/changes?since_time=%s&until=now", sinceTime), "since")
+		clockLag.Store(int64(8 * time.Second))
+		time.Sleep(20 * time.Second)
+		require.Equal(t, first, findToken(t, f.requireAccepted("GET /v1/changes?since_time=%s&until=now", sinceTime), "since"))
 	})
 }

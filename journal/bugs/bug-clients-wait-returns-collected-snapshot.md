@@ -10,4 +10,4 @@
 
 **Test:** `TestWaitThroughOldTokenReturnsReadableSnapshot`.
 
-**Cost:** one poll of all shards. If one does not answer in 1 s, the response has the old snapshot, as before.
+**Cost:** one poll of all shards. If one is unavailable, the request [fails](bug-views-wait-returns-collected-snapshot-during-failover.md).

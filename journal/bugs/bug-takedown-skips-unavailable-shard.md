@@ -9,7 +9,7 @@ A default query reads at a shard's stable timestamp, and the command waits until
 | Cause | Fix | Test |
 |---|---|---|
 | The wait passed over an unavailable shard, which returned with an older lock. | The command fails with 503, and says to repeat it. | `TestTakedownFailsWhileShardOfViewIsUnavailable` |
-| A deposed leader, such as one that resumes from a pause, answered at its old stable timestamp. | A leader that chooses the snapshot of a View first has a quorum confirm its term, unless a confirmation began within the last second. Followers wait longer for a silent leader. | `TestDeposedLeaderStartsNoView` |
+| A deposed leader, such as one that resumes from a pause, answered at its old stable timestamp. | A leader that chooses the snapshot of a View first has a quorum confirm its term. | `TestDeposedLeaderStartsNoView` |
 | A merge gave the shard its neighbor's older lock, and so a lower stable timestamp. | From cluster version 8 on, the merge stores a new timestamp, below which no View starts. | `TestViewIsNotBelowStableTimestampFromBeforeMerge` |
 
 **Failed attempts:**
@@ -20,7 +20,7 @@ A default query reads at a shard's stable timestamp, and the command waits until
 **Cost:**
 
 - `block`, `unblock`, `expire` and `revert` need every shard of the views to succeed. Their changes are committed regardless.
-- While the coordinators are down, a shard asks its quorum once a second for default queries. Without a quorum it serves them for 1 s instead of up to 2 s.
+- Each default query waits for a quorum of its first shard.
 - After a merge, a default query of a row that is still locked from before it waits for that lock.
 
-**Limit:** the second fix uses the leader's monotonic clock. An election that a slow or disconnected leader provokes can end sooner than a second. No test has made a takedown complete within the rest of that second.
+The second fix at first trusted a confirmation for a second, which was [another bug](bug-views-rejected-leader-shows-expired-links.md).

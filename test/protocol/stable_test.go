@@ -154,7 +154,7 @@ func TestLeaderStartsNoViewImmediatelyAfterPartition(t *testing.T) {
 			}
 		}
 		require.NotZero(t, leaderID)
-		// The coordinator would relay the messages between the stores.
+		// The stores would otherwise connect by tunnels through the coordinator.
 		nodes := []string{"store-1", "store-2", "store-3", "coordinator-1"}
 		defer f.network.Block(nodes, nodes)()
 		require.Error(t, startView(leaderID))

@@ -1,0 +1,13 @@
+# A feed of one domain needed the shard of the metadata
+
+**Who found it:** a model testing the views and feeds.
+
+**How it showed:** while the shard of table `linkindex` was unavailable, each feed and export with `domain=` got 503.
+
+**Cause:** `getFilter` read the suffix list in each request, in case a restore had replaced it.
+
+**Fix:** it asks the coordinators for the history, and reads the list only if that has changed.
+
+**Not changed:** by the code, a feed of a ranking view reads the phase of those views from that shard.
+
+**Test:** `TestFeedOfDomainReadsNoMetadata`.
