@@ -584,8 +584,6 @@ paths:
 
         A page that a repair has removed is a deletion dated in the year 1. Changes that follow a
         reboot of all coordinators are dated up to 15 s late for `since_time` and `until_time`.
-        If timestamps were behind the clocks of most nodes at such a time, it selects an earlier
-        token, so that no later change precedes it.
       parameters:
         - name: since
           in: query
