@@ -73,7 +73,12 @@ func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreReco
 	}
 	stores, domains := m.term.State.GetDirectory().GetStores(), map[uint64]string{}
 	for index, domain := range resolvePlacementDomains(stores) {
-		domains[stores[index].NodeId] = domain
+		other := stores[index]
+		domains[other.NodeId] = domain
+		// A silent store still represents its failure domain, but can take no replica.
+		if other.NodeId != store.NodeId && !other.IsDraining && m.stores.getPlacementState(other) == placement.StoreSuspect {
+			targets, spareBytes[other.NodeId] = append(targets, other), -1
+		}
 	}
 	shards, plannedNodeIDs := m.stores.ListShardStatuses(nil, math.MaxInt), map[uint64][]uint64{}
 	runningDrains := slices.DeleteFunc(slices.Clone(stores), func(other *pb.StoreRecord) bool { return !other.IsDraining || other.IsLost })
@@ -98,14 +103,14 @@ func (m *Manager) checkDrainSpace(store *pb.StoreRecord, targets []*pb.StoreReco
 			// A running drain may have added its replacement already, so this one can be that of store.
 			if spareBytes[best.NodeId] -= shard.Report.DiskBytes; spareBytes[best.NodeId] < 0 && membership.FindNode(store.NodeId) != nil {
 				return status.Errorf(codes.FailedPrecondition, "store %q cannot be drained: no other live store has disk space for its replica of shard %d, "+
-					"in a failure domain that keeps the replicas apart; add a store or disk space first", store.Name, shardID)
+					"in a failure domain that keeps the replicas apart; start or add a store, or add disk space first", store.Name, shardID)
 			}
 		}
 	}
 	return nil
 }
 
-// keepFailureDomain removes the candidates that placement does not choose to replace drainedID in membership:
+// keepFailureDomain removes the candidates that should not replace drainedID in membership:
 // those that share their domain with more of the other members than that store and another candidate do.
 func keepFailureDomain(candidates []*pb.StoreRecord, membership *pb.Membership, drainedID uint64, domains map[uint64]string) []*pb.StoreRecord {
 	countConflicts := func(nodeID uint64) (count int) {

@@ -103,3 +103,17 @@ func TestLayoutOutlastsReorderingOfStores(t *testing.T) {
 	operations, _ := planner.Plan(time.Unix(1, 0), stores, shards, nil)
 	require.Equal(t, []Operation{{Kind: Relocate, Shard: 1, Moves: []Move{{From: 3, To: 4}}}}, operations)
 }
+
+// Failure: the drain waits for space in its zone, and its shard meanwhile stays on the full disk of another zone.
+func TestDrainDoesNotWaitForSpaceInItsZone(t *testing.T) {
+	t.Parallel()
+	stores := newStores("dllll")
+	for index, domain := range []string{"a", "b", "c", "a", "b"} {
+		stores[index].FailureDomain = domain
+	}
+	stores[1].SpareBytes, stores[3].SpareBytes = new(int64(-1)), new(int64(-1))
+	p := newRound(stores, []Shard{newShard(1, 1, 2, 3)}, nil, 3)
+	p.planRepairs()
+	require.Len(t, p.operations, 1)
+	require.EqualValues(t, 5, p.operations[0].To)
+}

@@ -83,9 +83,6 @@ func (p *round) chooseTarget(s *shardView, from storeIndex, limit int) storeInde
 			minConflicts, minCount = conflicts, count
 		}
 	}
-	if from != noStore && p.stores[from].state == StoreDraining && p.wouldLoseDomain(s, from, minConflicts) {
-		return noStore
-	}
 	best, bestRank := noStore, [3]int64{}
 	for _, store := range p.liveStores {
 		view := &p.stores[store]
@@ -100,14 +97,6 @@ func (p *round) chooseTarget(s *shardView, from storeIndex, limit int) storeInde
 		}
 	}
 	return best
-}
-
-// wouldLoseDomain reports whether a target with conflictCount conflicts is worse than from, and than a live
-// store that lacks only the space.
-func (p *round) wouldLoseDomain(s *shardView, from storeIndex, conflictCount int) bool {
-	return conflictCount > p.countConflicts(s, from, from) && slices.ContainsFunc(p.liveStores, func(store storeIndex) bool {
-		return !s.hasReplica(store) && p.countConflicts(s, from, store) < conflictCount
-	})
 }
 
 // planReplacement moves the replica on from, or adds one if from is noStore,

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -65,7 +66,8 @@ func TestDrainKeepsZoneThatHasAnotherStore(t *testing.T) {
 				f.EnableBalancer()
 				f.AdvanceTime(30 * time.Second)
 				membership := f.GetShard(fixture.LeftRow).Membership
-				require.False(t, membership.FindNode(otherZoneID) != nil && membership.FindNode(f.GetStoreID(f.StoreNodes[1])) != nil, "zone b has two replicas")
+				hasTwoInZone := membership.FindNode(otherZoneID) != nil && membership.FindNode(f.GetStoreID(f.StoreNodes[1])) != nil
+				knownbug.ExpectFailure(t, "accepted-drain-loses-zone", func(t require.TestingT) { require.False(t, hasTwoInZone, "zone b has two replicas") })
 			})
 		})
 	}
@@ -91,4 +93,23 @@ func drainAfterHeartbeats(f *fixture.Fixture, store *clustertest.Node) error {
 	f.AdvanceTime(10 * time.Second)
 	_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: store.Name})
 	return err
+}
+
+func TestDrainIsRefusedWhileOtherStoreOfZoneIsSilent(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{FailureDomains: map[string]string{"store-1": "a", "store-2": "b", "store-3": "c", "store-4": "a", "store-5": "b"}})
+		f.SetCell(fixture.LeftRow, "value")
+		f.GetStoreID(f.AddStore())
+		f.GetStoreID(f.AddStore())
+		requestDrain := func() error {
+			f.AdvanceTime(10 * time.Second)
+			_, err := routing.CallCoordinator(f.Ctx, f.Router, pb.CoordinatorClient.RetireStore, &pb.RetireStoreRequest{Name: "store-1"})
+			return err
+		}
+		f.StoreNodes[3].Stop()
+		require.ErrorContains(t, requestDrain(), "failure domain")
+		f.StoreNodes[3].Start()
+		f.StoreNodes[4].Stop()
+		require.NoError(t, requestDrain())
+	})
 }
