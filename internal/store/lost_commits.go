@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
 	"github.com/cutwater/cutwater/internal/rpc"
+	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -121,11 +123,32 @@ func (s *store) findCommitOnPeers(commit lostCommit, descriptions map[uint64]*pb
 		if descriptions[member.NodeId] == nil {
 			missingNodeID = member.NodeId
 		}
-		isFound = isFound || slices.ContainsFunc(descriptions[member.NodeId].GetReplicas(), func(described *pb.ReplicaDescription) bool {
-			return described.State.Shard.Id == commit.shard.Id && raftlog.Position{Term: described.LastTerm, Index: described.LastIndex}.IsAtLeast(commit.position)
-		})
+		isFound = isFound || containsCommit(descriptions[member.NodeId].GetReplicas(), commit)
 	}
 	return isFound, missingNodeID
+}
+
+// containsCommit reports whether replicas, which are those of one store, hold commit.
+func containsCommit(replicas []*pb.ReplicaDescription, commit lostCommit) bool {
+	return hasMergedShard(replicas, commit.shard) || slices.ContainsFunc(replicas, func(described *pb.ReplicaDescription) bool {
+		return described.State.Shard.Id == commit.shard.Id && raftlog.Position{Term: described.LastTerm, Index: described.LastIndex}.IsAtLeast(commit.position)
+	})
+}
+
+// hasMergedShard reports whether every row of shard is in one of replicas that belongs to a later shard. The shard
+// map lists a merged shard until a heartbeat reports the merge. A replica applies a merge only with the frozen right
+// replica, which has applied every write of its shard. A split may have divided those rows since.
+func hasMergedShard(replicas []*pb.ReplicaDescription, shard *pb.ShardDescriptor) bool {
+	for remainder := shard.CloneVT(); bytes.Compare(remainder.Start, remainder.End) < 0; {
+		index := slices.IndexFunc(replicas, func(described *pb.ReplicaDescription) bool {
+			return replica.IsMergedAway(remainder, described.State.Shard)
+		})
+		if index < 0 {
+			return false
+		}
+		remainder.Start = replicas[index].State.Shard.End
+	}
+	return true
 }
 
 // waitForLostCommits returns nil once the replicas may recover.

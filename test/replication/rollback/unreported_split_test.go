@@ -1,16 +1,13 @@
 package rollback
 
 import (
-	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/salvage"
@@ -24,15 +21,8 @@ func TestAcceptedLossRecoversRangeOfUnreportedSplit(t *testing.T) {
 		t.Run(fmt.Sprint("isReported=", isReported), func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {
 				var omitsReports atomic.Bool
-				f := fixture.Start(t, clustertest.Options{}, grpc.WithChainUnaryInterceptor(func(
-					ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
-				) error {
-					if heartbeat, isHeartbeat := request.(*pb.HeartbeatRequest); isHeartbeat && omitsReports.Load() {
-						heartbeat = heartbeat.CloneVT()
-						heartbeat.Reports = slices.DeleteFunc(heartbeat.Reports, func(report *pb.ShardReport) bool { return report.Shard.Id != fixture.FirstShardID })
-						request = heartbeat
-					}
-					return invoke(ctx, method, request, response, connection, options...)
+				f := fixture.Start(t, clustertest.Options{}, omitShardReports(func(report *pb.ShardReport) bool {
+					return omitsReports.Load() && report.Shard.Id != fixture.FirstShardID
 				}))
 				f.WaitForVoters(f.StoreNodes...)
 				f.SplitShard(fixture.BoundaryRow)
