@@ -86,15 +86,23 @@ func checkArguments(command *cobra.Command, arguments []string) (err error) {
 // checkFlag does not repeat the value, which may be a token that was given in place of its file.
 func checkFlag(flag *pflag.Flag) error {
 	valueName, _ := pflag.UnquoteUsage(flag)
-	value, isPath := flag.Value.String(), strings.EqualFold(valueName, "file") || strings.EqualFold(valueName, "directory") || valueName == locationValueName
+	values, isPath := []string{flag.Value.String()}, strings.EqualFold(valueName, "file") || strings.EqualFold(valueName, "directory") || valueName == locationValueName
 	if list, isList := flag.Value.(pflag.SliceValue); isList {
-		value = strings.Join(list.GetSlice(), "")
+		values = list.GetSlice()
 	}
-	switch {
-	case value == "" && slices.Contains(nonzeroFlagNames, flag.Name):
+	if strings.Join(values, "") == "" && slices.Contains(nonzeroFlagNames, flag.Name) {
 		return errors.New("the value is empty or zero; omit the flag to use its default")
-	case !isPath:
-		return nil
+	}
+	for _, value := range values {
+		if err := checkPathValue(value, valueName); isPath && err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkPathValue(value, valueName string) error {
+	switch {
 	case strings.HasPrefix(value, "-"):
 		return errors.New(`expected a path, not a flag or a standard stream; prefix a name that starts with "-" with "./"`)
 	case value == "~" || strings.HasPrefix(value, "~/"):

@@ -184,3 +184,25 @@ func TestRestoresOfBackupAheadOfClockGetDifferentIndexIDs(t *testing.T) {
 	}
 	require.Len(t, indexIDs, restoreCount)
 }
+
+func TestCompleteBackupNeedsEachPartitionThatPruneRemoves(t *testing.T) {
+	t.Parallel()
+	source, _ := startSpreadIndex(t)
+	root, snapshot := t.TempDir(), source.waitForSnapshot(t)
+	for _, index := range []string{"1", "2"} {
+		source.writeBackupTo(t, filepath.Join(root, "monday-"+index), "--partition", index+"/4", "--min-snapshot", snapshot)
+	}
+	tuesday, snapshot := filepath.Join(root, "tuesday-1"), source.waitForSnapshot(t)
+	source.writeBackupTo(t, tuesday, "--partition", "1/4", "--min-snapshot", snapshot)
+	result := runCommand(t, "backup", "prune", "--input-dir", root, "--keep", "1", "--complete-backup", tuesday, "--dry-run")
+	require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "partition 2/4")
+
+	source.writeBackupTo(t, filepath.Join(root, "tuesday-2"), "--partition", "2/4", "--min-snapshot", snapshot)
+	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root, "--complete-backup", tuesday)["monday-2"])
+}
+
+func TestCompleteBackupIsALocation(t *testing.T) {
+	t.Parallel()
+	result := runCommand(t, "backup", "prune", "--input-dir", t.TempDir(), "--keep", "1", "--complete-backup", "a", "--complete-backup", "gs://bucket/b")
+	require.Contains(t, result.requireExitCode(t, exitUsage).stderr, "or s3://BUCKET/PREFIX")
+}

@@ -117,7 +117,7 @@ Pass the same backups on every machine, and first succeed with --dry-run on all 
 	addLocationFlag(command, &rootLocation, "input-dir", "the directory or S3 prefix under which the backups are")
 	addIntegerFlag(command, &keptCount, 1, "keep", "number of backups that stay restorable (required)")
 	_ = command.MarkFlagRequired("keep") // It fails only for a flag that does not exist.
-	command.Flags().StringArrayVar(&completeLocations, "complete-backup", nil, "the `directory` of a backup under ROOT whose other partitions are intact elsewhere; repeatable")
+	command.Flags().StringArrayVar(&completeLocations, "complete-backup", nil, "the `"+locationValueName+"` of a backup under ROOT whose other partitions are intact elsewhere; repeatable")
 	command.Flags().BoolVar(&acceptsUnrecorded, "no-unrecorded-increments", false, "also remove the backups that would get keep_unrecorded")
 	command.Flags().BoolVar(&result.IsDryRun, "dry-run", false, "only list the backups, and what would become of each")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the result as JSON")

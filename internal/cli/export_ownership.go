@@ -48,9 +48,9 @@ func (w *headChecksumWriter) Write(content []byte) (int, error) {
 }
 
 // listOwnedFiles fails if directory has a file with one of the names of options.Format that no export wrote.
-// It returns those that exist, and the recorded files of other formats. unrecordedPages is set if
-// one of them is a pages.jsonl that only its layout and the files beside it attribute to an export.
-func listOwnedFiles(ctx context.Context, directory location.Directory, options api.ExportOptions) (owned []exportedFile, unrecordedPages *exportedFile, _ error) {
+// It returns those that exist, and the recorded files of other formats. uncertain has those that only their layout
+// attributes to an export: an unrecorded pages.jsonl, and the views that differ from their record.
+func listOwnedFiles(ctx context.Context, directory location.Directory, options api.ExportOptions) (owned, uncertain []exportedFile, _ error) {
 	var record exportRecord
 	if content, err := location.ReadFile(ctx, directory, exportRecordName); err == nil {
 		_ = fileio.UnmarshalRecord(content, &record) // A damaged record counts as absent.
@@ -61,7 +61,8 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, options a
 	owned = slices.DeleteFunc(slices.Clone(record.Files), func(file exportedFile) bool { return slices.Contains(names, file.Name) })
 	otherFormatCount := len(owned)
 	// An export by v0.4.0 leaves the record of an earlier one. Its views reveal that the record is outdated.
-	hasValidRecord := otherFormatCount < len(record.Files)
+	hasRecord := otherFormatCount < len(record.Files)
+	hasValidRecord, hasUnrecordedPages := hasRecord, false
 	for _, name := range names {
 		file, head, tail, err := readFileEnds(ctx, directory, name)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -74,21 +75,23 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, options a
 		case !hasExportLayout(name, head, tail):
 			return nil, nil, newForeignFileError(name)
 		case name != api.FilePages:
-			hasValidRecord = false
+			if hasValidRecord = false; hasRecord && file.ByteCount > 0 {
+				uncertain = append(uncertain, file)
+			}
 		case file.ByteCount > 0:
-			unrecordedPages = &file
+			hasUnrecordedPages, uncertain = true, append(uncertain, file)
 		}
 		owned = append(owned, file)
 	}
-	if unrecordedPages != nil && hasValidRecord {
+	if hasUnrecordedPages && hasValidRecord {
 		return nil, nil, fmt.Errorf("%w; if v0.4.0 exported it, delete %s", newForeignFileError(api.FilePages), exportRecordName)
 	}
 	// Exported pages are in the input format. They are likely those of an export only if views are
 	// beside them, and if this export, which repeats that one, selects them.
-	if unrecordedPages != nil && (len(owned) == otherFormatCount+1 || (options.Files != "" && !strings.Contains(options.Files, "pages"))) {
+	if hasUnrecordedPages && (len(owned) == otherFormatCount+1 || (options.Files != "" && !strings.Contains(options.Files, "pages"))) {
 		return nil, nil, newForeignFileError(api.FilePages)
 	}
-	return owned, unrecordedPages, nil
+	return owned, uncertain, nil
 }
 
 func newForeignFileError(name string) error {
@@ -146,18 +149,19 @@ func preserveFile(ctx context.Context, stderr *console, directory location.Direc
 	if err := directory.WriteFile(ctx, copyName, file); err != nil {
 		return err
 	}
-	stderr.printLine("no export has recorded the earlier %s, so it is kept as %s/%s; delete that unless it is a crawl", preserved.Name, directory, copyName)
+	stderr.printLine("no export has recorded the earlier %s, so it is kept as %s/%s; delete that if an export wrote it", preserved.Name, directory, copyName)
 	return nil
 }
 
 // recordExport precedes the first change to the files of directory.
 func recordExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
-	files, unrecordedPages, err := listOwnedFiles(ctx, directory, checkpoint.Options)
+	files, uncertain, err := listOwnedFiles(ctx, directory, checkpoint.Options)
 	if err != nil {
 		return err
-	} else if unrecordedPages != nil {
-		if err := preserveFile(ctx, stderr, directory, *unrecordedPages); err != nil {
-			return fmt.Errorf("copy %s before it is replaced (if an export wrote it, delete it instead): %w", unrecordedPages.Name, err)
+	}
+	for _, file := range uncertain {
+		if err := preserveFile(ctx, stderr, directory, file); err != nil {
+			return fmt.Errorf("copy %s before it is replaced (if an export wrote it, delete it instead): %w", file.Name, err)
 		}
 	}
 	for index, file := range checkpoint.Plan.Files {

@@ -144,3 +144,17 @@ func TestExportReplacesFilesWithOutdatedRecord(t *testing.T) {
 	editFile(t, filepath.Join(directory, api.FilePages), removeLastByte)
 	require.Contains(t, gateway.runCommand(t, arguments...).requireExitCode(t, exitFailure).stderr, exportRecordName)
 }
+
+func TestExportKeepsCopyOfEditedView(t *testing.T) {
+	t.Parallel()
+	gateway, directory := startIndex(t), t.TempDir()
+	gateway.indexLines(t, sampleLines...)
+	gateway.requireSuccess(t, "export", "--output-dir", directory)
+	editFile(t, filepath.Join(directory, api.FileDomains), func(content []byte) []byte { return append(content, "{\"note\":1}\n"...) })
+	edited := readDirectory(t, directory)[api.FileDomains]
+	gateway.requireSuccess(t, "export", "--output-dir", directory, "--files", "inlink_counts")
+	copyPaths, err := filepath.Glob(filepath.Join(directory, ".replaced-*"))
+	require.NoError(t, err)
+	require.Len(t, copyPaths, 1)
+	require.Equal(t, edited, readDirectory(t, directory)[filepath.Base(copyPaths[0])])
+}
