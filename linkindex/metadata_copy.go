@@ -24,6 +24,8 @@ type metadataCopy struct {
 	SuffixListHash []byte           `json:"suffix_list_sha256"`
 	RankingPhase   ranking.Phase    `json:"ranking_phase"`
 	RankingSince   client.Timestamp `json:"ranking_since"`
+	// Version8Start is the commit timestamp of schema.ReferrerPartitionKey, or zero without that cell.
+	Version8Start client.Timestamp `json:"version_8_start,omitzero"`
 }
 
 func hashSuffixList(suffixList []byte) []byte {
@@ -35,17 +37,33 @@ func hashSuffixList(suffixList []byte) []byte {
 // Every gateway calls it at its start, after a restore, and once the ranking views are complete.
 func (x *Index) StoreMetadataCopy(ctx context.Context) error {
 	return admin.New(x.cluster).StoreMetadataCopy(ctx, func() ([]byte, error) {
+		historyStart := x.cluster.GetHistoryStart()
 		snapshot, err := x.cluster.NewSnapshot(ctx)
 		if err != nil {
 			return nil, err
 		}
-		cells, cellsErr := snapshot.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.SuffixListKey})
+		cells, cellsErr := snapshot.BatchGet(ctx, []client.Key{schema.SchemaVersionKey, schema.SuffixListKey, schema.ReferrerPartitionKey})
 		state, stateErr := ranking.ReadState(ctx, snapshot)
 		if err := cmp.Or(cellsErr, stateErr); err != nil {
 			return nil, err
 		}
-		return json.Marshal(metadataCopy{string(cells[0].Value), cells[1].Timestamp, hashSuffixList(cells[1].Value), state.Phase, state.Since})
+		stored := metadataCopy{
+			SchemaVersion: string(cells[0].Value), CreationTimestamp: cells[1].Timestamp, SuffixListHash: hashSuffixList(cells[1].Value),
+			RankingPhase: state.Phase, RankingSince: state.Since,
+		}
+		if cells[2].Exists {
+			stored.Version8Start = cells[2].Timestamp
+		}
+		x.cacheVersion8Start(stored, historyStart)
+		return json.Marshal(stored)
 	})
+}
+
+// cacheVersion8Start lets IsVersion8Snapshot succeed while the shard of MetadataTable is unavailable.
+func (x *Index) cacheVersion8Start(stored metadataCopy, historyStart client.Timestamp) {
+	if stored.Version8Start != 0 {
+		x.version8Start.Store(&version8Start{stored.Version8Start, historyStart})
+	}
 }
 
 // openWithFallback is Open, with the result of StoreMetadataCopy in place of an unavailable shard.
@@ -68,5 +86,6 @@ func openWithFallback(ctx context.Context, cluster *client.Client) (*Index, erro
 	}
 	x = newIndex(cluster, cache)
 	x.ranking.SetKnownState(ranking.State{Phase: stored.RankingPhase, Since: stored.RankingSince}, timeline)
+	x.cacheVersion8Start(stored, historyStart)
 	return x, nil
 }

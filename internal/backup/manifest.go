@@ -59,8 +59,7 @@ type Manifest struct {
 // storedManifest is the content of the manifest file.
 type storedManifest struct {
 	Manifest
-	// RecordedChainID replaces ChainID if RecordsIncrements is set. Release v0.4.0 then restores
-	// the backup, but refuses it as the base of an increment.
+	// RecordedChainID replaces ChainID if RecordsIncrements is set.
 	RecordedChainID string `json:"recorded_chain_id,omitempty"`
 }
 
@@ -90,6 +89,10 @@ type BaseReference struct {
 
 // IsIncrement reports whether the row files have only the changes since Base.
 func (m *Manifest) IsIncrement() bool { return m.Base.ID != "" }
+
+// NeedsClusterVersion8 reports whether the backup may have cells that v0.4.0 misreads.
+// RecordsIncrements is set in exactly the backups of that cluster version.
+func (m *Manifest) NeedsClusterVersion8() bool { return m.RecordsIncrements }
 
 // File is the chunks of one range of rows.
 type File struct {

@@ -19,9 +19,8 @@ import (
 
 const preciseLine = `{"url":"https://precise.example/","fetched_at":"2020-01-01T00:00:00.000000123Z","links":[]}`
 
-// startVersion7Index is startIndex for a cluster of version 7. finalizeUpgrade returns once
-// exports have the fields of version 8.
-func startVersion7Index(t *testing.T) (_ testGateway, finalizeUpgrade func()) {
+// startVersion7Gateway is startGateway for a cluster of version 7.
+func startVersion7Gateway(t *testing.T) (_ testGateway, finalizeUpgrade func()) {
 	var isUpgraded atomic.Bool
 	limitVersion := grpc.WithChainUnaryInterceptor(func(
 		ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
@@ -34,13 +33,21 @@ func startVersion7Index(t *testing.T) (_ testGateway, finalizeUpgrade func()) {
 	})
 	nodes := clustertest.Start(t, clustertest.Options{CoordinatorCount: 3, GetDialOptions: func(string) []grpc.DialOption { return []grpc.DialOption{limitVersion} }})
 	gateway := startGatewayFor(t, strings.Join(nodes.Coordinators(), ","))
+	return gateway, func() {
+		isUpgraded.Store(true)
+		require.Eventually(t, func() bool { return gateway.runCommand(t, "upgrade", "finalize").exitCode == exitSuccess }, conditionTimeout, pollInterval)
+	}
+}
+
+// startVersion7Index is startIndex for a cluster of version 7. finalizeUpgrade returns once
+// exports have the fields of version 8.
+func startVersion7Index(t *testing.T) (_ testGateway, finalizeUpgrade func()) {
+	gateway, raiseClusterVersion := startVersion7Gateway(t)
 	gateway.startWorker(t)
 	gateway.indexLines(t, preciseLine)
 	return gateway, func() {
-		isUpgraded.Store(true)
-		require.Eventually(t, func() bool {
-			return gateway.runCommand(t, "upgrade", "finalize").exitCode == exitSuccess && strings.Contains(gateway.exportPageText(t), "_remainder_ns")
-		}, conditionTimeout, pollInterval)
+		raiseClusterVersion()
+		require.Eventually(t, func() bool { return strings.Contains(gateway.exportPageText(t), "_remainder_ns") }, conditionTimeout, pollInterval)
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/internal/backup"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/internal/migration"
 )
 
 // defaultRestoreParallelism lets a shard build each file from several chunks.
@@ -72,6 +73,9 @@ type restoreRun struct {
 
 // restoreBackup returns the other partitions that have yet to be restored.
 func (r *restoreRun) restoreBackup(ctx context.Context) (pending []client.Partition, err error) {
+	if err := r.checkClusterVersion(ctx); err != nil {
+		return nil, err
+	}
 	summary, err := r.checkBackup(ctx)
 	if err != nil {
 		return nil, err
@@ -114,6 +118,19 @@ func (r *restoreRun) restorePartition(ctx context.Context, progress *api.Restore
 		return nil, err
 	}
 	return r.finishRestore(ctx, summary)
+}
+
+// checkClusterVersion refuses a cluster that v0.4.0 may still serve, if that release would misread the backup.
+func (r *restoreRun) checkClusterVersion(ctx context.Context) error {
+	if !r.reader.NeedsClusterVersion8() {
+		return nil
+	}
+	status, err := callGateway(ctx, r.connection, r.connection.gateway.GetUpgradeStatus)
+	if err == nil && status.ClusterVersion < migration.ClusterVersion8 {
+		return fmt.Errorf("the backup needs cluster version %d, but the cluster has version %d; upgrade all nodes, and run 'cutwater upgrade finalize'",
+			migration.ClusterVersion8, status.ClusterVersion)
+	}
+	return err
 }
 
 func (r *restoreRun) checkBackup(ctx context.Context) (backup.Summary, error) {

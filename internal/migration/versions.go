@@ -12,7 +12,10 @@ const (
 
 // The same for a backup directory. Version 2 added the manifest's partition, version 3 the encoded
 // name and the registration timestamp of an observer, and version 4 the token of the snapshot.
+// Version 5 may have the cells of cluster version 8.
 const (
-	BackupVersion    = 4
+	BackupVersion    = 5
 	MinBackupVersion = 1
+	// FirstClusterBackupVersion is that of a backup of FirstClusterVersion, which v0.4.0 must read.
+	FirstClusterBackupVersion = 4
 )

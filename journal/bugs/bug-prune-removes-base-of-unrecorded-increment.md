@@ -8,7 +8,7 @@
 
 **Fix:** prune removes a backup only if every increment must have left a record. The others get `keep_unrecorded`, until the operator passes `--no-unrecorded-increments`.
 
-- From cluster version 8 on, a manifest has `recorded_chain_id` instead of `chain_id`. v0.4.0 still reads that backup, but refuses it as a base.
+- From cluster version 8 on, a manifest has `recorded_chain_id` instead of `chain_id`. v0.4.0 still read that backup, but refused it as a base. It now [refuses it altogether](bug-gating-v040-restores-backup-of-version-8.md).
 - An increment of such a backup fails if it cannot write its record, unless it has `--accept-unprotected-base`.
 - A merged copy no longer inherits records. It has the file `MERGED-FROM`, and can be removed only while its source exists, or after a prune has removed the source and that file. `MERGED-INTO-…` in the source leads that prune to the copy.
 

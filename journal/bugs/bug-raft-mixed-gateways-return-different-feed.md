@@ -10,6 +10,6 @@
 
 Gating the output by the current version was rejected: the lines of one request would change at `upgrade finalize`. The parser is not gated, so a new gateway applies the `*_remainder_ns` and `*_digits` fields of its input.
 
-**Cost:** a page that is blocked before `upgrade finalize` has no digest, and keeps [the limits of v0.4.0](bug-unblocked-reverted-page-is-not-recognized.md). An export or feed of pages reads the metadata's shard until its gateway has seen the cell.
+**Cost:** a page that is blocked before `upgrade finalize` has no digest, and keeps [the limits of v0.4.0](bug-unblocked-reverted-page-is-not-recognized.md). An export or feed of pages reads the metadata's shard until its gateway has seen the cell, which [it now does at its start](bug-gating-page-export-needs-metadata-shard.md).
 
 **Test:** `TestPageFieldsOfVersion8StartAtFinalize`.

@@ -1,6 +1,6 @@
 # After a revert of a future-dated fetch, correct fetches lose
 
-**Who found it:** a model reading the revert code.
+**Who found it:** a model reading the revert code. A model testing the version gates reproduced it on separate processes, as `gating-reverted-future-fetch-expires-live-page`. Since the fix below, `expire` deletes no page in that script, which still fails because the correct fetches lose.
 
 **How it shows:** a crawler's clock is 20 hours ahead, and its crawl is reverted. Correct fetches have no effect for 20 hours. `expire` then deleted such a page, although it was fetched after the cutoff.
 

@@ -8,6 +8,6 @@
 
 **Fix:** it asks the coordinators for the history, and reads the list only if that has changed.
 
-**Not changed:** by the code, a feed of a ranking view reads the phase of those views from that shard.
+**Not changed:** a [feed of a ranking view](bug-ranking-feed-needs-metadata-shard.md) reads the phase of those views from that shard.
 
 **Test:** `TestFeedOfDomainReadsNoMetadata`.

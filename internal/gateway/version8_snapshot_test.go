@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/cutwater/cutwater/client"
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/proto/pb"
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+func requireVersion8Snapshot(t *testing.T, gateway *service) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	snapshot, err := gateway.cluster.NewSnapshot(ctx)
+	require.NoError(t, err)
+	isVersion8, err := gateway.index.IsVersion8Snapshot(ctx, snapshot)
+	require.NoError(t, err)
+	require.True(t, isVersion8)
+}
+
+func TestPageFieldsNeedNoShardOfMetadata(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		running := startService(t.Context(), t, cluster.NewClient())
+		// The gateway stores the copy of the metadata in this time.
+		time.Sleep(time.Second)
+		cluster.StoreNodes[0].Stop()
+		requireVersion8Snapshot(t, running)
+		requireVersion8Snapshot(t, startService(t.Context(), t, cluster.NewClient()))
+	})
+}
+
+func TestFeedOfRankingViewNeedsNoShardOfMetadata(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		cluster := clustertest.Start(t, clustertest.Options{Network: new(memnet.Network)})
+		gateway := startService(t.Context(), t, cluster.NewClient())
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		snapshot, err := gateway.cluster.NewSnapshot(ctx)
+		require.NoError(t, err)
+		query := linkindex.ChangeQuery{Views: linkindex.ReferrerCountChanges}
+		require.NoError(t, gateway.index.CheckChanges(ctx, snapshot, snapshot.Timestamp(), query))
+		cluster.StoreNodes[0].Stop()
+		// CheckChanges precedes the first batch of a feed, and reads no row of a view.
+		require.NoError(t, gateway.index.CheckChanges(ctx, snapshot, snapshot.Timestamp(), linkindex.ChangeQuery{Views: linkindex.PageChanges}))
+		err = gateway.index.CheckChanges(ctx, snapshot, snapshot.Timestamp(), query)
+		knownbug.ExpectFailure(t, "ranking-feed-needs-metadata-shard", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}
+
+func TestPageFieldsOfVersion8StartDuringRankingFill(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		var isUpgraded atomic.Bool
+		limitVersion := grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			err := invoke(ctx, method, request, response, connection, options...)
+			if identity, _ := response.(*pb.IdentifyResponse); identity.GetUsage().GetBuild() != nil && !isUpgraded.Load() {
+				identity.Usage.Build.MaxClusterVersion = migration.FirstClusterVersion
+			}
+			return err
+		})
+		cluster := clustertest.Start(t, clustertest.Options{
+			Network: new(memnet.Network), CoordinatorCount: 3, GetDialOptions: func(string) []grpc.DialOption { return []grpc.DialOption{limitVersion} },
+		})
+		// With a page and no worker, the fill does not end.
+		clusterClient, _ := openTestIndex(t, cluster)
+		_, err := clusterClient.Update(t.Context(), func(transaction client.ReadWriter) error {
+			transaction.Set(client.Key{Table: linkindex.PageTable, Row: "com.example/", Column: linkindex.SourceColumn}, []byte("page"))
+			return nil
+		})
+		require.NoError(t, err)
+		gateway := startService(t.Context(), t, cluster.NewClient())
+		time.Sleep(time.Second)
+		require.EqualValues(t, migration.FirstClusterVersion, gateway.cluster.GetClusterVersion())
+
+		isUpgraded.Store(true)
+		time.Sleep(10 * time.Second)
+		_, err = admin.New(clusterClient).FinalizeUpgrade(t.Context())
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		state, err := gateway.index.GetRankingState(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, linkindex.RankingFilling, state.Phase)
+		requireVersion8Snapshot(t, gateway)
+	})
+}
