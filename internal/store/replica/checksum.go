@@ -56,8 +56,10 @@ func (r *Replica) startChecksum(checksumID uint64) {
 	s.Tasks.Go(func() {
 		defer close(job.finished)
 		defer view.Close()
-		checksum, err := view.ComputeChecksum(s.ctx)
-		job.checksum, job.err = checksum, s.Engine.CheckError(err)
+		job.err = s.Engine.ReadWithRepairs(func() (err error) {
+			job.checksum, err = view.ComputeChecksum(s.ctx)
+			return err
+		})
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/events"
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 // Scrubbing reads at most 1 MiB a second, so a pass over 320 GB takes four days.
@@ -70,6 +71,12 @@ type repairTable struct {
 	mutex     sync.Mutex
 	counts    map[uint64]int
 	isRunning map[uint64]bool
+}
+
+func (t *repairTable) hasRunningRepair(fileNumber uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.isRunning[fileNumber]
 }
 
 // startRepair reports whether the damaged file is being repaired. If that fails, and the file's replicas
@@ -142,6 +149,27 @@ func (e *Engine) SplitRuns(runs lsm.Partitions, boundary []byte, stopping <-chan
 			return nil, nil, multiraft.ErrStopped
 		case <-e.ctx.Done():
 			return nil, nil, multiraft.ErrStopped
+		}
+	}
+}
+
+// ReadWithRepairs calls read again after the repair of each damaged file that it reports. It
+// returns a failure that names the file if that is still damaged, and otherwise the result of CheckError.
+func (e *Engine) ReadWithRepairs(read func() error) error {
+	for isAwaited := map[uint64]bool{}; ; {
+		err := read()
+		damage, isDamage := errors.AsType[*table.CorruptionError](err)
+		if isDamage && isAwaited[damage.FileNumber] {
+			return pb.NewFailure(pb.Failure_INVALID, "a damaged run file was not repaired: %v", err)
+		}
+		if !isDamage || !e.startRepair(damage) {
+			return e.CheckError(err)
+		}
+		isAwaited[damage.FileNumber] = true
+		for e.repairs.hasRunningRepair(damage.FileNumber) {
+			if err := rpc.Sleep(e.ctx, repairInterval/10); err != nil {
+				return e.CheckError(multiraft.ErrStopped)
+			}
 		}
 	}
 }

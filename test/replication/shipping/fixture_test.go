@@ -33,11 +33,15 @@ type shippingFixture struct {
 
 func runShippingTest(t *testing.T, test func(*testing.T, *shippingFixture)) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		base := fixture.Start(t, clustertest.Options{CoordinatorCount: 1, LogRetentionBytes: fixture.SmallLogRetentionBytes})
-		f := &shippingFixture{base, base.StoreNodes[0], slices.Clone(base.StoreNodes[1:]), map[string]string{}, rand.NewChaCha8([32]byte{})}
-		f.waitForFollowers()
-		test(t, f)
+		test(t, startShippingFixture(t, clustertest.Options{CoordinatorCount: 1, LogRetentionBytes: fixture.SmallLogRetentionBytes}))
 	})
+}
+
+func startShippingFixture(t *testing.T, options clustertest.Options) *shippingFixture {
+	base := fixture.Start(t, options)
+	f := &shippingFixture{base, base.StoreNodes[0], slices.Clone(base.StoreNodes[1:]), map[string]string{}, rand.NewChaCha8([32]byte{})}
+	f.waitForFollowers()
+	return f
 }
 
 // waitForFollowers makes f.leader lead once each follower has the log, which a transfer requires. A cluster
