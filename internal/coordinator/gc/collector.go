@@ -50,6 +50,12 @@ type Collector struct {
 	// lowDiskTime is that of the last heartbeat with a disk that is low on space, or nil.
 	lowDiskTime atomic.Pointer[time.Time]
 
+	// leaseChangeCount counts the calls of storeLeases, of which the first storedLeaseChangeCount are
+	// in the log. leaseMutex guards the latter, and is locked before mutex.
+	leaseChangeCount       atomic.Uint64
+	leaseMutex             queue.LongMutex
+	storedLeaseChangeCount uint64
+
 	// mutex guards the fields below, and is held while state is replicated. So the log has the
 	// changes of the feeds and of the fence in the order in which they were decided.
 	mutex queue.LongMutex
@@ -183,10 +189,28 @@ func (c *Collector) PinSnapshot(request *pb.PinRequest) error {
 	}
 	storedLeases := c.term.State.GetCollectorState().GetInheritedLeases()
 	if isLease(request) && !slices.ContainsFunc(storedLeases, coversRequest) || slices.ContainsFunc(storedLeases, isReleased) {
-		return c.updateState(func(*sample) error { return nil })
+		return c.storeLeases()
 	}
 	// The successor of a deposed leader may have raised the fence.
 	return c.term.ConfirmLeadership()
+}
+
+// storeLeases returns once a log entry has the changes of c.pins that precede the call. Concurrent
+// calls share one entry, and only one of them at a time waits for c.mutex.
+func (c *Collector) storeLeases() error {
+	changeNumber := c.leaseChangeCount.Add(1)
+	c.leaseMutex.Lock()
+	defer c.leaseMutex.Unlock()
+	if changeNumber <= c.storedLeaseChangeCount {
+		return nil
+	}
+	// updateState lists the leases after this load.
+	changeCount := c.leaseChangeCount.Load()
+	if err := c.updateState(func(*sample) error { return nil }); err != nil {
+		return err
+	}
+	c.storedLeaseChangeCount = changeCount
+	return nil
 }
 
 // RecordHeartbeat takes the safe point, the flushed bytes and the disk space of a store.
