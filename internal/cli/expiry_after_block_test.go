@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/test/knownbug"
+)
+
+func TestExpiryKeepsRevertedPageAfterBlockOfItsLink(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, goodFields))
+	target, badFetchTime := gateway.getSnapshot(t), time.Now().Add(3*time.Second)
+	gateway.indexLines(t, formatTimedLine(revertedURL, badFetchTime, badFields))
+	gateway.requireRevert(t, [4]int64{1}, "--to", target)
+	gateway.indexLines(t, formatTimedLine(revertedURL, badFetchTime.Add(-time.Second), goodFields))
+	time.Sleep(time.Until(badFetchTime.Add(time.Second)))
+	gateway.requireSuccess(t, "block", goodTarget)
+	expiredURLs := gateway.listExpiredURLs(t, 4)
+	knownbug.ExpectFailure(t, "block-ends-protection-from-expire", func(t require.TestingT) { require.Empty(t, expiredURLs) })
+}
