@@ -18,6 +18,7 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // throttledConnection sends 0.5 Mbit/s.
@@ -95,5 +96,24 @@ func TestIngestWithoutQuorumTimesOutOnSlowLink(t *testing.T) {
 		startTime := time.Now()
 		require.Contains(t, f.serveRequest("POST /v1/ingest?timeout=5m", formatPages(2), nil), `"error"`)
 		require.Less(t, time.Since(startTime), time.Minute)
+	})
+}
+
+func TestRevisedPagesCommitOnSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startSlowLinkFixture(t, 1)
+		startWorker(t, f.cluster)
+		ingestRevision := func(revision int) string {
+			var pages strings.Builder
+			for pageIndex := range 400 {
+				fields := fmt.Sprintf(`"revision":%d,"links":["https://b.example/%d/%04000d"]`, revision, revision, pageIndex)
+				pages.WriteString(formatLine(fmt.Sprintf("https://a.example/%d", pageIndex), 1, fields))
+			}
+			return f.serveRequest("POST /v1/ingest", strings.NewReader(pages.String()), nil)
+		}
+		require.Contains(t, ingestRevision(1), `"committed":400,`)
+		response := ingestRevision(2)
+		time.Sleep(time.Minute) // The remaining uploads end, since a goroutine that waits for their mutex stops the virtual time.
+		knownbug.ExpectFailure(t, "revised-pages-time-out-on-slow-link", func(t require.TestingT) { require.NotContains(t, response, `"unavailable"`) })
 	})
 }
