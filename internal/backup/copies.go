@@ -125,17 +125,21 @@ func (d *PruneDecision) findUnreliableCopy(ctx context.Context) (reason string) 
 	return ""
 }
 
-// isServedByCopy reports whether the increment refers to a copy of d that has its record, and can replace d.
-func (d *PruneDecision) isServedByCopy(ctx context.Context, increment *PruneDecision) bool {
+// findServingCopy returns the base of the increment if that is a copy of d that has its record, and
+// can replace d. Otherwise it returns nil.
+func (d *PruneDecision) findServingCopy(ctx context.Context, increment *PruneDecision) location.Directory {
 	base, err := location.OpenReference(ctx, increment.member.directory, increment.member.Base.Location)
 	if err != nil {
-		return false
+		return nil
 	}
 	record, err := newDependentRecord(increment.member.directory, base, increment.ID)
 	if err == nil {
 		_, err = readDependentRecord(ctx, base, record.getFileName())
 	}
-	return err == nil && d.checkReplacement(ctx, base) == nil
+	if err != nil || d.checkReplacement(ctx, base) != nil {
+		return nil
+	}
+	return base
 }
 
 // hasAllRecords reports whether directory has a record of each complete increment that source has one of.

@@ -114,6 +114,7 @@ func (w *Writer) checkBase(ctx context.Context) error {
 // findDependent returns why an increment that is recorded in d, in its copies or in sources may need
 // d, or "" if none does. The increments in removed do not count.
 func (d *PruneDecision) findDependent(ctx context.Context, sources []location.Directory, removed []*PruneDecision) (reason string, _ error) {
+	isServingCopy := map[string]bool{}
 	for _, holder := range d.listRecordHolders(sources) {
 		names, err := listRecordNames(ctx, holder, dependentFilePrefix)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -127,8 +128,13 @@ func (d *PruneDecision) findDependent(ctx context.Context, sources []location.Di
 			}
 			if dependent, err := d.checkDependent(ctx, holder, name); err != nil {
 				return fmt.Sprintf("an increment may need it (%v); if that no longer exists, delete %s/%s", err, holder, name), context.Cause(ctx)
-			} else if dependent != nil && !d.isServedByCopy(ctx, dependent) {
+			} else if dependent == nil {
+				continue
+			} else if base := d.findServingCopy(ctx, dependent); base == nil {
 				return fmt.Sprintf("the increment %s needs it", dependent.Location), nil
+			} else if isServingCopy[base.String()] = true; len(isServingCopy) > 1 && len(sources) == 0 {
+				// No copy has all records of d, so releaseCopies would release none.
+				return "it has the records of the increments of several merged copies", nil
 			}
 		}
 	}

@@ -1420,7 +1420,7 @@ paths:
       security: [{token: [admin]}]
       tags: [operations]
       summary: Raise the cluster version to that of the binaries
-      description: It rules out a rollback. It gets 409 while a coordinator is down, or a coordinator or running store has an earlier release.
+      description: It rules out a rollback. It gets 409 while a coordinator is down, or a running node has an earlier release.
       parameters:
         - $ref: "#/components/parameters/timeout"
       responses:

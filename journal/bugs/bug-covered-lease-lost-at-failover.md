@@ -1,6 +1,6 @@
 # A lease that another covered was lost at a failover
 
-**Who found it:** a model reading the code. It was shown in a test, not on real processes.
+**Who found it:** a model reading the code. A model testing placement showed it on real processes as `placement-confirmed-lease-lost-at-failover`.
 
 **How it showed:** a lease of 10 minutes was taken after one of an hour on the same snapshot. The coordinator restarted, the longer lease was released, and the snapshot was collected within 80 s.
 

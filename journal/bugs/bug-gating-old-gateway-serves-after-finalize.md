@@ -4,8 +4,14 @@
 
 **How it shows:** `upgrade finalize` succeeds while a gateway has v0.4.0. After a revert of a not-modified record, that gateway returns a `last_seen_at` that no record had. So does `linkindex.ReadLastSeenTimes` of v0.4.0.
 
-**Cause:** `SelectFinalVersion` checks only coordinators and stores, and v0.4.0 decodes a revocation as a record.
+**Cause:** `SelectFinalVersion` checked only coordinators and stores, and v0.4.0 decodes a revocation as a record.
 
-**Open,** as `old-gateway-serves-after-finalize`. No fix was attempted. A refusal would cover running gateways, but neither those that start later nor Go programs.
+**Fix:** `finalize` refuses while a gateway or worker that reports to the coordinators lacks the version, and names it.
 
-**Test:** `TestFinalizeRefusesGatewayOfEarlierRelease`, which is marked as expected to fail. It covers only the missing refusal.
+**Cost:** programs that run their own observers must be rebuilt first. A stopped gateway counts for 5 s more, and a stopped worker until its lease ends.
+
+**Still open,** as `old-program-misreads-last-seen-time`: the coordinators know no other Go program, and nothing stops a gateway of v0.4.0 that starts later. By the code, a gateway is also missed if it is cut off, or has not yet reported to a leader of 2 s. A fix needs a stored form that v0.4.0 reads correctly, or stores that refuse its clients. Neither was attempted. The manual now has programs rebuilt before `finalize`.
+
+**Tests:** `TestFinalizeRefusesGatewayOfEarlierRelease`, which failed without the fix, and `TestFinalVersionNeedsWorkersAndGateways`. `TestRollingUpgradeKeepsLastSeenTimeOfLateGateway` runs v0.4.0, and is marked as expected to fail.
+
+Both tests of the rolling upgrade finalized while an old worker and gateway ran. They now require the refusal, stop the two, finalize, and start them again with the old binary.

@@ -9,13 +9,17 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/internal/gateway/api"
 	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // previousReleaseCommit is that of v0.4.0.
@@ -65,14 +69,44 @@ func TestRollingUpgradeFromPreviousReleaseFailsNoRequest(t *testing.T) {
 	// One gateway and one worker keep the old release.
 	f.beginPhase("finalize")
 	f.restartWithBinary(newBinary, syscall.SIGTERM, slices.Concat(d.stores, d.coordinators, d.workers[:1], d.gateways[:1])...)
+	f.stopOldWorkerAndGateway()
 	waitUntil(t, "the upgrade is finalized", func() bool {
 		status, err := d.gateway.FinalizeUpgrade(t.Context())
 		return err == nil && status.ClusterVersion == migration.MaxClusterVersion && status.PendingShardCount == 0
 	})
 
 	f.beginPhase("late nodes")
+	f.startWithBinary(oldBinary, d.workers[1], d.gateways[1])
 	f.restartWithBinary(newBinary, syscall.SIGTERM, d.workers[1], d.gateways[1])
 	f.load.isStopping.Store(true)
 	require.NoError(t, clients.Wait())
 	d.requireGeneratedCrawl(t, *seedFlag, f.load.claimedCount.Load())
+}
+
+// The gateway reads through package linkindex of v0.4.0, as a Go program of that release does.
+func TestRollingUpgradeKeepsLastSeenTimeOfLateGateway(t *testing.T) {
+	if !*upgradeFlag {
+		t.Skip("run by make check-upgrade")
+	}
+	const pageURL = "https://example.com/page"
+	oldBinary, d := buildPreviousRelease(t), startDeployment(t, 3)
+	d.runClient(t, strings.NewReader(`{"url":"`+pageURL+`","fetched_at":"2020-01-01T00:00:00Z","links":[]}`), "ingest", "-")
+	target := decodeJSON[struct{ Snapshot string }](t, d.runClient(t, nil, "wait")).Snapshot
+	d.runClient(t, strings.NewReader(`{"url":"`+pageURL+`","fetched_at":"2020-01-09T00:00:00Z","not_modified":true}`), "ingest", "-")
+	d.runClient(t, nil, "revert", "--to", target)
+	d.runClient(t, nil, "wait")
+	getLastSeenTime := func() time.Time {
+		page, err := d.gateway.GetPage(t.Context(), pageURL, api.ReadOptions{Fresh: true})
+		require.NoError(t, err)
+		return page.LastSeenAt
+	}
+	expected := getLastSeenTime()
+
+	lateGateway := d.gateways[0]
+	lateGateway.stop(syscall.SIGTERM)
+	lateGateway.binaryPath = oldBinary
+	lateGateway.start()
+	waitUntilReady(lateGateway)
+	actual := getLastSeenTime()
+	knownbug.ExpectFailure(t, "old-program-misreads-last-seen-time", func(t require.TestingT) { require.Equal(t, expected, actual) })
 }

@@ -79,6 +79,12 @@ func (f *upgradeFixture) beginPhase(phase string) {
 func (f *upgradeFixture) restartWithBinary(binaryPath string, signal syscall.Signal, processes ...*process) {
 	for _, p := range processes {
 		p.stop(signal)
+		f.startWithBinary(binaryPath, p)
+	}
+}
+
+func (f *upgradeFixture) startWithBinary(binaryPath string, processes ...*process) {
+	for _, p := range processes {
 		p.binaryPath = binaryPath
 		p.start()
 		waitUntilReady(p)
@@ -94,6 +100,21 @@ func (f *upgradeFixture) requireFinalizeRefusal(message string) {
 		_, err := f.gateway.FinalizeUpgrade(f.t.Context())
 		require.Error(f.t, err)
 		return strings.Contains(err.Error(), message)
+	})
+}
+
+// stopOldWorkerAndGateway stops the second worker and the second gateway, which make finalize fail.
+// It returns once the coordinators list no running node of the old release.
+func (f *upgradeFixture) stopOldWorkerAndGateway() {
+	f.requireFinalizeRefusal("worker " + f.workers[1].name + " supports only version")
+	f.workers[1].stop(syscall.SIGTERM)
+	f.requireFinalizeRefusal(": gateway ")
+	f.gateways[1].stop(syscall.SIGTERM)
+	waitUntil(f.t, "no running node has the old release", func() bool {
+		status := decodeJSON[admin.UpgradeStatus](f.t, f.runClient(f.t, nil, "upgrade", "status"))
+		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeBuild) bool {
+			return node.IsRunning && node.MaxClusterVersion == status.ClusterVersion
+		})
 	})
 }
 
@@ -159,9 +180,11 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 
 	// One gateway and one worker keep the old release.
 	f.beginPhase("finalize")
+	f.stopOldWorkerAndGateway()
 	startTime := time.Now()
 	status := decodeJSON[admin.UpgradeStatus](t, d.runClient(t, nil, "upgrade", "finalize"))
 	t.Logf("finalize took %s", time.Since(startTime))
+	f.startWithBinary(oldBinary, d.workers[1], d.gateways[1])
 	require.EqualValues(t, newVersion, status.ClusterVersion)
 	require.Zero(t, status.PendingShardCount)
 	require.True(t, f.isGatedChangeActive())

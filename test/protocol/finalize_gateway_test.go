@@ -2,6 +2,7 @@ package protocol_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func TestFinalizeRefusesGatewayOfEarlierRelease(t *testing.T) {
@@ -22,6 +23,12 @@ func TestFinalizeRefusesGatewayOfEarlierRelease(t *testing.T) {
 		_, err = routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.ReportGateway, report)
 		require.NoError(t, err)
 		_, err = admin.New(f.client).FinalizeUpgrade(f.ctx)
-		knownbug.ExpectFailure(t, "old-gateway-serves-after-finalize", func(t require.TestingT) { require.ErrorIs(t, err, admin.ErrRefused) })
+		require.ErrorIs(t, err, admin.ErrRefused)
+		require.ErrorContains(t, err, "gateway gateway supports only version 7")
+
+		// The report of a stopped gateway expires.
+		time.Sleep(3 * timing.GatewayReportInterval)
+		_, err = admin.New(f.client).FinalizeUpgrade(f.ctx)
+		require.NoError(t, err)
 	})
 }
