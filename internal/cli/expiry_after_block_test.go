@@ -37,3 +37,14 @@ func TestExpiryKeepsRevertedPageAfterBlockOfItsLink(t *testing.T) {
 	expiredURLs := gateway.listExpiredURLs(t, 4)
 	knownbug.ExpectFailure(t, "block-ends-protection-from-expire", func(t require.TestingT) { require.Empty(t, expiredURLs) })
 }
+
+func TestExpiryDeletesRevertedPageAfterInitialLoad(t *testing.T) {
+	t.Parallel()
+	source, loaded := startIndex(t), startIndex(t)
+	source.revertFetch(t, revertedURL, time.Now().Add(-time.Hour))
+	require.Equal(t, []string{revertedURL}, source.listExpiredURLs(t, 4))
+	loaded.requireSuccess(t, "ingest", "--initial-load", writeInputFile(t, "pages.jsonl", source.exportPageText(t)))
+	require.Empty(t, loaded.getPage(t, revertedURL).DeletionReason)
+	expiredURLs := loaded.listExpiredURLs(t, 4)
+	knownbug.ExpectFailure(t, "initial-load-keeps-reverted-pages-from-expire", func(t require.TestingT) { require.Equal(t, []string{revertedURL}, expiredURLs) })
+}

@@ -54,3 +54,23 @@ func TestRangeCheckpointsOfShardWithUndecidedLockDoNotAccumulate(t *testing.T) {
 		knownbug.ExpectFailure(t, "undecided-lock-exhausts-range-checkpoints", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
+
+// The lock stands for an unavailable shard. None of the requested shards has it.
+func TestRangeCheckpointsOfShardsWithLongBoundsStaySmall(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		const shardCount = 40
+		f := startRollbackFixture(t, 1)
+		for index := range shardCount {
+			require.NoError(t, f.service.cluster.Split(t.Context(), "ln", fmt.Sprintf("%02d-%s", index, strings.Repeat("x", 4<<10))))
+		}
+		holdUndecidedLock(t.Context(), t, f.cluster, lockedKey)
+		var err error
+		for index := 0; index < shardCount && err == nil; index++ {
+			_, err = f.service.cluster.NewCheckpointOfRanges(t.Context(), client.NewPrefixRange("ln", fmt.Sprintf("%02d-y", index)))
+		}
+		if err != nil {
+			require.ErrorContains(t, err, "the checkpoints of ranges would exceed")
+		}
+		knownbug.ExpectFailure(t, "long-shard-bounds-exhaust-range-checkpoints", func(t require.TestingT) { require.NoError(t, err) })
+	})
+}

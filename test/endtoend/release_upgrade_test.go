@@ -110,3 +110,17 @@ func TestRollingUpgradeKeepsLastSeenTimeOfLateGateway(t *testing.T) {
 	actual := getLastSeenTime()
 	knownbug.ExpectFailure(t, "old-program-misreads-last-seen-time", func(t require.TestingT) { require.Equal(t, expected, actual) })
 }
+
+func TestRollingUpgradeRefusesBackupOfPreviousRelease(t *testing.T) {
+	if !*upgradeFlag {
+		t.Skip("run by make check-upgrade")
+	}
+	oldBinary, d := buildPreviousRelease(t), startDeployment(t, 3)
+	d.runClient(t, strings.NewReader(`{"url":"https://example.com/","fetched_at":"2020-01-01T00:00:00Z","links":[]}`), "ingest", "-")
+	d.runClient(t, nil, "backup", "--output-dir", t.TempDir())
+
+	command := newCommand(t.Context(), "backup", "--output-dir", t.TempDir(), "--endpoint", d.endpoint)
+	command.Path = oldBinary
+	output, err := command.CombinedOutput()
+	knownbug.ExpectFailure(t, "old-command-writes-unmarked-backup", func(t require.TestingT) { require.Error(t, err, "%s", output) })
+}
