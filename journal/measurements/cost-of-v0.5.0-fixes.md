@@ -1,10 +1,26 @@
 # What the fixes of v0.5.0 cost
 
-Three alternating runs each of v0.4.0 and of aded2bb1, on an otherwise idle machine with 32 cores of an AMD EPYC:
+Three alternating runs each of v0.4.0 and of a later build, on an otherwise idle machine with 32 cores of an AMD EPYC:
 
 ```sh
-cutwater bench --rate 10000 --duration 30s --gc-retention 10s --seed 4411
+cutwater bench --rate 10000 --duration 30s --gc-retention 10s --seed SEED
 ```
+
+Every run passed `verify`. The runs cover only plain ingest and queries, with three coordinators. The costs to backups, loads, takedowns, recovery and even groups of coordinators are in [each bug's file](../bugs), and were not timed.
+
+## e673d69e, seed 5527
+
+| Figure | v0.4.0 | e673d69e |
+|---|---|---|
+| Changes per CPU-second | 2,013, 2,340, 2,453 | 1,813, 2,047, 2,066 |
+| CPU per change of the coordinators, µs | 21.1, 20.0, 20.9 | 48.6, 44.2, 42.4 |
+| CPU per change of the stores, µs | 355, 295, 274 | 379, 332, 333 |
+| TCP segments per change between nodes | 0.87, 0.87, 0.88 | 1.68, 1.69, 1.71 |
+| p99 freshness, ms | 534, 498, 497 | 515, 503, 496 |
+
+Each pair has 10 to 16% fewer changes per CPU-second, and the coordinators' CPU and the segments have doubled. The likely cause is the quorum confirmation of each default query, of which the runs send about 500 a second. It was not isolated, and query latency was not recorded.
+
+## aded2bb1, seed 4411
 
 | Figure | v0.4.0 | aded2bb1 |
 |---|---|---|
@@ -12,4 +28,4 @@ cutwater bench --rate 10000 --duration 30s --gc-retention 10s --seed 4411
 | p99 freshness, ms | 644, 496, 500 | 596, 508, 506 |
 | Disk writes per change, bytes | 19,198, 18,530, 18,904 | 19,339, 18,394, 18,674 |
 
-Every run passed `verify`. Each median lies within the range of v0.4.0, which is too wide to show a cost under about 20%. The runs cover only plain ingest and queries. The costs to backups, loads, takedowns and recovery are in [each bug's file](../bugs), and were not timed.
+Each median lies within the range of v0.4.0, which is too wide to show a cost under about 20%.
