@@ -52,18 +52,25 @@ func checkCompleteIDs(decisions []*PruneDecision, counted [][]*PruneDecision, co
 			return fmt.Errorf("the backup %s is not complete, so none is removed: %s", backupID, cause)
 		}
 	}
-	return checkRemovedPartitions(decisions, counted, completeIDs)
+	return checkLocalPartitions(decisions, counted, completeIDs)
 }
 
-// checkRemovedPartitions fails if the root loses a partition that it lacks of a backup in completeIDs. That
-// partition is then likely to have failed on this machine, and not to be on another.
-func checkRemovedPartitions(decisions []*PruneDecision, counted [][]*PruneDecision, completeIDs []string) error {
+// checkLocalPartitions fails if a partition of a backup in completeIDs is likely to have failed on this
+// machine: the root lacks it, and either has it unfinished, or loses the same partition of an older backup.
+func checkLocalPartitions(decisions []*PruneDecision, counted [][]*PruneDecision, completeIDs []string) error {
 	for _, partitions := range counted {
 		complete := partitions[0].member
 		for _, d := range decisions {
-			isReplaced := d.Action == ActionRemove && !d.isPartlyRemoved && d.member.IndexID == complete.IndexID && d.member.Partition.GetCount() == complete.Partition.GetCount()
 			isSamePartition := func(kept *PruneDecision) bool { return kept.member.Partition == d.member.Partition }
-			if isReplaced && slices.Contains(completeIDs, complete.ID) && !slices.ContainsFunc(partitions, isSamePartition) {
+			if !slices.Contains(completeIDs, complete.ID) || slices.ContainsFunc(partitions, isSamePartition) {
+				continue
+			}
+			isUnfinished, snapshot := d.ID == "" && d.Problem != "", d.Snapshot.Timestamp()
+			// A partition that stopped before its plan has no snapshot.
+			if isUnfinished && (snapshot == 0 || snapshot == complete.Snapshot.Timestamp()) {
+				return fmt.Errorf("%s may be an unfinished partition of the backup %s, so none is removed; resume it, or delete it if it is not", d.Location, complete.ID)
+			}
+			if d.Action == ActionRemove && !d.isPartlyRemoved && d.member.IndexID == complete.IndexID && d.member.Partition.GetCount() == complete.Partition.GetCount() {
 				return fmt.Errorf("the backup %s lacks partition %s, which %s has, so none is removed; if that partition is now on another machine, move %[3]s there",
 					complete.ID, d.member.Partition, d.Location)
 			}

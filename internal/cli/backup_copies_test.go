@@ -206,3 +206,19 @@ func TestCompleteBackupIsALocation(t *testing.T) {
 	result := runCommand(t, "backup", "prune", "--input-dir", t.TempDir(), "--keep", "1", "--complete-backup", "a", "--complete-backup", "gs://bucket/b")
 	require.Contains(t, result.requireExitCode(t, exitUsage).stderr, "or s3://BUCKET/PREFIX")
 }
+
+func TestCompleteBackupHasNoInterruptedPartitionUnderRoot(t *testing.T) {
+	t.Parallel()
+	source, _ := startSpreadIndex(t)
+	root := t.TempDir()
+	source.writeBackupTo(t, filepath.Join(root, "monday"), "--partition", "1/2", "--min-snapshot", source.waitForSnapshot(t))
+	tuesday, snapshot := filepath.Join(root, "tuesday-1"), source.waitForSnapshot(t)
+	source.writeBackupTo(t, tuesday, "--partition", "1/4", "--min-snapshot", snapshot)
+	arguments := []string{"backup", "--output-dir", filepath.Join(root, "tuesday-2"), "--partition", "2/4", "--min-snapshot", snapshot}
+	source.failRequests(t, "/v1/backup/chunk", 0).runCommand(t, arguments...).requireExitCode(t, exitFailure)
+	result := runCommand(t, "backup", "prune", "--input-dir", root, "--keep", "1", "--complete-backup", tuesday, "--dry-run")
+	require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "tuesday-2")
+
+	source.requireSuccess(t, append(arguments, "--resume")...)
+	require.Equal(t, backup.ActionRemove, pruneToNewest(t, root, "--complete-backup", tuesday)["monday"])
+}
