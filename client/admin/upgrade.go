@@ -50,7 +50,7 @@ func (c *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
 }
 
 // FinalizeUpgrade raises the cluster version to that of the coordinators and the running stores, which
-// rules out a rollback. It fails with ErrRefused while a running node of any role lacks that version.
+// rules out a rollback. It fails with ErrRefused while one of them or a gateway lacks that version.
 // It returns once each shard with a running quorum has activated that version.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, error) {
 	if _, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.FinalizeUpgrade, &pb.Empty{}); err != nil {

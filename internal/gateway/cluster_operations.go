@@ -23,10 +23,13 @@ import (
 func reportBuild(router *routing.Router, name string, address net.Addr) {
 	hostName, _ := os.Hostname() // The address may suffice.
 	ctx, name := router.GetContext(), cmp.Or(name, hostName+"/"+address.String())
-	rpc.Repeat(ctx, timing.GatewayReportInterval, func() {
+	sendReport := func() {
 		// The next report replaces a failed one.
 		_, _ = routing.CallCoordinator(ctx, router, pb.CoordinatorClient.ReportGateway, &pb.GatewayReport{Name: name, Build: rpc.GetBuild()})
-	})
+	}
+	// The first report replaces that of the previous binary, which would make finalize fail.
+	sendReport()
+	rpc.Repeat(ctx, timing.GatewayReportInterval, sendReport)
 }
 
 func (s *service) handleUpgradeStatus(ctx context.Context, _ *request) (any, error) {

@@ -69,14 +69,14 @@ func TestRollingUpgradeFromPreviousReleaseFailsNoRequest(t *testing.T) {
 	// One gateway and one worker keep the old release.
 	f.beginPhase("finalize")
 	f.restartWithBinary(newBinary, syscall.SIGTERM, slices.Concat(d.stores, d.coordinators, d.workers[:1], d.gateways[:1])...)
-	f.stopOldWorkerAndGateway()
+	f.stopOldGateway()
 	waitUntil(t, "the upgrade is finalized", func() bool {
 		status, err := d.gateway.FinalizeUpgrade(t.Context())
 		return err == nil && status.ClusterVersion == migration.MaxClusterVersion && status.PendingShardCount == 0
 	})
 
 	f.beginPhase("late nodes")
-	f.startWithBinary(oldBinary, d.workers[1], d.gateways[1])
+	f.startWithBinary(oldBinary, d.gateways[1])
 	f.restartWithBinary(newBinary, syscall.SIGTERM, d.workers[1], d.gateways[1])
 	f.load.isStopping.Store(true)
 	require.NoError(t, clients.Wait())

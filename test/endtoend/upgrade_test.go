@@ -103,17 +103,15 @@ func (f *upgradeFixture) requireFinalizeRefusal(message string) {
 	})
 }
 
-// stopOldWorkerAndGateway stops the second worker and the second gateway, which make finalize fail.
-// It returns once the coordinators list no running node of the old release.
-func (f *upgradeFixture) stopOldWorkerAndGateway() {
-	f.requireFinalizeRefusal("worker " + f.workers[1].name + " supports only version")
-	f.workers[1].stop(syscall.SIGTERM)
+// stopOldGateway stops the second gateway, which makes finalize fail. It returns once the
+// coordinators list no running gateway of the old release.
+func (f *upgradeFixture) stopOldGateway() {
 	f.requireFinalizeRefusal(": gateway ")
 	f.gateways[1].stop(syscall.SIGTERM)
-	waitUntil(f.t, "no running node has the old release", func() bool {
+	waitUntil(f.t, "no running gateway has the old release", func() bool {
 		status := decodeJSON[admin.UpgradeStatus](f.t, f.runClient(f.t, nil, "upgrade", "status"))
 		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeBuild) bool {
-			return node.IsRunning && node.MaxClusterVersion == status.ClusterVersion
+			return node.Role == "gateway" && node.IsRunning && node.MaxClusterVersion == status.ClusterVersion
 		})
 	})
 }
@@ -180,11 +178,11 @@ func TestRollingUpgradeFailsNoRequest(t *testing.T) {
 
 	// One gateway and one worker keep the old release.
 	f.beginPhase("finalize")
-	f.stopOldWorkerAndGateway()
+	f.stopOldGateway()
 	startTime := time.Now()
 	status := decodeJSON[admin.UpgradeStatus](t, d.runClient(t, nil, "upgrade", "finalize"))
 	t.Logf("finalize took %s", time.Since(startTime))
-	f.startWithBinary(oldBinary, d.workers[1], d.gateways[1])
+	f.startWithBinary(oldBinary, d.gateways[1])
 	require.EqualValues(t, newVersion, status.ClusterVersion)
 	require.Zero(t, status.PendingShardCount)
 	require.True(t, f.isGatedChangeActive())

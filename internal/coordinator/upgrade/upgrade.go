@@ -3,7 +3,6 @@ package upgrade
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cutwater/cutwater/internal/migration"
@@ -23,7 +22,7 @@ func SelectInitialVersion(coordinators []*pb.CoordinatorStatus) uint32 {
 }
 
 // SelectFinalVersion returns the greatest version of the coordinators and the running stores. It
-// fails if one of them, a worker or a gateway lacks that version, or a coordinator is down. A store
+// fails if one of them or a gateway lacks that version, or a coordinator is down. A store
 // that is down is not waited for: it exits at its return until it is upgraded.
 func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 	type node struct {
@@ -48,16 +47,12 @@ func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 	for _, n := range nodes {
 		version = max(version, n.maxVersion)
 	}
-	for _, worker := range cluster.Workers {
-		nodes = append(nodes, node{"worker " + worker.Name, getMaxVersion(worker.Usage)})
-	}
 	for _, gateway := range cluster.Gateways {
 		nodes = append(nodes, node{"gateway " + gateway.Name, migration.ResolveClusterVersion(gateway.Build.GetMaxClusterVersion())})
 	}
 	for _, n := range nodes {
-		// A worker has a status for each of its observers.
-		if obstacle := fmt.Sprintf("%s supports only version %d", n.name, n.maxVersion); n.maxVersion < version && !slices.Contains(obstacles, obstacle) {
-			obstacles = append(obstacles, obstacle)
+		if n.maxVersion < version {
+			obstacles = append(obstacles, fmt.Sprintf("%s supports only version %d", n.name, n.maxVersion))
 		}
 	}
 	if len(obstacles) == 0 {
@@ -66,7 +61,7 @@ func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 	if omittedCount := len(obstacles) - maxNamedNodeCount; omittedCount > 0 {
 		obstacles = append(obstacles[:maxNamedNodeCount], fmt.Sprintf("and %d more", omittedCount))
 	}
-	return 0, fmt.Errorf("cluster version %d needs all coordinators and all running stores, workers and gateways: %s", version, strings.Join(obstacles, ", "))
+	return 0, fmt.Errorf("cluster version %d needs all coordinators and all running stores and gateways: %s", version, strings.Join(obstacles, ", "))
 }
 
 func getMaxVersion(usage *pb.ProcessUsage) uint32 {

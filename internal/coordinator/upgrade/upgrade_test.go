@@ -38,19 +38,18 @@ func TestFinalVersionNeedsAllCoordinatorsAndRunningStores(t *testing.T) {
 	}
 }
 
-func TestFinalVersionNeedsWorkersAndGateways(t *testing.T) {
+func TestFinalVersionNeedsGatewaysButNoWorkers(t *testing.T) {
 	oldBuild, newBuild := &pb.Build{MaxClusterVersion: 7}, &pb.Build{MaxClusterVersion: 8}
 	oldWorker := &pb.WorkerStatus{Name: "old", Usage: &pb.ProcessUsage{Build: oldBuild}}
 	coordinator := &pb.CoordinatorStatus{Address: "c", State: "leader", Usage: &pb.ProcessUsage{Build: newBuild}}
 	cluster := &pb.ClusterStatus{
 		History:      &pb.History{ClusterVersion: 7},
 		Coordinators: []*pb.CoordinatorStatus{coordinator},
-		Workers:      []*pb.WorkerStatus{oldWorker, oldWorker, {Name: "new", Usage: &pb.ProcessUsage{Build: newBuild}}},
+		Workers:      []*pb.WorkerStatus{oldWorker, {Name: "new", Usage: &pb.ProcessUsage{Build: newBuild}}},
 		Gateways:     []*pb.GatewayReport{{Name: "old", Build: oldBuild}, {Name: "new", Build: newBuild}},
 	}
 	_, err := SelectFinalVersion(cluster)
-	require.EqualError(t, err, "cluster version 8 needs all coordinators and all running stores, workers and gateways: "+
-		"worker old supports only version 7, gateway old supports only version 7")
+	require.EqualError(t, err, "cluster version 8 needs all coordinators and all running stores and gateways: gateway old supports only version 7")
 
 	// Workers and gateways do not raise the version.
 	coordinator.Usage.Build = oldBuild

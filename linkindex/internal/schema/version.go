@@ -56,7 +56,7 @@ func IsRedirectViewComplete(ctx context.Context, reader client.Reader) (bool, er
 // Exports and feeds have the page fields of cluster version 8 from the same snapshot on.
 var ReferrerPartitionKey = client.Key{Table: MetadataTable, Row: "referrer_partition", Column: ValueColumn}
 
-// clusterVersion8 is the first cluster version that "upgrade finalize" refuses with a running node of v0.4.0.
+// clusterVersion8 is the first cluster version that "upgrade finalize" refuses with a running gateway of v0.4.0.
 const clusterVersion8 = 8
 
 // IsVersion8 reports whether cluster has learned that clusterVersion8 is finalized.
