@@ -22,3 +22,5 @@ One worker with 4 GiB ran `recrawl` at 1,000 changes a second on 300,000 pages. 
 | The ranking stage's cache | 275 | 434 | 500 | 512 | 512 | 512 | 512 |
 
 The growth is that cache, which doubles by bucket up to its limit of 512 MiB. The remainder stayed between 325 and 360 MiB. Go's collector lets the heap reach twice the live size, which is the 1.7 GiB of the earlier run; this one was at 1.55 GiB. `TestCacheReturnsOnlyTheLastValueOfAKey` checks the limit. The run had no faults, and would miss a leak below about 2 MiB a minute.
+
+The test of the caches first counted the lock tables too, and failed in about one of 150 runs on two cores, by the 36 KB of those that the profile had sampled. It now counts only the caches, against the same limit.

@@ -11,3 +11,5 @@
 **Cost:** each default query takes one more round trip from a leader to its nearest follower, and may wait for the round in flight. The effect on throughput was not measured. A shard without a quorum serves no default query.
 
 **Test:** `TestLeaderStartsNoViewImmediatelyAfterPartition`.
+
+**Measured cost.** In three alternating runs of 6 s with 32 clients of `count`, on a shared machine, the number of queries did not fall. The stores' CPU time rose from 4.8–6.4 s to 16.1–17.2 s, and the coordinators' from 0.3 s to 3.4–3.7 s. By the code, each round also reads the registry, which no default query needs.

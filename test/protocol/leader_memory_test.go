@@ -17,18 +17,21 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// measureCellTableBytes returns the live bytes of the hash tables of commit caches and locks
-// that the heap profile has sampled, which is a lower bound.
-func measureCellTableBytes() (byteCount int64) {
+// measureCellTableBytes returns the live bytes of the hash tables of ownerType that the heap profile
+// has sampled, which is a lower bound. An empty ownerType selects both commit caches and locks.
+func measureCellTableBytes(ownerType string) (byteCount int64) {
 	// The profile is up to two collections old.
 	runtime.GC()
 	runtime.GC()
 	records := make([]runtime.MemProfileRecord, 1<<16)
 	count, _ := runtime.MemProfile(records, false)
 	for _, record := range records[:count] {
-		if slices.ContainsFunc(record.Stack(), func(address uintptr) bool {
-			return strings.Contains(runtime.FuncForPC(address-1).Name(), "concurrency.(*cellTable")
-		}) {
+		hasMethodOf := func(typeName string) bool {
+			return slices.ContainsFunc(record.Stack(), func(address uintptr) bool {
+				return strings.Contains(runtime.FuncForPC(address-1).Name(), "concurrency.(*"+typeName)
+			})
+		}
+		if hasMethodOf("cellTable") && hasMethodOf(ownerType) {
 			byteCount += record.InUseBytes()
 		}
 	}
@@ -64,7 +67,7 @@ func TestCommitCachesShareTheMemoryOfStore(t *testing.T) {
 			f.setCells("x", listShardRows(shardCount, index*rowCount, rowCount)...)
 		}
 		time.Sleep(200 * time.Millisecond)
-		require.LessOrEqual(t, measureCellTableBytes(), int64(budgetBytes/32))
+		require.LessOrEqual(t, measureCellTableBytes("commitCache"), int64(budgetBytes/32))
 
 		for _, row := range listShardRows(shardCount, 1, 1) {
 			old.Set(parseKey(row), []byte("y"))
@@ -92,6 +95,6 @@ func TestLockTablesShrinkAfterTheirLocksAreReleased(t *testing.T) {
 			require.NoError(t, f.router.CallSpan(f.ctx, nil, rowcodec.MaxRow, rollback, nil))
 		}
 		time.Sleep(10 * time.Second)
-		require.Less(t, measureCellTableBytes(), int64(1<<20))
+		require.Less(t, measureCellTableBytes(""), int64(1<<20))
 	})
 }
