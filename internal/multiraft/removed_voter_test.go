@@ -36,6 +36,11 @@ func TestRemovedVoterWinsNoTermWithForgottenVote(t *testing.T) {
 		leaderIndex := slices.IndexFunc(s.nodes, func(n *simulatedNode) bool { return n.replica.Load().leaderTerm.Load() != 0 })
 		leader, removed, rolledBack, other := s.nodes[leaderIndex], s.nodes[(leaderIndex+1)%4], s.nodes[(leaderIndex+2)%4], s.nodes[(leaderIndex+3)%4]
 		r := leader.replica.Load()
+		// A follower that has missed the election counts in a round only after a later one that all others
+		// confirm. The removal needs a round, which the filter keeps from one of the four.
+		for range 2 {
+			require.NoError(t, r.group.ConfirmTerm(r.leaderTerm.Load()))
+		}
 		s.setFilter(func(e envelope) bool {
 			return (e.toNodeID == removed.id && len(e.Entries) == 0) || s.interceptMessage(e)
 		})

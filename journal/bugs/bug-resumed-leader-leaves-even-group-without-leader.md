@@ -13,3 +13,5 @@ Letting the resumed leader vote for the other half was rejected. Its half would 
 **Test:** `TestResumedLeadingCoordinatorAppendsNothingInItsTerm` saw 3 and 5 appends without the fix, with four and six coordinators. It gives the followers the round of the forgotten run; no test resumes a real process.
 
 **Cost:** with an even number of coordinators, each of their commits, and so each registration, takes one more round trip among them, without an fsync. Odd groups are unchanged.
+
+**A further cost.** An append now needs a round. If one follower has missed the election and another is silent before the term's first round, the leader holds a new election. `TestRemovedVoterWinsNoTermWithForgottenVote` set up that state in about 6% of its runs, so it now confirms two rounds first. Its faults and its assertion are unchanged.
