@@ -74,13 +74,12 @@ func TestTransferResumesWithinFile(t *testing.T) {
 		})
 		require.NoError(t, err)
 		f.WriteRows("after")
-		var streamSectionCount, deliveredCount, brokenCount atomic.Int64
+		// Every second large section breaks its stream, however the sections are divided among requests.
+		var sentCount, deliveredCount, brokenCount atomic.Int64
 		f.AddFilter(func(m fixture.Message) bool {
 			switch {
-			case m.FileRequest != nil && m.From == f.Target.Name:
-				streamSectionCount.Store(0)
 			case m.To != f.Target.Name || len(m.FileChunk.GetData()) < sectionBytes/2:
-			case streamSectionCount.Add(1) > 1:
+			case sentCount.Add(1)%2 == 0:
 				brokenCount.Add(1)
 				return true
 			default:
@@ -89,7 +88,7 @@ func TestTransferResumesWithinFile(t *testing.T) {
 			return false
 		})
 		f.MoveReplica(fixture.LeftRow, f.StoreNodes[1], f.Target)
-		require.Positive(t, brokenCount.Load())
+		require.EqualValues(t, sectionCount-1, brokenCount.Load())
 		require.EqualValues(t, sectionCount, deliveredCount.Load())
 		f.RequireRowsOnTarget("before", "after")
 	})
