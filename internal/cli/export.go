@@ -92,7 +92,7 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		return nil, err
 	}
 	defer unlock()
-	if _, _, err := listOwnedFiles(ctx, directory, options); err != nil {
+	if _, _, err := listOwnedFiles(ctx, directory, options, false); err != nil {
 		return nil, err
 	}
 	run := &exportRun{connection: connection, directory: directory, options: options}

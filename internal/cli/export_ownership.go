@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	// exportRecordName has the exportRecord of a directory.
 	exportRecordName = ".cutwater-export-files"
 	exportHeadBytes  = 64 << 10
+	// checksumStepBytes are read between two checks for cancellation, which a local file ignores.
+	checksumStepBytes = 64 << 20
 )
 
 // exportRecord lists the files that exports have published, or were about to publish.
@@ -31,26 +34,15 @@ type exportRecord struct{ Files []exportedFile }
 type exportedFile struct {
 	Name      string
 	ByteCount int64
-	// HeadChecksum is the CRC-32 of the first exportHeadBytes.
-	HeadChecksum uint32
-}
-
-// headChecksumWriter computes a HeadChecksum from the bytes that follow offset.
-type headChecksumWriter struct {
-	offset   int64
-	checksum uint32
-}
-
-func (w *headChecksumWriter) Write(content []byte) (int, error) {
-	w.checksum = crc32.Update(w.checksum, crc32.IEEETable, content[:max(0, min(int64(len(content)), exportHeadBytes-w.offset))])
-	w.offset += int64(len(content))
-	return len(content), nil
+	// Checksum is the CRC-32 of the whole file.
+	Checksum uint32
 }
 
 // listOwnedFiles fails if directory has a file with one of the names of options.Format that no export wrote.
 // It returns those that exist, and the recorded files of other formats. uncertain has those that only their layout
 // attributes to an export: an unrecorded pages.jsonl, and the views that differ from their record.
-func listOwnedFiles(ctx context.Context, directory location.Directory, options api.ExportOptions) (owned, uncertain []exportedFile, _ error) {
+// Unless verifiesChecksums is set, a file with a recorded length counts as unchanged, and the results have no Checksum.
+func listOwnedFiles(ctx context.Context, directory location.Directory, options api.ExportOptions, verifiesChecksums bool) (owned, uncertain []exportedFile, _ error) {
 	var record exportRecord
 	if content, err := location.ReadFile(ctx, directory, exportRecordName); err == nil {
 		_ = fileio.UnmarshalRecord(content, &record) // A damaged record counts as absent.
@@ -64,14 +56,16 @@ func listOwnedFiles(ctx context.Context, directory location.Directory, options a
 	hasRecord := otherFormatCount < len(record.Files)
 	hasValidRecord, hasUnrecordedPages := hasRecord, false
 	for _, name := range names {
-		file, head, tail, err := readFileEnds(ctx, directory, name)
+		file, head, tail, err := inspectExportFile(ctx, directory, name, verifiesChecksums)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
 			return nil, nil, err
 		}
 		switch {
-		case slices.Contains(record.Files, file):
+		case slices.ContainsFunc(record.Files, func(recorded exportedFile) bool {
+			return recorded.Name == name && recorded.ByteCount == file.ByteCount && (!verifiesChecksums || recorded.Checksum == file.Checksum)
+		}):
 		case !hasExportLayout(name, head, tail):
 			return nil, nil, newForeignFileError(name)
 		case name != api.FilePages:
@@ -98,8 +92,8 @@ func newForeignFileError(name string) error {
 	return fmt.Errorf("the export would delete %s, which is not known to be the unchanged file of an export; move that file, or use another --output-dir", name)
 }
 
-// readFileEnds returns up to exportHeadBytes of each end of a file.
-func readFileEnds(ctx context.Context, directory location.Directory, name string) (_ exportedFile, head, tail []byte, _ error) {
+// inspectExportFile returns up to exportHeadBytes of each end of a file. If computesChecksum is set, it reads all of it.
+func inspectExportFile(ctx context.Context, directory location.Directory, name string, computesChecksum bool) (_ exportedFile, head, tail []byte, _ error) {
 	file, err := directory.OpenFile(ctx, name)
 	if err != nil {
 		return exportedFile{}, nil, nil, err
@@ -110,8 +104,15 @@ func readFileEnds(ctx context.Context, directory location.Directory, name string
 		return exportedFile{}, nil, nil, err
 	}
 	head, headErr := io.ReadAll(io.NewSectionReader(file, 0, exportHeadBytes))
+	checksum := crc32.NewIEEE()
+	for copiedBytes := int64(0); computesChecksum && copiedBytes < info.Size(); copiedBytes += checksumStepBytes {
+		_, err := io.CopyN(checksum, file, min(checksumStepBytes, info.Size()-copiedBytes))
+		if err = cmp.Or(context.Cause(ctx), err); err != nil {
+			return exportedFile{}, nil, nil, fmt.Errorf("read the earlier %s: %w", name, err)
+		}
+	}
 	tail, tailErr := io.ReadAll(io.NewSectionReader(file, max(0, info.Size()-exportHeadBytes), exportHeadBytes))
-	return exportedFile{name, info.Size(), crc32.ChecksumIEEE(head)}, head, tail, errors.Join(headErr, tailErr)
+	return exportedFile{name, info.Size(), checksum.Sum32()}, head, tail, errors.Join(headErr, tailErr)
 }
 
 const jsonStringPattern = `"(?:[^"\\]|\\.)*"`
@@ -145,7 +146,7 @@ func preserveFile(ctx context.Context, stderr *console, directory location.Direc
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	copyName := fmt.Sprintf(".replaced-%d-%08x-%s", preserved.ByteCount, preserved.HeadChecksum, preserved.Name)
+	copyName := fmt.Sprintf(".replaced-%d-%08x-%s", preserved.ByteCount, preserved.Checksum, preserved.Name)
 	if err := directory.WriteFile(ctx, copyName, file); err != nil {
 		return err
 	}
@@ -155,7 +156,7 @@ func preserveFile(ctx context.Context, stderr *console, directory location.Direc
 
 // recordExport precedes the first change to the files of directory.
 func recordExport(ctx context.Context, stderr *console, directory location.Directory, checkpoint *exportCheckpoint) error {
-	files, uncertain, err := listOwnedFiles(ctx, directory, checkpoint.Options)
+	files, uncertain, err := listOwnedFiles(ctx, directory, checkpoint.Options, true)
 	if err != nil {
 		return err
 	}
@@ -165,7 +166,7 @@ func recordExport(ctx context.Context, stderr *console, directory location.Direc
 		}
 	}
 	for index, file := range checkpoint.Plan.Files {
-		files = append(files, exportedFile{file.Name, checkpoint.Files[index].ByteCount, checkpoint.Files[index].HeadChecksum})
+		files = append(files, exportedFile{file.Name, checkpoint.Files[index].ByteCount, checkpoint.Files[index].Checksum})
 	}
 	content, err := fileio.MarshalRecord(exportRecord{files})
 	if err != nil {

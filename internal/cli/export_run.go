@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 	"sync"
@@ -20,7 +19,7 @@ import (
 )
 
 // exportCheckpointVersion excludes the checkpoints of releases that omitted checksums, or fields of a row.
-const exportCheckpointVersion = 4
+const exportCheckpointVersion = 5
 
 const exportCheckpointName = location.StagingDirectoryName + "/checkpoint"
 
@@ -38,8 +37,6 @@ type exportedPrefix struct {
 	location.Staged
 	SegmentCount int
 	RowCount     int64
-	// HeadChecksum is that of exportedFile.
-	HeadChecksum uint32
 }
 
 // isValid reports whether c has the current version, and names only distinct files of its format.
@@ -163,8 +160,7 @@ func (r *exportRun) appendSegment(ctx context.Context, file api.PlannedFile, pre
 			return prefix, err
 		}
 		defer stream.Close()
-		head := &headChecksumWriter{prefix.ByteCount, prefix.HeadChecksum}
-		staged, err := r.directory.AppendStaged(ctx, file.Name, prefix.Staged, io.TeeReader(fileio.NewCountingReader(stream, &r.receivedBytes), head))
-		return exportedPrefix{staged, prefix.SegmentCount + 1, prefix.RowCount + stream.GetRowCount(), head.checksum}, err
+		staged, err := r.directory.AppendStaged(ctx, file.Name, prefix.Staged, fileio.NewCountingReader(stream, &r.receivedBytes))
+		return exportedPrefix{staged, prefix.SegmentCount + 1, prefix.RowCount + stream.GetRowCount()}, err
 	})
 }

@@ -50,7 +50,7 @@ const StagingDirectoryName = ".cutwater-export"
 // Staged describes the start of an unpublished file. Another process can continue it.
 type Staged struct {
 	ByteCount int64
-	// Checksum is the CRC-32 of a local file.
+	// Checksum is the CRC-32 of those bytes.
 	Checksum uint32 `json:",omitempty"`
 	// UploadID and PartTags are those of a multipart upload to S3, and Tail is too short for a part.
 	UploadID string   `json:",omitempty"`

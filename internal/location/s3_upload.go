@@ -68,8 +68,8 @@ func (p *prefix) WriteFile(ctx context.Context, name string, content io.Reader) 
 }
 
 func (p *prefix) AppendStaged(ctx context.Context, name string, staged Staged, content io.Reader) (Staged, error) {
-	result := Staged{ByteCount: staged.ByteCount - int64(len(staged.Tail)), UploadID: staged.UploadID, PartTags: slices.Clone(staged.PartTags), Nonce: staged.Nonce}
-	err := p.uploadParts(ctx, name, &result, io.MultiReader(bytes.NewReader(staged.Tail), content))
+	result := Staged{ByteCount: staged.ByteCount - int64(len(staged.Tail)), UploadID: staged.UploadID, PartTags: slices.Clone(staged.PartTags), Nonce: staged.Nonce, Checksum: staged.Checksum}
+	err := p.uploadParts(ctx, name, &result, io.MultiReader(bytes.NewReader(staged.Tail), io.TeeReader(content, checksumWriter{&result.Checksum})))
 	if err != nil && result.UploadID != staged.UploadID {
 		p.abortUpload(ctx, name, result.UploadID)
 	}
