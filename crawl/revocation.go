@@ -6,8 +6,13 @@ import (
 	"time"
 )
 
-// maxGeneration is the greatest Revocation.Generation.
-const maxGeneration = 1 << 32
+const (
+	// maxGeneration is the greatest Revocation.Generation.
+	maxGeneration = 1 << 32
+	// futureDatedGeneration is the least Generation of a future-dated revocation. v0.4.0 rejects a further
+	// field in a stored page, but preserves this one in its blocks, backups and exports.
+	futureDatedGeneration = 1 << 31
+)
 
 // Revocation is the greatest version of a page that a revert has revoked. The change that has it
 // wins over all versions up to that one. The zero value revokes nothing.
@@ -15,11 +20,23 @@ type Revocation struct {
 	FetchedAt time.Time
 	Revision  int64
 	// Generation counts the page's earlier reverts with this bound, over which this one wins.
+	// If IsFutureDated, it counts from 1<<31.
 	Generation int64
 }
 
 // IsZero reports whether r revokes nothing.
 func (r Revocation) IsZero() bool { return r.FetchedAt.IsZero() }
+
+// IsFutureDated reports whether FetchedAt was after the start of a revert that wrote r, so that correct
+// fetches since that revert may have lost to r. It is false for a revert below cluster version 8.
+func (r Revocation) IsFutureDated() bool { return r.Generation >= futureDatedGeneration }
+
+// MarkIfFutureDated sets IsFutureDated if r.FetchedAt is after revertStart. It never lowers the rank.
+func (r *Revocation) MarkIfFutureDated(revertStart time.Time) {
+	if r.FetchedAt.After(revertStart) {
+		r.Generation = max(r.Generation, futureDatedGeneration)
+	}
+}
 
 func (r Revocation) compare(other Revocation) int {
 	return cmp.Or(r.FetchedAt.Round(0).Compare(other.FetchedAt), cmp.Compare(r.Revision, other.Revision), cmp.Compare(r.Generation, other.Generation))

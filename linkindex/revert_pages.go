@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/crawl"
@@ -45,7 +46,7 @@ type replacement struct {
 }
 
 // buildReplacement returns nil if the page needs no change.
-func (c *revertCandidate) buildReplacement(isVersion8 bool) (_ *replacement, err error) {
+func (c *revertCandidate) buildReplacement(startTime time.Time, isVersion8 bool) (_ *replacement, err error) {
 	var earlier, revoked *crawl.Change
 	if len(c.startValue) > 0 {
 		if revoked, err = schema.DecodeOriginalPage(c.URL, c.startValue); err != nil {
@@ -76,7 +77,9 @@ func (c *revertCandidate) buildReplacement(isVersion8 bool) (_ *replacement, err
 		if isSameFetch(earlier, revoked) {
 			return nil, nil
 		}
-		earlier.Revoke(revoked)
+		if earlier.Revoke(revoked); isVersion8 {
+			earlier.Revocation.MarkIfFutureDated(startTime)
+		}
 	}
 	value, _, err := schema.EncodeValidatedPage(earlier)
 	if err != nil {
@@ -187,7 +190,7 @@ func (s *revertStep) buildReplacements(ctx context.Context, batch []revertCandid
 		return nil, err
 	}
 	for index := range batch {
-		if built, err := batch[index].buildReplacement(s.index.writesVersion8()); err != nil {
+		if built, err := batch[index].buildReplacement(s.Start.Timestamp().Time(), s.index.writesVersion8()); err != nil {
 			return nil, err
 		} else if built != nil {
 			replacements = append(replacements, built)

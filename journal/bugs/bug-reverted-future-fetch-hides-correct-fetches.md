@@ -14,6 +14,6 @@
 
 **Open:** the correct fetches still lose. With one total order, the restored version cannot both beat the bad fetch and lose to an earlier one. A fix needs a set of revoked versions for each page, which the stores' conditional write cannot compare.
 
-By the code, `expire` can also still delete the page if its source version is written again after the revoked time, as by the ingest of an export.
+The protection from `expire` [now survives](bug-gating-block-ends-protection-from-expire.md) later writes of the page.
 
 **Tests:** `TestExpiryKeepsPageWhoseRevocationHidesFetches`, `TestExpiryDeletesPageAfterItsFutureRevocation`, and `TestCorrectFetchWinsAfterRevertOfFutureFetch`, which is marked as expected to fail.
