@@ -98,7 +98,7 @@ func (l *leader) buildHeartbeatResponse(request *pb.HeartbeatRequest) *pb.Heartb
 	l.balancer.AddSlowStores(response, nodeID)
 	response.SilentNodeIds, response.LaggingReplicaCount = l.balancer.ListSilentLeaders(nodeID), uint32(len(l.stores.ListLaggingShards(nodeID)))
 	if l.rebuilder.IsComplete() {
-		response.TimestampLimit = l.oracle.RenewRequestedLimit()
+		response.TimestampLimit, response.LastOracleTimestamp = l.oracle.RenewRequestedLimit(), max(l.oracle.GetLastTimestamp(), 1)
 	}
 	// The position is read later, so it covers the commit of that limit.
 	response.CoordinatorPosition = state.GetPosition()

@@ -182,6 +182,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 			reported[l.Shard.Id], request.Reports = report, append(request.Reports, report)
 		}
 	}
+	requestTime := time.Now()
 	response, err := routing.CallCoordinator(h.ctx, h.router, h.sendHeartbeat, request)
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, errors.New(status.Convert(err).Message())
@@ -201,6 +202,7 @@ func (h *heartbeater) exchange() (*pb.HeartbeatResponse, error) {
 	h.router.UpdateDirectory(response.Directory)
 	h.coordinatorPosition.Store(cmp.Or(response.CoordinatorPosition, request.CoordinatorPosition))
 	h.requestBarriers(response)
+	h.watermarks.RecordHeartbeatResponse(response, requestTime)
 	if response.TimestampLimit != 0 {
 		h.answeredHeartbeatCount.Add(1)
 	}

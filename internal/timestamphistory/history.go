@@ -27,7 +27,7 @@ type timestampSample struct {
 	time      time.Time
 }
 
-// RecordTimestamp notes that timestamp was allocated before now.
+// RecordTimestamp adds a sample, unless an earlier one has reached timestamp.
 func (h *History) RecordTimestamp(timestamp uint64, now time.Time) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -49,9 +49,24 @@ func (h *History) EstimateAllocationTime(timestamp uint64) time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	allocationTime := pb.GetTimestampTime(timestamp)
-	index, _ := slices.BinarySearchFunc(h.samples, timestamp, func(sample timestampSample, target uint64) int { return cmp.Compare(sample.timestamp, target) })
-	if index < len(h.samples) && h.samples[index].time.Before(allocationTime) {
+	if index := h.countSamplesBelow(timestamp); index < len(h.samples) && h.samples[index].time.Before(allocationTime) {
 		return h.samples[index].time
 	}
 	return allocationTime
+}
+
+// FindLastTimeBelow returns the time of the last sample that is below timestamp.
+func (h *History) FindLastTimeBelow(timestamp uint64) (_ time.Time, isFound bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if sampleCount := h.countSamplesBelow(timestamp); sampleCount > 0 {
+		return h.samples[sampleCount-1].time, true
+	}
+	return time.Time{}, false
+}
+
+// countSamplesBelow requires h.mutex.
+func (h *History) countSamplesBelow(timestamp uint64) int {
+	index, _ := slices.BinarySearchFunc(h.samples, timestamp, func(sample timestampSample, target uint64) int { return cmp.Compare(sample.timestamp, target) })
+	return index
 }

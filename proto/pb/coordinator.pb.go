@@ -1327,6 +1327,9 @@ type HeartbeatRequest struct {
 	ShardWatermarks map[uint64]uint64 `protobuf:"bytes,401,rep,name=shard_watermarks,json=shardWatermarks,proto3" json:"shard_watermarks,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The time since those were read.
 	WatermarkAgeMs int64 `protobuf:"varint,402,opt,name=watermark_age_ms,json=watermarkAgeMs,proto3" json:"watermark_age_ms,omitempty"`
+	// By shard ID, an upper bound of the lag of its watermark at that time, by the store's monotonic clock.
+	// A watermark that precedes the store's first heartbeat has none.
+	MaxShardLagsMs map[uint64]int64 `protobuf:"bytes,403,rep,name=max_shard_lags_ms,json=maxShardLagsMs,proto3" json:"max_shard_lags_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Unless empty, the disk write or the apply that is overdue.
 	StallCause string `protobuf:"bytes,840,opt,name=stall_cause,json=stallCause,proto3" json:"stall_cause,omitempty"`
 	// By node ID, the led shards in which the voter on that store lacks an entry that was committed seconds ago.
@@ -1542,6 +1545,13 @@ func (x *HeartbeatRequest) GetWatermarkAgeMs() int64 {
 	return 0
 }
 
+func (x *HeartbeatRequest) GetMaxShardLagsMs() map[uint64]int64 {
+	if x != nil {
+		return x.MaxShardLagsMs
+	}
+	return nil
+}
+
 func (x *HeartbeatRequest) GetStallCause() string {
 	if x != nil {
 		return x.StallCause
@@ -1597,8 +1607,10 @@ type HeartbeatResponse struct {
 	LaggingReplicaCount uint32 `protobuf:"varint,840,opt,name=lagging_replica_count,json=laggingReplicaCount,proto3" json:"lagging_replica_count,omitempty"`
 	// The stores that send no heartbeats, and may lead a shard without access to the commit registry.
 	SilentNodeIds []uint64 `protobuf:"fixed64,841,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Unless zero, every greater timestamp was allocated after the request arrived.
+	LastOracleTimestamp uint64 `protobuf:"varint,403,opt,name=last_oracle_timestamp,json=lastOracleTimestamp,proto3" json:"last_oracle_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1755,6 +1767,13 @@ func (x *HeartbeatResponse) GetSilentNodeIds() []uint64 {
 		return x.SilentNodeIds
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetLastOracleTimestamp() uint64 {
+	if x != nil {
+		return x.LastOracleTimestamp
+	}
+	return 0
 }
 
 // AssignmentRequest asks from which stores a worker is to claim the rows of one
@@ -4157,7 +4176,7 @@ type CollectorState_Sample struct {
 
 func (x *CollectorState_Sample) Reset() {
 	*x = CollectorState_Sample{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[52]
+	mi := &file_cutwater_coordinator_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4169,7 +4188,7 @@ func (x *CollectorState_Sample) String() string {
 func (*CollectorState_Sample) ProtoMessage() {}
 
 func (x *CollectorState_Sample) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[52]
+	mi := &file_cutwater_coordinator_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4223,7 +4242,7 @@ type CollectorState_Feed struct {
 
 func (x *CollectorState_Feed) Reset() {
 	*x = CollectorState_Feed{}
-	mi := &file_cutwater_coordinator_proto_msgTypes[53]
+	mi := &file_cutwater_coordinator_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4254,7 @@ func (x *CollectorState_Feed) String() string {
 func (*CollectorState_Feed) ProtoMessage() {}
 
 func (x *CollectorState_Feed) ProtoReflect() protoreflect.Message {
-	mi := &file_cutwater_coordinator_proto_msgTypes[53]
+	mi := &file_cutwater_coordinator_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4442,7 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\rlimiting_disk\x18\x01 \x01(\v2\x14.cutwater.DiskStatusR\flimitingDisk\x120\n" +
 	"\x14indexing_spare_bytes\x18\x02 \x01(\x03R\x12indexingSpareBytes\x120\n" +
 	"\x14deletion_spare_bytes\x18\x03 \x01(\x03R\x12deletionSpareBytes\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\x9b\r\n" +
+	"\fleader_count\x18\x04 \x01(\x03R\vleaderCount\"\xba\x0e\n" +
 	"\x10HeartbeatRequest\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -4454,7 +4473,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11former_slow_cause\x18\xd8\x04 \x01(\tR\x0fformerSlowCause\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x12[\n" +
 	"\x10shard_watermarks\x18\x91\x03 \x03(\v2/.cutwater.HeartbeatRequest.ShardWatermarksEntryR\x0fshardWatermarks\x12)\n" +
-	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x12 \n" +
+	"\x10watermark_age_ms\x18\x92\x03 \x01(\x03R\x0ewatermarkAgeMs\x12Z\n" +
+	"\x11max_shard_lags_ms\x18\x93\x03 \x03(\v2..cutwater.HeartbeatRequest.MaxShardLagsMsEntryR\x0emaxShardLagsMs\x12 \n" +
 	"\vstall_cause\x18\xc8\x06 \x01(\tR\n" +
 	"stallCause\x12U\n" +
 	"\x0elagging_voters\x18\xc9\x06 \x03(\v2-.cutwater.HeartbeatRequest.LaggingVotersEntryR\rlaggingVoters\x12'\n" +
@@ -4467,10 +4487,13 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aB\n" +
 	"\x14ShardWatermarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aW\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1aA\n" +
+	"\x13MaxShardLagsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1aW\n" +
 	"\x12LaggingVotersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardIdListR\x05value:\x028\x01J\x04\by\x10z\"\x96\a\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.cutwater.ShardIdListR\x05value:\x028\x01J\x04\by\x10z\"\xcb\a\n" +
 	"\x11HeartbeatResponse\x121\n" +
 	"\x14rejected_cluster_ids\x18\xb6\x06 \x03(\x06R\x12rejectedClusterIds\x12E\n" +
 	"\x10rebuild_attempts\x18\xdd\x01 \x01(\v2\x19.cutwater.RebuildAttemptsR\x0frebuildAttempts\x12Q\n" +
@@ -4495,7 +4518,8 @@ const file_cutwater_coordinator_proto_rawDesc = "" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\x12(\n" +
 	"\x0fcluster_version\x18\x90\x03 \x01(\rR\x0eclusterVersion\x123\n" +
 	"\x15lagging_replica_count\x18\xc8\x06 \x01(\rR\x13laggingReplicaCount\x12'\n" +
-	"\x0fsilent_node_ids\x18\xc9\x06 \x03(\x06R\rsilentNodeIdsJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\x81\x04\n" +
+	"\x0fsilent_node_ids\x18\xc9\x06 \x03(\x06R\rsilentNodeIds\x123\n" +
+	"\x15last_oracle_timestamp\x18\x93\x03 \x01(\x04R\x13lastOracleTimestampJ\x04\b!\x10\"J\x06\b\xf0\x01\x10\xf1\x01\"\x81\x04\n" +
 	"\x11AssignmentRequest\x12\x1b\n" +
 	"\tworker_id\x18\x01 \x01(\x06R\bworkerId\x12\x1f\n" +
 	"\vworker_name\x18\x02 \x01(\tR\n" +
@@ -4783,7 +4807,7 @@ func file_cutwater_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_cutwater_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_cutwater_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_cutwater_coordinator_proto_goTypes = []any{
 	(DiskStatus_Level)(0),                 // 0: cutwater.DiskStatus.Level
 	(*Empty)(nil),                         // 1: cutwater.Empty
@@ -4834,59 +4858,60 @@ var file_cutwater_coordinator_proto_goTypes = []any{
 	nil,                                   // 46: cutwater.HeartbeatRequest.EventsEntry
 	nil,                                   // 47: cutwater.HeartbeatRequest.AppendDelaysUsEntry
 	nil,                                   // 48: cutwater.HeartbeatRequest.ShardWatermarksEntry
-	nil,                                   // 49: cutwater.HeartbeatRequest.LaggingVotersEntry
-	nil,                                   // 50: cutwater.PeerIncarnations.IncarnationsEntry
-	nil,                                   // 51: cutwater.StoreStatus.EventsEntry
-	nil,                                   // 52: cutwater.CoordinatorState.ShardCommitsEntry
-	(*CollectorState_Sample)(nil),         // 53: cutwater.CollectorState.Sample
-	(*CollectorState_Feed)(nil),           // 54: cutwater.CollectorState.Feed
-	nil,                                   // 55: cutwater.StoreOutages.DurationsMsEntry
-	(*Build)(nil),                         // 56: cutwater.Build
-	(*CoordinatorGroup)(nil),              // 57: cutwater.CoordinatorGroup
-	(*CoordinatorPosition)(nil),           // 58: cutwater.CoordinatorPosition
-	(*ShardLocation)(nil),                 // 59: cutwater.ShardLocation
-	(*History)(nil),                       // 60: cutwater.History
-	(*ShardDescriptor)(nil),               // 61: cutwater.ShardDescriptor
-	(*Membership)(nil),                    // 62: cutwater.Membership
-	(*FeedStatus)(nil),                    // 63: cutwater.FeedStatus
-	(*LinkFault)(nil),                     // 64: cutwater.LinkFault
-	(*MaintenanceWindow)(nil),             // 65: cutwater.MaintenanceWindow
-	(*GatewayReport)(nil),                 // 66: cutwater.GatewayReport
-	(*Timeline)(nil),                      // 67: cutwater.Timeline
-	(*LegacyEpoch)(nil),                   // 68: cutwater.LegacyEpoch
-	(*TermCommand)(nil),                   // 69: cutwater.TermCommand
-	(*EventLog)(nil),                      // 70: cutwater.EventLog
-	(*RegisterCommitsRequest)(nil),        // 71: cutwater.RegisterCommitsRequest
-	(*ShardCommit)(nil),                   // 72: cutwater.ShardCommit
-	(*TimestampRequest)(nil),              // 73: cutwater.TimestampRequest
-	(*FeedRequest)(nil),                   // 74: cutwater.FeedRequest
-	(*CheckLegacyCheckpointRequest)(nil),  // 75: cutwater.CheckLegacyCheckpointRequest
-	(*LinkReport)(nil),                    // 76: cutwater.LinkReport
-	(*MaintenanceRequest)(nil),            // 77: cutwater.MaintenanceRequest
-	(*Event)(nil),                         // 78: cutwater.Event
-	(*ListEventsRequest)(nil),             // 79: cutwater.ListEventsRequest
-	(*TimestampResponse)(nil),             // 80: cutwater.TimestampResponse
-	(*FeedResponse)(nil),                  // 81: cutwater.FeedResponse
-	(*CheckLegacyCheckpointResponse)(nil), // 82: cutwater.CheckLegacyCheckpointResponse
-	(*RegisterCommitsResponse)(nil),       // 83: cutwater.RegisterCommitsResponse
+	nil,                                   // 49: cutwater.HeartbeatRequest.MaxShardLagsMsEntry
+	nil,                                   // 50: cutwater.HeartbeatRequest.LaggingVotersEntry
+	nil,                                   // 51: cutwater.PeerIncarnations.IncarnationsEntry
+	nil,                                   // 52: cutwater.StoreStatus.EventsEntry
+	nil,                                   // 53: cutwater.CoordinatorState.ShardCommitsEntry
+	(*CollectorState_Sample)(nil),         // 54: cutwater.CollectorState.Sample
+	(*CollectorState_Feed)(nil),           // 55: cutwater.CollectorState.Feed
+	nil,                                   // 56: cutwater.StoreOutages.DurationsMsEntry
+	(*Build)(nil),                         // 57: cutwater.Build
+	(*CoordinatorGroup)(nil),              // 58: cutwater.CoordinatorGroup
+	(*CoordinatorPosition)(nil),           // 59: cutwater.CoordinatorPosition
+	(*ShardLocation)(nil),                 // 60: cutwater.ShardLocation
+	(*History)(nil),                       // 61: cutwater.History
+	(*ShardDescriptor)(nil),               // 62: cutwater.ShardDescriptor
+	(*Membership)(nil),                    // 63: cutwater.Membership
+	(*FeedStatus)(nil),                    // 64: cutwater.FeedStatus
+	(*LinkFault)(nil),                     // 65: cutwater.LinkFault
+	(*MaintenanceWindow)(nil),             // 66: cutwater.MaintenanceWindow
+	(*GatewayReport)(nil),                 // 67: cutwater.GatewayReport
+	(*Timeline)(nil),                      // 68: cutwater.Timeline
+	(*LegacyEpoch)(nil),                   // 69: cutwater.LegacyEpoch
+	(*TermCommand)(nil),                   // 70: cutwater.TermCommand
+	(*EventLog)(nil),                      // 71: cutwater.EventLog
+	(*RegisterCommitsRequest)(nil),        // 72: cutwater.RegisterCommitsRequest
+	(*ShardCommit)(nil),                   // 73: cutwater.ShardCommit
+	(*TimestampRequest)(nil),              // 74: cutwater.TimestampRequest
+	(*FeedRequest)(nil),                   // 75: cutwater.FeedRequest
+	(*CheckLegacyCheckpointRequest)(nil),  // 76: cutwater.CheckLegacyCheckpointRequest
+	(*LinkReport)(nil),                    // 77: cutwater.LinkReport
+	(*MaintenanceRequest)(nil),            // 78: cutwater.MaintenanceRequest
+	(*Event)(nil),                         // 79: cutwater.Event
+	(*ListEventsRequest)(nil),             // 80: cutwater.ListEventsRequest
+	(*TimestampResponse)(nil),             // 81: cutwater.TimestampResponse
+	(*FeedResponse)(nil),                  // 82: cutwater.FeedResponse
+	(*CheckLegacyCheckpointResponse)(nil), // 83: cutwater.CheckLegacyCheckpointResponse
+	(*RegisterCommitsResponse)(nil),       // 84: cutwater.RegisterCommitsResponse
 }
 var file_cutwater_coordinator_proto_depIdxs = []int32{
 	3,   // 0: cutwater.IdentifyResponse.usage:type_name -> cutwater.ProcessUsage
 	31,  // 1: cutwater.IdentifyResponse.recovery_waits:type_name -> cutwater.RecoveryWait
 	45,  // 2: cutwater.IdentifyResponse.poll_round_trips_ms:type_name -> cutwater.IdentifyResponse.PollRoundTripsMsEntry
-	56,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
+	57,  // 3: cutwater.ProcessUsage.build:type_name -> cutwater.Build
 	4,   // 4: cutwater.Barriers.stores:type_name -> cutwater.StoreRecord
-	57,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	58,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	58,  // 5: cutwater.Barriers.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	59,  // 6: cutwater.Barriers.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	6,   // 7: cutwater.Barriers.rebuild_attempts:type_name -> cutwater.RebuildAttempts
 	4,   // 8: cutwater.Directory.stores:type_name -> cutwater.StoreRecord
-	59,  // 9: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
+	60,  // 9: cutwater.LocateShardsResponse.locations:type_name -> cutwater.ShardLocation
 	7,   // 10: cutwater.LocateShardsResponse.directory:type_name -> cutwater.Directory
-	60,  // 11: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
-	61,  // 12: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
+	61,  // 11: cutwater.LocateShardsResponse.history:type_name -> cutwater.History
+	62,  // 12: cutwater.ShardReport.shard:type_name -> cutwater.ShardDescriptor
 	0,   // 13: cutwater.DiskStatus.level:type_name -> cutwater.DiskStatus.Level
 	12,  // 14: cutwater.DiskQuota.limiting_disk:type_name -> cutwater.DiskStatus
-	58,  // 15: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	59,  // 15: cutwater.HeartbeatRequest.coordinator_position:type_name -> cutwater.CoordinatorPosition
 	4,   // 16: cutwater.HeartbeatRequest.store:type_name -> cutwater.StoreRecord
 	11,  // 17: cutwater.HeartbeatRequest.reports:type_name -> cutwater.ShardReport
 	46,  // 18: cutwater.HeartbeatRequest.events:type_name -> cutwater.HeartbeatRequest.EventsEntry
@@ -4895,134 +4920,135 @@ var file_cutwater_coordinator_proto_depIdxs = []int32{
 	31,  // 21: cutwater.HeartbeatRequest.recovery_waits:type_name -> cutwater.RecoveryWait
 	12,  // 22: cutwater.HeartbeatRequest.disk:type_name -> cutwater.DiskStatus
 	5,   // 23: cutwater.HeartbeatRequest.barriers:type_name -> cutwater.Barriers
-	57,  // 24: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	58,  // 24: cutwater.HeartbeatRequest.coordinator_group:type_name -> cutwater.CoordinatorGroup
 	48,  // 25: cutwater.HeartbeatRequest.shard_watermarks:type_name -> cutwater.HeartbeatRequest.ShardWatermarksEntry
-	49,  // 26: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
-	6,   // 27: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
-	58,  // 28: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
-	7,   // 29: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
-	61,  // 30: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
-	61,  // 31: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
-	13,  // 32: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
-	57,  // 33: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
-	17,  // 34: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
-	3,   // 35: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
-	7,   // 36: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
-	60,  // 37: cutwater.AssignmentResponse.history:type_name -> cutwater.History
-	61,  // 38: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
-	62,  // 39: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
-	50,  // 40: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
-	34,  // 41: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
-	35,  // 42: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
-	36,  // 43: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
-	33,  // 44: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
-	19,  // 45: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
-	63,  // 46: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
-	64,  // 47: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
-	60,  // 48: cutwater.ClusterStatus.history:type_name -> cutwater.History
-	62,  // 49: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
-	65,  // 50: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	66,  // 51: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
-	3,   // 52: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
-	3,   // 53: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
-	4,   // 54: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
-	51,  // 55: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
-	12,  // 56: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
-	3,   // 57: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
-	11,  // 58: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
-	62,  // 59: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
-	7,   // 60: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
-	61,  // 61: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
-	61,  // 62: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
-	52,  // 63: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
-	39,  // 64: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
-	67,  // 65: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
-	68,  // 66: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
-	69,  // 67: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
-	61,  // 68: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 69: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
-	65,  // 70: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
-	70,  // 71: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
-	44,  // 72: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
-	53,  // 73: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
-	54,  // 74: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
-	19,  // 75: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
-	4,   // 76: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
-	61,  // 77: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
-	61,  // 78: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
-	71,  // 79: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
-	39,  // 80: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
-	67,  // 81: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
-	67,  // 82: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
-	68,  // 83: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
-	61,  // 84: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
-	38,  // 85: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
-	65,  // 86: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
-	70,  // 87: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
-	44,  // 88: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
-	55,  // 89: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
-	43,  // 90: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
-	72,  // 91: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
-	53,  // 92: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
-	1,   // 93: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
-	73,  // 94: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
-	8,   // 95: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
-	1,   // 96: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
-	41,  // 97: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
-	14,  // 98: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
-	16,  // 99: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
-	19,  // 100: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
-	74,  // 101: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
-	20,  // 102: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
-	67,  // 103: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
-	75,  // 104: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
-	21,  // 105: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
-	22,  // 106: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
-	24,  // 107: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
-	23,  // 108: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
-	71,  // 109: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
-	26,  // 110: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
-	1,   // 111: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
-	76,  // 112: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
-	28,  // 113: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
-	1,   // 114: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
-	1,   // 115: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
-	77,  // 116: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
-	78,  // 117: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
-	79,  // 118: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
-	66,  // 119: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
-	2,   // 120: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
-	80,  // 121: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
-	9,   // 122: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
-	10,  // 123: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
-	42,  // 124: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
-	15,  // 125: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
-	18,  // 126: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
-	1,   // 127: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
-	81,  // 128: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
-	1,   // 129: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
-	1,   // 130: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
-	82,  // 131: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
-	1,   // 132: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
-	1,   // 133: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
-	25,  // 134: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
-	1,   // 135: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
-	83,  // 136: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
-	26,  // 137: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
-	27,  // 138: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
-	1,   // 139: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
-	29,  // 140: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
-	32,  // 141: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
-	1,   // 142: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
-	1,   // 143: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
-	1,   // 144: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
-	70,  // 145: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
-	1,   // 146: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
-	120, // [120:147] is the sub-list for method output_type
-	93,  // [93:120] is the sub-list for method input_type
-	93,  // [93:93] is the sub-list for extension type_name
-	93,  // [93:93] is the sub-list for extension extendee
-	0,   // [0:93] is the sub-list for field type_name
+	49,  // 26: cutwater.HeartbeatRequest.max_shard_lags_ms:type_name -> cutwater.HeartbeatRequest.MaxShardLagsMsEntry
+	50,  // 27: cutwater.HeartbeatRequest.lagging_voters:type_name -> cutwater.HeartbeatRequest.LaggingVotersEntry
+	6,   // 28: cutwater.HeartbeatResponse.rebuild_attempts:type_name -> cutwater.RebuildAttempts
+	59,  // 29: cutwater.HeartbeatResponse.coordinator_position:type_name -> cutwater.CoordinatorPosition
+	7,   // 30: cutwater.HeartbeatResponse.directory:type_name -> cutwater.Directory
+	62,  // 31: cutwater.HeartbeatResponse.current_shards:type_name -> cutwater.ShardDescriptor
+	62,  // 32: cutwater.HeartbeatResponse.first_shard:type_name -> cutwater.ShardDescriptor
+	13,  // 33: cutwater.HeartbeatResponse.disk_quota:type_name -> cutwater.DiskQuota
+	58,  // 34: cutwater.HeartbeatResponse.coordinator_group:type_name -> cutwater.CoordinatorGroup
+	17,  // 35: cutwater.AssignmentRequest.stores:type_name -> cutwater.StoreLoad
+	3,   // 36: cutwater.AssignmentRequest.usage:type_name -> cutwater.ProcessUsage
+	7,   // 37: cutwater.AssignmentResponse.directory:type_name -> cutwater.Directory
+	61,  // 38: cutwater.AssignmentResponse.history:type_name -> cutwater.History
+	62,  // 39: cutwater.RegisteredShards.shards:type_name -> cutwater.ShardDescriptor
+	63,  // 40: cutwater.PeerMembership.membership:type_name -> cutwater.Membership
+	51,  // 41: cutwater.PeerIncarnations.incarnations:type_name -> cutwater.PeerIncarnations.IncarnationsEntry
+	34,  // 42: cutwater.ClusterStatus.coordinators:type_name -> cutwater.CoordinatorStatus
+	35,  // 43: cutwater.ClusterStatus.stores:type_name -> cutwater.StoreStatus
+	36,  // 44: cutwater.ClusterStatus.shards:type_name -> cutwater.ShardStatus
+	33,  // 45: cutwater.ClusterStatus.workers:type_name -> cutwater.WorkerStatus
+	19,  // 46: cutwater.ClusterStatus.pins:type_name -> cutwater.PinRequest
+	64,  // 47: cutwater.ClusterStatus.feeds:type_name -> cutwater.FeedStatus
+	65,  // 48: cutwater.ClusterStatus.link_faults:type_name -> cutwater.LinkFault
+	61,  // 49: cutwater.ClusterStatus.history:type_name -> cutwater.History
+	63,  // 50: cutwater.ClusterStatus.coordinator_membership:type_name -> cutwater.Membership
+	66,  // 51: cutwater.ClusterStatus.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	67,  // 52: cutwater.ClusterStatus.gateways:type_name -> cutwater.GatewayReport
+	3,   // 53: cutwater.WorkerStatus.usage:type_name -> cutwater.ProcessUsage
+	3,   // 54: cutwater.CoordinatorStatus.usage:type_name -> cutwater.ProcessUsage
+	4,   // 55: cutwater.StoreStatus.store:type_name -> cutwater.StoreRecord
+	52,  // 56: cutwater.StoreStatus.events:type_name -> cutwater.StoreStatus.EventsEntry
+	12,  // 57: cutwater.StoreStatus.disk:type_name -> cutwater.DiskStatus
+	3,   // 58: cutwater.StoreStatus.usage:type_name -> cutwater.ProcessUsage
+	11,  // 59: cutwater.ShardStatus.report:type_name -> cutwater.ShardReport
+	63,  // 60: cutwater.CoordinatorState.membership:type_name -> cutwater.Membership
+	7,   // 61: cutwater.CoordinatorState.directory:type_name -> cutwater.Directory
+	62,  // 62: cutwater.CoordinatorState.first_shard:type_name -> cutwater.ShardDescriptor
+	62,  // 63: cutwater.CoordinatorState.shards:type_name -> cutwater.ShardDescriptor
+	53,  // 64: cutwater.CoordinatorState.shard_commits:type_name -> cutwater.CoordinatorState.ShardCommitsEntry
+	39,  // 65: cutwater.CoordinatorState.rebuild:type_name -> cutwater.Rebuild
+	68,  // 66: cutwater.CoordinatorState.timelines:type_name -> cutwater.Timeline
+	69,  // 67: cutwater.CoordinatorState.legacy_epochs:type_name -> cutwater.LegacyEpoch
+	70,  // 68: cutwater.CoordinatorState.last_term_commands:type_name -> cutwater.TermCommand
+	62,  // 69: cutwater.CoordinatorState.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 70: cutwater.CoordinatorState.collector:type_name -> cutwater.CollectorState
+	66,  // 71: cutwater.CoordinatorState.maintenance_windows:type_name -> cutwater.MaintenanceWindow
+	71,  // 72: cutwater.CoordinatorState.event_log:type_name -> cutwater.EventLog
+	44,  // 73: cutwater.CoordinatorState.store_outages:type_name -> cutwater.StoreOutages
+	54,  // 74: cutwater.CollectorState.samples:type_name -> cutwater.CollectorState.Sample
+	55,  // 75: cutwater.CollectorState.feeds:type_name -> cutwater.CollectorState.Feed
+	19,  // 76: cutwater.CollectorState.inherited_leases:type_name -> cutwater.PinRequest
+	4,   // 77: cutwater.CoordinatorCommand.stores:type_name -> cutwater.StoreRecord
+	62,  // 78: cutwater.CoordinatorCommand.first_shard:type_name -> cutwater.ShardDescriptor
+	62,  // 79: cutwater.CoordinatorCommand.shards:type_name -> cutwater.ShardDescriptor
+	72,  // 80: cutwater.CoordinatorCommand.commits:type_name -> cutwater.RegisterCommitsRequest
+	39,  // 81: cutwater.CoordinatorCommand.rebuild:type_name -> cutwater.Rebuild
+	68,  // 82: cutwater.CoordinatorCommand.new_timeline:type_name -> cutwater.Timeline
+	68,  // 83: cutwater.CoordinatorCommand.checkpoints:type_name -> cutwater.Timeline
+	69,  // 84: cutwater.CoordinatorCommand.legacy_epoch:type_name -> cutwater.LegacyEpoch
+	62,  // 85: cutwater.CoordinatorCommand.registered_shards:type_name -> cutwater.ShardDescriptor
+	38,  // 86: cutwater.CoordinatorCommand.collector:type_name -> cutwater.CollectorState
+	66,  // 87: cutwater.CoordinatorCommand.maintenance_window:type_name -> cutwater.MaintenanceWindow
+	71,  // 88: cutwater.CoordinatorCommand.event_log:type_name -> cutwater.EventLog
+	44,  // 89: cutwater.CoordinatorCommand.store_outages:type_name -> cutwater.StoreOutages
+	56,  // 90: cutwater.StoreOutages.durations_ms:type_name -> cutwater.StoreOutages.DurationsMsEntry
+	43,  // 91: cutwater.HeartbeatRequest.LaggingVotersEntry.value:type_name -> cutwater.ShardIdList
+	73,  // 92: cutwater.CoordinatorState.ShardCommitsEntry.value:type_name -> cutwater.ShardCommit
+	54,  // 93: cutwater.CollectorState.Feed.position:type_name -> cutwater.CollectorState.Sample
+	1,   // 94: cutwater.Coordinator.Identify:input_type -> cutwater.Empty
+	74,  // 95: cutwater.Coordinator.AllocateTimestamps:input_type -> cutwater.TimestampRequest
+	8,   // 96: cutwater.Coordinator.LocateShards:input_type -> cutwater.LocateShardsRequest
+	1,   // 97: cutwater.Coordinator.AllocateShardID:input_type -> cutwater.Empty
+	41,  // 98: cutwater.Coordinator.ForecastRows:input_type -> cutwater.RowForecast
+	14,  // 99: cutwater.Coordinator.Heartbeat:input_type -> cutwater.HeartbeatRequest
+	16,  // 100: cutwater.Coordinator.AssignStores:input_type -> cutwater.AssignmentRequest
+	19,  // 101: cutwater.Coordinator.PinSnapshot:input_type -> cutwater.PinRequest
+	75,  // 102: cutwater.Coordinator.UpdateFeeds:input_type -> cutwater.FeedRequest
+	20,  // 103: cutwater.Coordinator.AdvanceOracle:input_type -> cutwater.AdvanceOracleRequest
+	68,  // 104: cutwater.Coordinator.RaiseCheckpoints:input_type -> cutwater.Timeline
+	76,  // 105: cutwater.Coordinator.CheckLegacyCheckpoint:input_type -> cutwater.CheckLegacyCheckpointRequest
+	21,  // 106: cutwater.Coordinator.StartHistory:input_type -> cutwater.StartHistoryRequest
+	22,  // 107: cutwater.Coordinator.RetireStore:input_type -> cutwater.RetireStoreRequest
+	24,  // 108: cutwater.Coordinator.FenceStores:input_type -> cutwater.FenceStoresRequest
+	23,  // 109: cutwater.Coordinator.AdmitMove:input_type -> cutwater.AdmitMoveRequest
+	72,  // 110: cutwater.Coordinator.RegisterCommits:input_type -> cutwater.RegisterCommitsRequest
+	26,  // 111: cutwater.Coordinator.RegisterShards:input_type -> cutwater.RegisteredShards
+	1,   // 112: cutwater.Coordinator.GetPeerMembership:input_type -> cutwater.Empty
+	77,  // 113: cutwater.Coordinator.ReportLinks:input_type -> cutwater.LinkReport
+	28,  // 114: cutwater.Coordinator.RegisterPeerIncarnation:input_type -> cutwater.IncarnationRequest
+	1,   // 115: cutwater.Coordinator.GetStatus:input_type -> cutwater.Empty
+	1,   // 116: cutwater.Coordinator.FinalizeUpgrade:input_type -> cutwater.Empty
+	78,  // 117: cutwater.Coordinator.SetMaintenance:input_type -> cutwater.MaintenanceRequest
+	79,  // 118: cutwater.Coordinator.RecordEvent:input_type -> cutwater.Event
+	80,  // 119: cutwater.Coordinator.ListEvents:input_type -> cutwater.ListEventsRequest
+	67,  // 120: cutwater.Coordinator.ReportGateway:input_type -> cutwater.GatewayReport
+	2,   // 121: cutwater.Coordinator.Identify:output_type -> cutwater.IdentifyResponse
+	81,  // 122: cutwater.Coordinator.AllocateTimestamps:output_type -> cutwater.TimestampResponse
+	9,   // 123: cutwater.Coordinator.LocateShards:output_type -> cutwater.LocateShardsResponse
+	10,  // 124: cutwater.Coordinator.AllocateShardID:output_type -> cutwater.AllocateShardIDResponse
+	42,  // 125: cutwater.Coordinator.ForecastRows:output_type -> cutwater.ForecastStatus
+	15,  // 126: cutwater.Coordinator.Heartbeat:output_type -> cutwater.HeartbeatResponse
+	18,  // 127: cutwater.Coordinator.AssignStores:output_type -> cutwater.AssignmentResponse
+	1,   // 128: cutwater.Coordinator.PinSnapshot:output_type -> cutwater.Empty
+	82,  // 129: cutwater.Coordinator.UpdateFeeds:output_type -> cutwater.FeedResponse
+	1,   // 130: cutwater.Coordinator.AdvanceOracle:output_type -> cutwater.Empty
+	1,   // 131: cutwater.Coordinator.RaiseCheckpoints:output_type -> cutwater.Empty
+	83,  // 132: cutwater.Coordinator.CheckLegacyCheckpoint:output_type -> cutwater.CheckLegacyCheckpointResponse
+	1,   // 133: cutwater.Coordinator.StartHistory:output_type -> cutwater.Empty
+	1,   // 134: cutwater.Coordinator.RetireStore:output_type -> cutwater.Empty
+	25,  // 135: cutwater.Coordinator.FenceStores:output_type -> cutwater.FenceStoresResponse
+	1,   // 136: cutwater.Coordinator.AdmitMove:output_type -> cutwater.Empty
+	84,  // 137: cutwater.Coordinator.RegisterCommits:output_type -> cutwater.RegisterCommitsResponse
+	26,  // 138: cutwater.Coordinator.RegisterShards:output_type -> cutwater.RegisteredShards
+	27,  // 139: cutwater.Coordinator.GetPeerMembership:output_type -> cutwater.PeerMembership
+	1,   // 140: cutwater.Coordinator.ReportLinks:output_type -> cutwater.Empty
+	29,  // 141: cutwater.Coordinator.RegisterPeerIncarnation:output_type -> cutwater.IncarnationResponse
+	32,  // 142: cutwater.Coordinator.GetStatus:output_type -> cutwater.ClusterStatus
+	1,   // 143: cutwater.Coordinator.FinalizeUpgrade:output_type -> cutwater.Empty
+	1,   // 144: cutwater.Coordinator.SetMaintenance:output_type -> cutwater.Empty
+	1,   // 145: cutwater.Coordinator.RecordEvent:output_type -> cutwater.Empty
+	71,  // 146: cutwater.Coordinator.ListEvents:output_type -> cutwater.EventLog
+	1,   // 147: cutwater.Coordinator.ReportGateway:output_type -> cutwater.Empty
+	121, // [121:148] is the sub-list for method output_type
+	94,  // [94:121] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_cutwater_coordinator_proto_init() }
@@ -5044,7 +5070,7 @@ func file_cutwater_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutwater_coordinator_proto_rawDesc), len(file_cutwater_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,6 +34,7 @@ type shardLag struct {
 }
 
 // lagTracker turns the watermarks of shards into spans of lag and into samples. Its zero value is ready.
+// In its methods, now is of the clock of the timestamps, and monotonicNow has no steps.
 type lagTracker struct {
 	mutex     sync.Mutex
 	byShardID map[uint64]shardLag
@@ -50,7 +51,7 @@ type lagTracker struct {
 	sample *pb.LagSample
 }
 
-func (t *lagTracker) recordWatermarks(request *pb.HeartbeatRequest, now time.Time) {
+func (t *lagTracker) recordWatermarks(request *pb.HeartbeatRequest, now, monotonicNow time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.byShardID == nil {
@@ -64,7 +65,12 @@ func (t *lagTracker) recordWatermarks(request *pb.HeartbeatRequest, now time.Tim
 			continue
 		}
 		t.history.RecordTimestamp(watermark, sampleTime)
-		t.byShardID[shardID] = shardLag{shardID: shardID, storeName: storeName, lag: sampleTime.Sub(t.history.EstimateAllocationTime(watermark)), reportTime: now, watermark: watermark}
+		lag := sampleTime.Sub(t.history.EstimateAllocationTime(watermark))
+		// The difference includes each forward step of the clock, also one at a change of leader.
+		if maxLagMs, isKnown := request.MaxShardLagsMs[shardID]; isKnown {
+			lag = min(lag, time.Duration(maxLagMs)*time.Millisecond)
+		}
+		t.byShardID[shardID] = shardLag{shardID: shardID, storeName: storeName, lag: lag, reportTime: monotonicNow, watermark: watermark}
 		t.raisePeak(t.byShardID[shardID])
 	}
 }
@@ -76,15 +82,15 @@ func (t *lagTracker) raisePeak(shard shardLag) {
 }
 
 // takeSlowestShard returns the greatest lag since its last call, and forgets the merged shards.
-func (t *lagTracker) takeSlowestShard(cluster *pb.ClusterStatus, now time.Time) shardLag {
+func (t *lagTracker) takeSlowestShard(cluster *pb.ClusterStatus, monotonicNow time.Time) shardLag {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := make(map[uint64]shardLag, len(cluster.Shards))
 	for _, status := range cluster.Shards {
 		descriptor := status.Report.Shard
-		shard := cmp.Or(t.byShardID[descriptor.Id], shardLag{shardID: descriptor.Id, reportTime: now})
+		shard := cmp.Or(t.byShardID[descriptor.Id], shardLag{shardID: descriptor.Id, reportTime: monotonicNow})
 		current[descriptor.Id] = shard
-		if age := now.Sub(shard.reportTime); age >= reportTimeout {
+		if age := monotonicNow.Sub(shard.reportTime); age >= reportTimeout {
 			t.raisePeak(shardLag{shardID: descriptor.Id, storeName: findStoppedStore(cluster, descriptor, shard.storeName), lag: shard.lag + age, isStopped: true})
 		}
 	}
@@ -94,11 +100,11 @@ func (t *lagTracker) takeSlowestShard(cluster *pb.ClusterStatus, now time.Time) 
 }
 
 // getUnreportedLag returns the greatest lag of a shard whose leader has stopped reporting, or zero.
-func (t *lagTracker) getUnreportedLag(now time.Time) (lag time.Duration) {
+func (t *lagTracker) getUnreportedLag(monotonicNow time.Time) (lag time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, shard := range t.byShardID {
-		if age := now.Sub(shard.reportTime); age >= reportTimeout {
+		if age := monotonicNow.Sub(shard.reportTime); age >= reportTimeout {
 			lag = max(lag, shard.lag+age)
 		}
 	}
@@ -116,8 +122,8 @@ func findStoppedStore(cluster *pb.ClusterStatus, shard *pb.ShardDescriptor, last
 }
 
 // observeCluster returns what to append to the event log.
-func (t *lagTracker) observeCluster(cluster *pb.ClusterStatus, now time.Time) *pb.EventLog {
-	slowest, addition := t.takeSlowestShard(cluster, now), &pb.EventLog{}
+func (t *lagTracker) observeCluster(cluster *pb.ClusterStatus, now, monotonicNow time.Time) *pb.EventLog {
+	slowest, addition := t.takeSlowestShard(cluster, monotonicNow), &pb.EventLog{}
 	previous := t.sample
 	t.sample = &pb.LagSample{TimeMs: now.Truncate(eventlog.LagSampleInterval).UnixMilli(), MaxLagMs: slowest.lag.Milliseconds()}
 	if previous.GetTimeMs() == t.sample.TimeMs {

@@ -29,11 +29,11 @@ func New(term *leadership.Term) *Recorder {
 
 // RecordHeartbeat takes the watermarks of request. It is safe for concurrent use.
 func (r *Recorder) RecordHeartbeat(request *pb.HeartbeatRequest) {
-	r.lag.recordWatermarks(request, r.term.Clock())
+	r.lag.recordWatermarks(request, r.term.Clock(), time.Now())
 }
 
 // GetUnreportedLag returns the greatest lag of a shard that no store reports, or zero. It is safe for concurrent use.
-func (r *Recorder) GetUnreportedLag() time.Duration { return r.lag.getUnreportedLag(r.term.Clock()) }
+func (r *Recorder) GetUnreportedLag() time.Duration { return r.lag.getUnreportedLag(time.Now()) }
 
 // Run returns when the term ends. address is that of this coordinator.
 func (r *Recorder) Run(address string, buildStatus func() *pb.ClusterStatus) {
@@ -46,7 +46,7 @@ func (r *Recorder) Run(address string, buildStatus func() *pb.ClusterStatus) {
 			return
 		}
 		cluster := buildStatus()
-		addition := r.lag.observeCluster(cluster, r.term.Clock())
+		addition := r.lag.observeCluster(cluster, r.term.Clock(), time.Now())
 		addition.Events = append(addition.Events, changes.observeCluster(cluster)...)
 		r.appendLog(addition)
 	})

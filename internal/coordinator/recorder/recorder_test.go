@@ -18,7 +18,7 @@ func newCluster(workers ...*pb.WorkerStatus) *pb.ClusterStatus {
 func reportWatermark(tracker *lagTracker, storeName string, watermarkTime, now time.Time) {
 	tracker.recordWatermarks(&pb.HeartbeatRequest{
 		Store: &pb.StoreRecord{Name: storeName}, ShardWatermarks: map[uint64]uint64{1: uint64(watermarkTime.UnixMilli()) << pb.TimestampCounterBits},
-	}, now)
+	}, now, now)
 }
 
 func TestWatermarkOfDeposedLeaderRecordsNoLag(t *testing.T) {
@@ -26,9 +26,9 @@ func TestWatermarkOfDeposedLeaderRecordsNoLag(t *testing.T) {
 	tracker, cluster, now := &lagTracker{}, newCluster(&pb.WorkerStatus{Name: "worker"}), startTime.Add(20*time.Second)
 	reportWatermark(tracker, "successor", now, now)
 	reportWatermark(tracker, "resumed", startTime, now)
-	require.Empty(t, tracker.observeCluster(cluster, now).Events)
+	require.Empty(t, tracker.observeCluster(cluster, now, now).Events)
 	reportWatermark(tracker, "successor", now, now.Add(5*time.Second))
-	require.Equal(t, "lag of up to 5s in shard 1 on successor", tracker.observeCluster(cluster, now.Add(5*time.Second)).Events[0].Message)
+	require.Equal(t, "lag of up to 5s in shard 1 on successor", tracker.observeCluster(cluster, now.Add(5*time.Second), now.Add(5*time.Second)).Events[0].Message)
 }
 
 func TestLagWithoutWorkersNamesThatCause(t *testing.T) {
@@ -39,7 +39,7 @@ func TestLagWithoutWorkersNamesThatCause(t *testing.T) {
 	for index, cluster := range []*pb.ClusterStatus{newCluster(), newCluster(&pb.WorkerStatus{Name: "worker"})} {
 		now := startTime.Add(time.Duration(19+index) * time.Second)
 		reportWatermark(tracker, "store", startTime, now)
-		span = tracker.observeCluster(cluster, now).Events[0]
+		span = tracker.observeCluster(cluster, now, now).Events[0]
 	}
 	require.Equal(t, "lag of up to 20s in shard 1, while no worker ran", span.Message)
 }
@@ -68,10 +68,10 @@ func TestLagIsMeasuredWhileTimestampsAreAheadOfClock(t *testing.T) {
 	t.Parallel()
 	tracker, cluster := &lagTracker{}, newCluster(&pb.WorkerStatus{Name: "worker"})
 	reportWatermark(tracker, "store", startTime.Add(time.Hour), startTime)
-	require.Empty(t, tracker.observeCluster(cluster, startTime).Events)
+	require.Empty(t, tracker.observeCluster(cluster, startTime, startTime).Events)
 	now := startTime.Add(5 * time.Second)
 	reportWatermark(tracker, "store", startTime.Add(time.Hour), now)
-	events := tracker.observeCluster(cluster, now).Events
+	events := tracker.observeCluster(cluster, now, now).Events
 	require.Len(t, events, 1)
 	require.Equal(t, "lag of up to 5s in shard 1 on store", events[0].Message)
 }

@@ -16,7 +16,9 @@ import (
 type WatermarkSampler struct {
 	// History must get the store's last timestamp about once a second.
 	History timestamphistory.History
-	latest  atomic.Pointer[watermarkSample]
+	// oracleHistory has the oracle's last timestamp at each heartbeat, with the time of the request.
+	oracleHistory timestamphistory.History
+	latest        atomic.Pointer[watermarkSample]
 }
 
 type watermarkSample struct {
@@ -42,6 +44,19 @@ func (s *WatermarkSampler) SampleLeaders(pass leader.MaintenancePass) {
 func (s *WatermarkSampler) AddToHeartbeat(request *pb.HeartbeatRequest) {
 	if sample := s.latest.Swap(nil); sample != nil {
 		request.ShardWatermarks, request.WatermarkAgeMs = sample.byShardID, time.Since(sample.time).Milliseconds()
+		request.MaxShardLagsMs = make(map[uint64]int64, len(sample.byShardID))
+		for shardID, watermark := range sample.byShardID {
+			if minAllocationTime, isFound := s.oracleHistory.FindLastTimeBelow(watermark); isFound {
+				request.MaxShardLagsMs[shardID] = sample.time.Sub(minAllocationTime).Milliseconds()
+			}
+		}
+	}
+}
+
+// RecordHeartbeatResponse takes the response to a heartbeat that was sent after requestTime.
+func (s *WatermarkSampler) RecordHeartbeatResponse(response *pb.HeartbeatResponse, requestTime time.Time) {
+	if response.LastOracleTimestamp != 0 {
+		s.oracleHistory.RecordTimestamp(response.LastOracleTimestamp, requestTime)
 	}
 }
 
