@@ -150,7 +150,7 @@ func (c *Client) UpdateWithOptions(ctx context.Context, options WriteOptions, up
 		if !isConflict {
 			return timestamp, err
 		}
-		firstStart = cmp.Or(firstStart, transaction.StartTimestamp())
+		firstStart, ctx = cmp.Or(firstStart, transaction.StartTimestamp()), routing.WithoutUploadObserver(ctx)
 		if len(conflict.Keys) > 0 {
 			reservesCell := writesContendedKey && slices.Contains(conflict.Keys, contendedKey)
 			if !reservesCell {

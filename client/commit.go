@@ -147,7 +147,7 @@ func (c *commit) sendAction(ctx context.Context, action pb.DecideRequest_Action)
 func (c *commit) decide(ctx context.Context) (Timestamp, error) {
 	response, err := c.sendAction(ctx, pb.DecideRequest_COMMIT)
 	for errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, timing.RenewalInterval) == nil {
-		response, err = c.sendAction(ctx, pb.DecideRequest_COMMIT)
+		response, err = c.sendAction(routing.WithoutUploadObserver(ctx), pb.DecideRequest_COMMIT)
 	}
 	outcome := response.GetOutcome()
 	// The record of a commit stays until the safe point has reached its commit timestamp. The

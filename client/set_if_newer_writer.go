@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cutwater/cutwater/internal/routing"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/timing"
@@ -79,6 +80,7 @@ func (s *conditionalSet) isOwnWrite(ctx context.Context, key writeKey) (bool, er
 		response, err := s.router.Decide(ctx, rowcodec.EncodeRowKey(s.column.Table, key.primaryRow), request)
 		switch {
 		case errors.Is(err, ErrUnavailable) && rpc.Sleep(ctx, timing.RenewalInterval) == nil:
+			ctx = routing.WithoutUploadObserver(ctx)
 		case err != nil:
 			return false, convertError(cmp.Or(context.Cause(ctx), err))
 		case response.Outcome == pb.DecideResponse_UNKNOWN:

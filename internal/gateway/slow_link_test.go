@@ -18,7 +18,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/tunnel"
 	"github.com/cutwater/cutwater/linkindex"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // throttledConnection sends 0.5 Mbit/s.
@@ -99,21 +98,38 @@ func TestIngestWithoutQuorumTimesOutOnSlowLink(t *testing.T) {
 	})
 }
 
+// ingestRevision sends 400 pages with one fetch time. One upload of them takes 25 s.
+func (f *rollbackFixture) ingestRevision(revision int) string {
+	var pages strings.Builder
+	for pageIndex := range 400 {
+		fields := fmt.Sprintf(`"revision":%d,"links":["https://b.example/%d/%04000d"]`, revision, revision, pageIndex)
+		pages.WriteString(formatLine(fmt.Sprintf("https://a.example/%d", pageIndex), 1, fields))
+	}
+	response := f.serveRequest("POST /v1/ingest?timeout=5m", strings.NewReader(pages.String()), nil)
+	time.Sleep(time.Minute) // The remaining uploads end, since a goroutine that waits for their mutex stops the virtual time.
+	return response
+}
+
 func TestRevisedPagesCommitOnSlowLink(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startSlowLinkFixture(t, 1)
 		startWorker(t, f.cluster)
-		ingestRevision := func(revision int) string {
-			var pages strings.Builder
-			for pageIndex := range 400 {
-				fields := fmt.Sprintf(`"revision":%d,"links":["https://b.example/%d/%04000d"]`, revision, revision, pageIndex)
-				pages.WriteString(formatLine(fmt.Sprintf("https://a.example/%d", pageIndex), 1, fields))
-			}
-			return f.serveRequest("POST /v1/ingest", strings.NewReader(pages.String()), nil)
-		}
-		require.Contains(t, ingestRevision(1), `"committed":400,`)
-		response := ingestRevision(2)
-		time.Sleep(time.Minute) // The remaining uploads end, since a goroutine that waits for their mutex stops the virtual time.
-		knownbug.ExpectFailure(t, "revised-pages-time-out-on-slow-link", func(t require.TestingT) { require.NotContains(t, response, `"unavailable"`) })
+		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
+		require.Contains(t, f.ingestRevision(2), `"committed":400,`)
+	})
+}
+
+// The quorum is lost while the transactions of the revised pages are being uploaded.
+func TestRevisedPagesWithoutQuorumTimeOutOnSlowLink(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startSlowLinkFixture(t, 3)
+		stopWorker := startWorker(t, f.cluster)
+		require.Contains(t, f.ingestRevision(1), `"committed":400,`)
+		stopWorker()
+		time.AfterFunc(35*time.Second, func() {
+			f.cluster.StoreNodes[1].Kill()
+			f.cluster.StoreNodes[2].Kill()
+		})
+		require.Contains(t, f.ingestRevision(2), `"code":"unavailable"`)
 	})
 }

@@ -86,8 +86,6 @@ type exchange struct {
 	unsentBytes int
 	// checkCount counts the silence checks at which it was pending, under the same mutex.
 	checkCount int
-	// isConditionalWrite selects the requests that report to an upload observer.
-	isConditionalWrite bool
 	// These fields are the sender's. route is nil in a request that is not for a shard's leader.
 	route         *route
 	nodeID        uint64
@@ -125,7 +123,6 @@ func (c *storeClient) send(request *pb.Request, e *exchange) {
 	stream.lastID++
 	id := stream.lastID
 	request.Id, e.unsent, e.unsentBytes = id, request, byteCount
-	e.isConditionalWrite = request.GetConditionalWrite() != nil
 	stream.pending[id], stream.unsentIDs = e, append(stream.unsentIDs, id)
 	isFirst := len(stream.unsentIDs) == 1
 	c.mutex.Unlock()

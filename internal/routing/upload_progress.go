@@ -4,11 +4,10 @@ import "context"
 
 type uploadObserverKey struct{}
 
-// WithUploadObserver returns a context whose conditional writes call onProgress, which must not block,
-// several times a second while they wait for the bandwidth of the link to a store that responds. A
-// stream sends in order, so that wait ends under any load. A call stops reporting after as many
-// attempts as its shard has members, or after a PENDING response. The requests of a transaction never
-// report, since it may be repeated any number of times.
+// WithUploadObserver returns a context whose requests to stores call onProgress, which
+// must not block, several times a second while they wait for the bandwidth of the link to a store that
+// responds. A stream sends in order, so that wait ends under any load. A call stops reporting after as
+// many attempts as its shard has members, or after a PENDING response.
 func WithUploadObserver(ctx context.Context, onProgress func()) context.Context {
 	return context.WithValue(ctx, uploadObserverKey{}, onProgress)
 }
@@ -30,7 +29,7 @@ func (s *storeStream) reportUploadProgress() {
 	}
 	sentID := s.sentID.Load()
 	for id, e := range s.pending {
-		if id <= sentID || !e.isConditionalWrite {
+		if id <= sentID {
 			continue
 		}
 		if onProgress, exists := e.ctx.Value(uploadObserverKey{}).(func()); exists {

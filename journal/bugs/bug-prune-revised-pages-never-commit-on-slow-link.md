@@ -6,6 +6,8 @@
 
 **Cause.** Each such page is uploaded again in a transaction, whose uploads do not count as progress. Up to 256 of them share the link, so none commits within the timeout.
 
-**Status.** Open, as `revised-pages-time-out-on-slow-link`. No fix was tried. Counting the uploads of each transaction's first attempt is the likely one.
+**Fix.** Every request of a transaction's first attempt counts while it waits for the link. Attempts after a conflict and repeated commit requests do not, so the wait stays finite.
 
-**Test.** `TestRevisedPagesCommitOnSlowLink` is expected to fail.
+**Failed attempt.** Counting only prewrites left one page of 400 unconfirmed. It had a batch of its own, whose small requests waited behind the other batch's uploads.
+
+**Tests.** `TestRevisedPagesCommitOnSlowLink` fails without the fix. `TestRevisedPagesWithoutQuorumTimeOutOnSlowLink` checks that the timeout still ends.
