@@ -108,8 +108,13 @@ func exportFiles(ctx context.Context, connection *connection, outputDirectory st
 		connection.stderr.printLine("to continue this export, run the command again with --resume")
 		return nil, err
 	}
-	cleanupContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), exportCleanupTimeout)
-	defer cancel()
+	// After a success there is no timeout, since --resume would publish a remaining checkpoint again.
+	cleanupContext := ctx
+	if err != nil || ctx.Err() != nil {
+		var cancel context.CancelFunc
+		cleanupContext, cancel = context.WithTimeout(context.WithoutCancel(ctx), exportCleanupTimeout)
+		defer cancel()
+	}
 	_ = directory.DiscardStaged(cleanupContext, options.Format.ListFiles()) // The next export discards what remains.
 	if err != nil {
 		return nil, err

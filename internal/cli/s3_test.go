@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -217,4 +218,21 @@ func TestS3ExportFailsIfItCannotAbortUploads(t *testing.T) {
 		_, err = location.ReadFile(t.Context(), directory, name)
 		require.NoError(t, err)
 	}
+}
+
+// Failure: the checkpoint of a complete export remains, and each --resume publishes its snapshot again.
+func TestS3ExportDiscardsItsCheckpointAtHighLatency(t *testing.T) {
+	server, gateway := s3test.Start(t), startIndex(t)
+	gateway.indexLines(t, sampleLines[0])
+	arguments := []string{"export", "--json", "--fresh", "--resume", "--output-dir", testBucketURL + "/export"}
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		if strings.Contains(request.URL.Query().Get("prefix"), location.StagingDirectoryName) {
+			time.Sleep(exportCleanupTimeout)
+		}
+		forward.ServeHTTP(response, request)
+	})
+	gateway.requireSuccess(t, arguments...)
+	server.SetInterceptor(nil)
+	gateway.indexLines(t, sampleLines...)
+	require.EqualValues(t, len(sampleLines), decodeResult[exportResult](t, gateway.requireSuccess(t, arguments...)).RowCounts[api.FilePages])
 }

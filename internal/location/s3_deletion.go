@@ -26,17 +26,16 @@ import (
 // expiryMargin allows for clock rates, and for the server's work on a request that it has accepted.
 const expiryMargin = renewalInterval / 2
 
-// deletionValidity counts from the last renewal of the lock. A signature has whole seconds.
-const deletionValidity = (leaseDuration - expiryMargin) / time.Second * time.Second
-
 // expiringDeletionKey is the context key of an *expiringDeletion.
 type expiringDeletionKey struct{}
 
 // expiringDeletion is the state of one request, whose attempts all expire at the same time.
 type expiringDeletion struct {
 	lease *lease
-	// serverTime is the result of readRenewalTime.
+	// serverTime is that of the last renewal of the lock, by the server's clock.
 	serverTime time.Time
+	// validity counts from serverTime. A signature has whole seconds.
+	validity time.Duration
 	// deadline is the local time by which the request has expired.
 	deadline    time.Time
 	isAttempted bool
@@ -49,18 +48,25 @@ func (d *expiringDeletion) beginAttempt() {
 	d.isAttempted = true
 }
 
-// readRenewalTime returns the time, by the server's clock, at which l has last written its object.
-func (l *lease) readRenewalTime(ctx context.Context) (time.Time, error) {
-	if err := waitUntilLocked(ctx); err != nil {
-		return time.Time{}, err
+// prepareDeletion reads the lock, until that states a duration which suffices at the latency of the read.
+func (l *lease) prepareDeletion(ctx context.Context) (*expiringDeletion, error) {
+	for {
+		if err := waitUntilLocked(ctx); err != nil {
+			return nil, err
+		}
+		startTime := time.Now()
+		object, err := l.inspectObject(ctx)
+		if err != nil {
+			return nil, err
+		} else if !object.isOwned {
+			return nil, errLockExpired
+		} else if object.duration >= l.extendDuration(time.Since(startTime)) {
+			validity := (object.duration - expiryMargin).Truncate(time.Second)
+			return &expiringDeletion{lease: l, serverTime: object.modifiedTime, validity: validity, deadline: time.Now().Add(validity + expiryMargin)}, nil
+		} else if err := rpc.Sleep(ctx, renewalInterval); err != nil {
+			return nil, err
+		}
 	}
-	file, isOwned, err := l.inspectObject(ctx)
-	if err != nil {
-		return time.Time{}, err
-	} else if !isOwned {
-		return time.Time{}, errLockExpired
-	}
-	return file.download.info.ModTime(), nil
 }
 
 // expiringSigner presigns the requests that have an expiringDeletion.
@@ -75,7 +81,7 @@ func (s expiringSigner) SignHTTP(ctx context.Context, credentials aws.Credential
 	}
 	deletion.beginAttempt()
 	query := request.URL.Query()
-	query.Set("X-Amz-Expires", strconv.Itoa(int(deletionValidity/time.Second)))
+	query.Set("X-Amz-Expires", strconv.Itoa(int(deletion.validity/time.Second)))
 	request.URL.RawQuery = query.Encode()
 	request.Header.Del("X-Amz-Content-Sha256")
 	request.Header.Del("Amz-Sdk-Request") // It has the number of the attempt, and would change the URL.
@@ -94,11 +100,11 @@ func (p *prefix) sendDeletion(ctx context.Context, input *s3.DeleteObjectInput) 
 		_, err := p.client.DeleteObject(ctx, input)
 		return false, err
 	}
-	serverTime, err := heldLease.readRenewalTime(ctx)
+	deletion, err := heldLease.prepareDeletion(ctx)
 	if err != nil {
 		return false, err
 	}
-	deletion := &expiringDeletion{lease: heldLease, serverTime: serverTime, deadline: time.Now().Add(deletionValidity + expiryMargin)}
+	startTime := time.Now()
 	_, err = p.client.DeleteObject(context.WithValue(ctx, expiringDeletionKey{}, deletion), input)
 	if err == nil {
 		return false, nil
@@ -107,7 +113,10 @@ func (p *prefix) sendDeletion(ctx context.Context, input *s3.DeleteObjectInput) 
 	if response, ok := errors.AsType[*awshttp.ResponseError](err); ok {
 		if statusCode = response.HTTPStatusCode(); statusCode == http.StatusForbidden {
 			// The error code is that of any denial. After a step of the server's clock, only the next renewal helps.
-			isExpired := strings.Contains(err.Error(), "expired") || time.Until(deletion.deadline) < deletionValidity/2
+			isExpired := strings.Contains(err.Error(), "expired") || time.Until(deletion.deadline) < deletion.validity/2
+			if isExpired {
+				heldLease.extendDuration(time.Since(startTime))
+			}
 			return isExpired && rpc.Sleep(ctx, renewalInterval/2) == nil, err
 		}
 	}

@@ -2,17 +2,18 @@ package location
 
 import (
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cutwater/cutwater/internal/location/s3test"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // Only the read of the lock and the deletion are delayed, so the result does not depend on the age of the last renewal.
@@ -43,8 +44,65 @@ func TestS3DeletionDoesNotExpireAtHighLatency(t *testing.T) {
 	})
 	err = directory.RemoveFile(ctx, "file")
 	server.SetInterceptor(nil)
-	if err != nil {
-		require.Error(t, ctx.Err(), "the deletion failed without having expired: %v", err)
-	}
-	knownbug.ExpectFailure(t, "s3-deletions-expire-at-high-latency", func(t require.TestingT) { require.NoError(t, err) })
+	require.NoError(t, err)
+}
+
+// At this latency, a lease of 8 s has ended by the time its renewal is confirmed.
+func TestS3LockIsUsableAndReleasedAtHighLatency(t *testing.T) {
+	const latency = 3200 * time.Millisecond
+	server := s3test.Start(t)
+	directory := openTestPrefix(t, "latency")
+	require.NoError(t, WriteBytes(t.Context(), directory, "file", []byte("content")))
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		time.Sleep(latency)
+		forward.ServeHTTP(response, request)
+	})
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	err = directory.RemoveFile(ctx, "file")
+	unlock()
+	require.NoError(t, err)
+	server.SetInterceptor(nil)
+	objects, err := directory.(*prefix).listObjects(t.Context(), nil)
+	require.NoError(t, err)
+	require.Empty(t, objects)
+}
+
+// A deletion that expires extends the lease. The next one is in transit when its owner stops.
+func TestS3NextOwnerWaitsForDeletionOfExtendedLease(t *testing.T) {
+	server, content := s3test.Start(t), []byte("unchanged rows")
+	directory := openTestPrefix(t, "extended")
+	ctx, unlock, err := directory.Lock(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, WriteBytes(ctx, directory, "file", content))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var deletionCount atomic.Int64
+	deliverDeletion := make(chan func(), 1)
+	server.SetInterceptor(func(response http.ResponseWriter, request *http.Request, forward http.Handler) {
+		switch {
+		case request.Method != http.MethodDelete:
+			forward.ServeHTTP(response, request)
+		case request.URL.Query().Get("X-Amz-Expires") == "7" && deletionCount.Add(1) < defaultAttemptCount:
+			time.Sleep(2 * renewalInterval)
+			response.WriteHeader(http.StatusForbidden)
+			_, _ = io.WriteString(response, "<Error><Code>AccessDenied</Code><Message>Request has expired</Message></Error>")
+		default:
+			server.SetInterceptor(nil)
+			delayed := request.Clone(t.Context())
+			deliverDeletion <- func() { forward.ServeHTTP(httptest.NewRecorder(), delayed) }
+			cancel()
+			s3test.RefuseRequest(http.StatusGatewayTimeout, "GatewayTimeout")(response, request, forward)
+		}
+	})
+	require.ErrorIs(t, directory.RemoveFile(ctx, "file"), context.Canceled)
+	unlock()
+	require.Less(t, deletionCount.Load(), int64(defaultAttemptCount), "the validity of the deletions was not extended")
+
+	ctx, unlock, err = directory.Lock(t.Context())
+	require.NoError(t, err)
+	defer unlock()
+	require.NoError(t, WriteBytes(ctx, directory, "file", content))
+	(<-deliverDeletion)()
+	requireContent(t, directory, "file", content)
 }

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// validDuration is the part of leaseDuration on which the owner relies. The rest allows for clock rates.
-	validDuration     = leaseDuration - 2*renewalInterval
+	// validityMargin is the end of a lease, on which its owner does not rely. It allows for clock rates.
+	validityMargin    = 2 * renewalInterval
 	leasePollInterval = 50 * time.Millisecond
 )
 
@@ -22,13 +22,29 @@ const (
 type leaseKey struct{}
 
 // isValid reports whether no other process can have taken the lock.
-func (l *lease) isValid() bool { return l.getAge() < validDuration }
-
-// getAge returns the time since the last renewal.
-func (l *lease) getAge() time.Duration {
+func (l *lease) isValid() bool {
 	// The monotonic clock stops while the machine is suspended, and the wall clock does not.
-	renewalTime := *l.renewalTime.Load()
-	return max(time.Since(renewalTime), time.Since(renewalTime.Round(0)))
+	renewal := l.lastRenewal.Load()
+	return max(time.Since(renewal.startTime), time.Since(renewal.startTime.Round(0))) < renewal.duration-validityMargin
+}
+
+// extendDuration makes the next renewals state at least requiredDuration. At roundTrip, that covers
+// the age of a renewal, a read of the lock and a deletion, with a reserve.
+func (l *lease) extendDuration(roundTrip time.Duration) (requiredDuration time.Duration) {
+	// With few distinct values, a deletion seldom waits for a renewal.
+	for requiredDuration = minLeaseDuration; requiredDuration < min(4*(roundTrip+renewalInterval), maxLeaseDuration); {
+		requiredDuration *= 2
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.nextDuration = max(l.nextDuration, requiredDuration)
+	return requiredDuration
+}
+
+func (l *lease) getNextDuration() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.nextDuration
 }
 
 // waitUntilLocked returns once the lease of ctx is valid, if it has one. It outlasts an outage of the

@@ -10,6 +10,6 @@
 
 **Test:** `TestS3DelayedDeletionKeepsLaterObject`, `TestS3ExpiredDeletionIsRepeated`. The former replaces a test that wrote without a lock, which no export does. Both ran against MinIO, not AWS.
 
-**Cost:** up to 8 s after a lost response to a deletion. A bucket policy must allow query authentication. Deletions need a round trip of a few seconds at most, and a proxy that replaces `Date` needs the server's time. A server that accepts a request and then executes it seconds later is [not covered](bug-stalled-s3-deletion-removes-later-file.md). A [later fix](bug-backup-s3-deletions-fail-behind-proxy-with-slow-clock.md) replaced `Date`.
+**Cost:** up to 8 s after a lost response to a deletion. A bucket policy must allow query authentication. Deletions needed a [short round trip](bug-prune-s3-deletions-expire-at-high-latency.md), and a proxy that replaces `Date` needs the server's time. A server that accepts a request and then executes it seconds later is [not covered](bug-stalled-s3-deletion-removes-later-file.md). A [later fix](bug-backup-s3-deletions-fail-behind-proxy-with-slow-clock.md) replaced `Date`.
 
 **Failed attempts:** replacing the files without deleting them, or by empty objects, leaves a directory after a crash that looks like a complete export. Unique names would break its readers. A new signature for each attempt changed the URL, so a fault that hits each URL once failed all attempts.

@@ -1,11 +1,15 @@
-# S3 deletions expire at a round trip of 2 s
+# S3 deletions expired at a round trip of 2 s
 
 **Who found it:** a model testing `backup prune`.
 
-**How it shows:** at a round trip of 2.6 s, `backup`, `export` and `prune` failed with "Request has expired: permission denied". A backup also failed at 2.0 s, and succeeded at 1.7 s. v0.4.0 succeeded at 2.6 s.
+**How it showed:** at a round trip of 2.6 s, `backup`, `export` and `prune` failed with "Request has expired: permission denied". A backup also failed at 2.0 s, and succeeded at 1.7 s. v0.4.0 succeeded at 2.6 s.
 
-**Cause:** a [presigned deletion](bug-delayed-s3-deletion-removes-exported-file.md) lasts 7 s from the last renewal of the lock. That must cover the renewal's age, a read of the lock, and the deletion.
+**Cause:** the lock always lasted 8 s. A [presigned deletion](bug-delayed-s3-deletion-removes-exported-file.md) expires with it, so that had to cover the age of a renewal, a read of the lock, and the deletion. From 3 s on, no renewal was confirmed in time, so writes failed too.
 
-**Open,** as `s3-deletions-expire-at-high-latency`. No fix was attempted. Signing right after a renewal would save the read.
+**Fix:** the lock object states its duration, 8, 16, 32 or 64 s, and the next owner waits that long. The owner raises it to four times the sum of the round trip and the renewal interval, and never lowers it. It measures two consecutive renewals, the read before a deletion, and an expired deletion. A deletion takes its time of signing and its validity from one version of the object.
 
-**Test:** `TestS3DeletionDoesNotExpireAtHighLatency`, which is marked as expected to fail. It delays the read and the deletion by 4 s each, so that every run expires.
+**Tests:** `TestS3DeletionDoesNotExpireAtHighLatency`, `TestS3LockIsUsableAndReleasedAtHighLatency`, and `TestS3NextOwnerWaitsForDeletionOfExtendedLease`, which also fails if the next owner waits only 8 s.
+
+**Cost:** above a round trip of 1 s, the lock of a killed command and the wait after a lost response to a deletion last up to 64 s. A concurrent writer of v0.4.0 takes an unrenewed lock after 8 s regardless, and the owner then notices only at its next renewal.
+
+**Rejected:** signing right after a renewal saves one round trip, and leaves the limit of the writes.
