@@ -19,6 +19,6 @@ func (s *store) describeStore(request *pb.DescribeRequest) (*pb.StoreDescription
 		return nil, err
 	}
 	var err error
-	description.Replicas, err = s.replicas.DescribeReplicas()
+	description.Replicas, description.IsPartialList, err = s.replicas.DescribeReplicas(request.AcceptsPartialList)
 	return description, err
 }

@@ -120,7 +120,7 @@ func (s *store) findCommitOnPeers(commit lostCommit, descriptions map[uint64]*pb
 			descriptions[member.NodeId] = s.describePeer(ctx, member.NodeId)
 			cancel()
 		}
-		if descriptions[member.NodeId] == nil {
+		if descriptions[member.NodeId] == nil || descriptions[member.NodeId].IsPartialList {
 			missingNodeID = member.NodeId
 		}
 		isFound = isFound || containsCommit(descriptions[member.NodeId].GetReplicas(), commit)

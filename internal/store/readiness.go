@@ -11,6 +11,9 @@ import (
 // checkCaughtUp succeeds if each shard that counts on this store's vote has a replica
 // here that has caught up. One of the shard's other stores may then stop.
 func (s *store) checkCaughtUp() error {
+	if err := s.replicas.CheckQuarantine(); err != nil {
+		return err
+	}
 	laggingCount, replicas := 0, s.replicas.ListReplicas()
 	for _, r := range replicas {
 		if !r.Group.IsUpToDate() {
@@ -35,7 +38,7 @@ func (s *store) checkCaughtUp() error {
 // checkServing succeeds if the store has caught up since its start, and all its replicas can
 // commit now.
 func (h *heartbeater) checkServing() error {
-	if err := cmp.Or(h.node.CheckReadiness(), h.checkProgress(), h.host.CheckRegistry()); err != nil {
+	if err := cmp.Or(h.node.CheckReadiness(), h.replicas.CheckQuarantine(), h.checkProgress(), h.host.CheckRegistry()); err != nil {
 		return err
 	}
 	replicas := h.replicas.ListReplicas()

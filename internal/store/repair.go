@@ -22,7 +22,7 @@ const (
 	// discardTimeout is how long the other replicas get to elect a leader, and to apply the log of a damaged one.
 	discardTimeout      = 10 * time.Second
 	discardPollInterval = 200 * time.Millisecond
-	// discardLockTimeout covers the discards for other files. A split that waits for this file never releases the lock.
+	// discardLockTimeout ends the wait for the lifecycle lock, which a split that waits for the damaged file never releases.
 	discardLockTimeout = time.Minute
 )
 
@@ -42,22 +42,57 @@ func (s *store) listRepairSources() (nodeIDs []uint64) {
 	})
 }
 
+// unprovenCopiesError is a failure of checkOtherCopies. It can end once other stores start or catch up.
+type unprovenCopiesError struct{ error }
+
+// resolveDamageAtOpen returns once no replica is quarantined for a file of storage.Engine.DamagedAtOpen. The
+// store waits for its peers as long as it has a replica that their quorums may need, and otherwise exits.
+func (s *store) resolveDamageAtOpen() {
+	for pending := s.engine.DamagedAtOpen; len(pending) > 0; {
+		var remaining []*storage.DamagedFile
+		var lastFailure error
+		for _, file := range pending {
+			err := s.engine.ResolveDamage(file)
+			if err == nil {
+				err = s.replicas.ResumeReplicas(file.Number)
+			}
+			if _, isUnproven := errors.AsType[unprovenCopiesError](err); s.ctx.Err() != nil {
+				return
+			} else if isUnproven {
+				s.node.Logger.Warn("the replicas that use a damaged run file remain quarantined", "error", err)
+				remaining, lastFailure = append(remaining, file), err
+			} else if err != nil {
+				s.node.Fail(fmt.Errorf("data engine: %w", err))
+				return
+			}
+		}
+		hasPeers := func(r *replica.Replica) bool { return len(r.GetShard().Membership.Members) > 1 }
+		if len(remaining) == len(pending) && !slices.ContainsFunc(s.replicas.ListReplicas(), hasPeers) {
+			s.node.Fail(fmt.Errorf("data engine: %w", lastFailure))
+			return
+		}
+		pending = remaining
+	}
+}
+
 // discardDamagedReplicas is storage.Config.DiscardReplicas.
-func (s *store) discardDamagedReplicas(listShardIDs func() []uint64, failure *storage.MissingCopyError) error {
+func (s *store) discardDamagedReplicas(fileNumber uint64, listShardIDs func() []uint64, failure *storage.MissingCopyError) error {
 	if isAccepted, err := s.node.HasAcceptedLoss(); err != nil || isAccepted {
 		return cmp.Or(err, errors.New("the store has accepted a loss, so recover-shards may need them"))
 	}
 	lockContext, cancel := context.WithTimeout(s.ctx, discardLockTimeout)
 	defer cancel()
-	return s.replicas.DiscardDamagedReplicas(lockContext.Done(), listShardIDs, func(id raftlog.ID, stored *pb.ShardState) error {
+	return s.replicas.DiscardDamagedReplicas(lockContext.Done(), fileNumber, listShardIDs, func(id raftlog.ID, stored *pb.ShardState) error {
 		last := s.node.GetLastLogPosition(id)
 		if applied := multiraft.GetAppliedPosition(stored); !last.IsAtLeast(applied) {
 			last = applied
 		}
 		for deadline := time.Now().Add(discardTimeout); ; {
 			err := s.checkOtherCopies(stored, last, failure.FailedNodeIDs)
-			if err == nil || time.Now().After(deadline) || rpc.Sleep(s.ctx, discardPollInterval) != nil {
-				return err
+			if err == nil {
+				return nil
+			} else if time.Now().After(deadline) || rpc.Sleep(s.ctx, discardPollInterval) != nil {
+				return unprovenCopiesError{err}
 			}
 		}
 	})
@@ -83,7 +118,7 @@ func (s *store) checkOtherCopies(stored *pb.ShardState, last raftlog.Position, f
 				return isCompleteCopy(peer.State, shard, stored.Shard, last)
 			})
 		}) {
-			return fmt.Errorf("no quorum of other stores has shown that it holds all data of shard %d; start the stores of that shard, and then this one", shard.Id)
+			return fmt.Errorf("no quorum of other stores has shown that it holds all data of shard %d; start the stores of that shard, and this one if it has exited", shard.Id)
 		}
 		start = shard.End
 	}

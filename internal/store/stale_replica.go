@@ -92,9 +92,9 @@ func (s *store) describePeers(shard *pb.ShardDescriptor) map[uint64][]*pb.Replic
 	return replicasByNodeID
 }
 
-// describePeer lists the replicas of a store. It returns nil if that does not respond.
+// describePeer lists the running replicas of a store. It returns nil if that does not respond.
 func (s *store) describePeer(ctx context.Context, nodeID uint64) *pb.StoreDescription {
-	response, _ := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true}}})
+	response, _ := s.router.CallStore(ctx, nodeID, &pb.Request{Body: &pb.Request_Describe{Describe: &pb.DescribeRequest{ListsReplicas: true, AcceptsPartialList: true}}})
 	// Another store may have taken the address.
 	if response.GetDescription().GetNodeId() != nodeID {
 		return nil

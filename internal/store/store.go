@@ -155,6 +155,7 @@ func (s *store) run() (err error) {
 		s.tasks.Go(heartbeats.run)
 		s.tasks.Go(s.resolveAcceptedLoss)
 		s.tasks.Go(s.locateLostCommits)
+		s.tasks.Go(s.resolveDamageAtOpen)
 		s.tasks.Go(s.leaders.RunStableUpdates)
 		s.tasks.Go(func() {
 			s.leaders.RunMaintenance(s.dispatcher.MaintainQueues, s.resharder.FinishPendingChanges, s.activateClusterVersion, heartbeats.watermarks.SampleLeaders)

@@ -25,6 +25,8 @@ A frozen replica takes its merge target with it, since the merge would delete th
 
 **Limits:** the store still exits while a needed peer is down or makes this check too, in a shard of one or two replicas, for a staged file of an import, and for [a damaged log](bug-damaged-log-stops-store.md).
 
+A [quarantine](bug-storage-damage-in-two-shards-deadlocks-start.md) has since replaced the lock during the check, and the exit of a starting store.
+
 **Tests:** `test/replication/shipping/obsolete_file_test.go` and `TestOnlyCurrentReplicaThatHasAppliedTheLogIsCompleteCopy`. Some fail without the fix, without the check, without its comparison of positions, and without the split's early wait. The test of a frozen replica does not isolate the rule for its merge target. The reproduction passed 10 of 10 runs on one core, one of them with a file that the store had built.
 
 **Under load:** the simulation's file damage reached no deletion in 48 seeds. So a patched build gave the damaged store no repair sources, and damaged leaders under load, with power losses. With a log retention of 32 KiB, 20 of 20 runs kept their data, over 120 deleted replicas.

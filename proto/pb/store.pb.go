@@ -3015,6 +3015,8 @@ func (x *FinishClaimRequest) GetRows() []*NotifiedRow {
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ListsReplicas bool                   `protobuf:"varint,1,opt,name=lists_replicas,json=listsReplicas,proto3" json:"lists_replicas,omitempty"`
+	// Without it, a store with quarantined replicas refuses to list the others.
+	AcceptsPartialList bool `protobuf:"varint,230,opt,name=accepts_partial_list,json=acceptsPartialList,proto3" json:"accepts_partial_list,omitempty"`
 	// Set by the coordinators' leader, for a store whose heartbeats do not reach it, and before a change.
 	CoordinatorGroup *CoordinatorGroup `protobuf:"bytes,170,opt,name=coordinator_group,json=coordinatorGroup,proto3" json:"coordinator_group,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -3054,6 +3056,13 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 func (x *DescribeRequest) GetListsReplicas() bool {
 	if x != nil {
 		return x.ListsReplicas
+	}
+	return false
+}
+
+func (x *DescribeRequest) GetAcceptsPartialList() bool {
+	if x != nil {
+		return x.AcceptsPartialList
 	}
 	return false
 }
@@ -3144,7 +3153,9 @@ type StoreDescription struct {
 	ClusterId  uint64                `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Generation uint64                `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas   []*ReplicaDescription `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	NodeId     uint64                `protobuf:"fixed64,120,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The store also has quarantined replicas, which are omitted.
+	IsPartialList bool   `protobuf:"varint,230,opt,name=is_partial_list,json=isPartialList,proto3" json:"is_partial_list,omitempty"`
+	NodeId        uint64 `protobuf:"fixed64,120,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Both are from Barriers, and set only with the replicas.
 	FencedNodeIds []uint64 `protobuf:"fixed64,121,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	StoreNodeIds  []uint64 `protobuf:"fixed64,122,rep,packed,name=store_node_ids,json=storeNodeIds,proto3" json:"store_node_ids,omitempty"`
@@ -3216,6 +3227,13 @@ func (x *StoreDescription) GetReplicas() []*ReplicaDescription {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *StoreDescription) GetIsPartialList() bool {
+	if x != nil {
+		return x.IsPartialList
+	}
+	return false
 }
 
 func (x *StoreDescription) GetNodeId() uint64 {
@@ -5031,9 +5049,10 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x12FinishClaimRequest\x12\x1a\n" +
 	"\bobserver\x18\x01 \x01(\tR\bobserver\x12\x19\n" +
 	"\bclaim_id\x18\x02 \x01(\x06R\aclaimId\x12)\n" +
-	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"\x82\x01\n" +
+	"\x04rows\x18\x03 \x03(\v2\x15.cutwater.NotifiedRowR\x04rows\"\xb5\x01\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\x12H\n" +
+	"\x0elists_replicas\x18\x01 \x01(\bR\rlistsReplicas\x121\n" +
+	"\x14accepts_partial_list\x18\xe6\x01 \x01(\bR\x12acceptsPartialList\x12H\n" +
 	"\x11coordinator_group\x18\xaa\x01 \x01(\v2\x1a.cutwater.CoordinatorGroupR\x10coordinatorGroup\"\xa1\x01\n" +
 	"\x10CoordinatorGroup\x12\x1d\n" +
 	"\n" +
@@ -5043,7 +5062,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"generation\x12-\n" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12\x1f\n" +
 	"\vis_changing\x18\x04 \x01(\bR\n" +
-	"isChanging\"\xaf\x04\n" +
+	"isChanging\"\xd8\x04\n" +
 	"\x10StoreDescription\x12Q\n" +
 	"\x14coordinator_position\x18\xd2\x01 \x01(\v2\x1d.cutwater.CoordinatorPositionR\x13coordinatorPosition\x12\x1d\n" +
 	"\n" +
@@ -5051,7 +5070,8 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x128\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\x12\x17\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1c.cutwater.ReplicaDescriptionR\breplicas\x12'\n" +
+	"\x0fis_partial_list\x18\xe6\x01 \x01(\bR\risPartialList\x12\x17\n" +
 	"\anode_id\x18x \x01(\x06R\x06nodeId\x12&\n" +
 	"\x0ffenced_node_ids\x18y \x03(\x06R\rfencedNodeIds\x12$\n" +
 	"\x0estore_node_ids\x18z \x03(\x06R\fstoreNodeIds\x12*\n" +

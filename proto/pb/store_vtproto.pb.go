@@ -1081,6 +1081,7 @@ func (m *DescribeRequest) CloneVT() *DescribeRequest {
 	}
 	r := new(DescribeRequest)
 	r.ListsReplicas = m.ListsReplicas
+	r.AcceptsPartialList = m.AcceptsPartialList
 	r.CoordinatorGroup = m.CoordinatorGroup.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1121,6 +1122,7 @@ func (m *StoreDescription) CloneVT() *StoreDescription {
 	r.CoordinatorPosition = m.CoordinatorPosition.CloneVT()
 	r.ClusterId = m.ClusterId
 	r.Generation = m.Generation
+	r.IsPartialList = m.IsPartialList
 	r.NodeId = m.NodeId
 	r.IsAcceptingLoss = m.IsAcceptingLoss
 	r.IsLocatingLostCommits = m.IsLocatingLostCommits
@@ -3639,6 +3641,9 @@ func (this *DescribeRequest) EqualVT(that *DescribeRequest) bool {
 	if !this.CoordinatorGroup.EqualVT(that.CoordinatorGroup) {
 		return false
 	}
+	if this.AcceptsPartialList != that.AcceptsPartialList {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3740,6 +3745,9 @@ func (this *StoreDescription) EqualVT(that *StoreDescription) bool {
 		return false
 	}
 	if this.IsLocatingLostCommits != that.IsLocatingLostCommits {
+		return false
+	}
+	if this.IsPartialList != that.IsPartialList {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7218,6 +7226,18 @@ func (m *DescribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsPartialList {
+		i--
+		if m.AcceptsPartialList {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.CoordinatorGroup != nil {
 		size, err := m.CoordinatorGroup.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7331,6 +7351,18 @@ func (m *StoreDescription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsPartialList {
+		i--
+		if m.IsPartialList {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsLocatingLostCommits {
 		i--
@@ -10004,6 +10036,9 @@ func (m *DescribeRequest) SizeVT() (n int) {
 		l = m.CoordinatorGroup.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsPartialList {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10072,6 +10107,9 @@ func (m *StoreDescription) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsLocatingLostCommits {
+		n += 3
+	}
+	if m.IsPartialList {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -17041,6 +17079,26 @@ func (m *DescribeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPartialList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPartialList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17519,6 +17577,26 @@ func (m *StoreDescription) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLocatingLostCommits = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartialList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartialList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27126,6 +27204,26 @@ func (m *DescribeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsPartialList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsPartialList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27604,6 +27702,26 @@ func (m *StoreDescription) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLocatingLostCommits = bool(v != 0)
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPartialList", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPartialList = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -127,7 +127,7 @@ func (d *Directory) OpenCopies(ctx context.Context) (copies []*Copy, err error) 
 // openCopy returns nil unless the file with number has a valid record, and no run uses it.
 func (d *Directory) openCopy(ctx context.Context, number uint64) *Copy {
 	info, err := d.Options.FS.Stat(d.GetPath(number))
-	if err != nil || d.files[number] != nil {
+	if err != nil || d.files[number] != nil || d.isReserved[number] {
 		return nil
 	}
 	input, err := d.Options.FS.Open(d.getRecordPath(number))

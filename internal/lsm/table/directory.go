@@ -66,7 +66,9 @@ type Directory struct {
 	// files is nil once the directory is closed.
 	files     map[uint64]*File
 	filesByID map[FileID][]*File
-	removals  sync.WaitGroup
+	// isReserved has the arguments of ReserveFile.
+	isReserved map[uint64]bool
+	removals   sync.WaitGroup
 }
 
 // OpenDirectory opens or creates a directory; the caller syncs its parent. Open all
@@ -75,7 +77,7 @@ func OpenDirectory(options Options) (d *Directory, err error) {
 	options.SectionBytes, options.PartitionBytes = cmp.Or(options.SectionBytes, 256<<10), cmp.Or(options.PartitionBytes, 2<<30)
 	// A partition is sampled and split between blocks, and so needs many.
 	options.BlockBytes = cmp.Or(options.BlockBytes, int(min(max(options.PartitionBytes/256, 4<<10), 32<<10)))
-	d = &Directory{Options: options, files: map[uint64]*File{}, filesByID: map[FileID][]*File{}}
+	d = &Directory{Options: options, files: map[uint64]*File{}, filesByID: map[FileID][]*File{}, isReserved: map[uint64]bool{}}
 	groupCacheBytes := options.CacheBytes / groupCacheDivisor
 	d.groups, d.cache.capacityBytes = newEntryCache(bytesPerGroupSlot, func() int64 { return groupCacheBytes }), options.CacheBytes-groupCacheBytes
 	d.blocks = newEntryCache(bytesPerBlockSlot, d.cache.getSpareBytes)
@@ -92,7 +94,7 @@ func OpenDirectory(options Options) (d *Directory, err error) {
 }
 
 // RemoveUnusedFiles deletes what a crash has left behind: the files of no open run, and of
-// none of copies.
+// none of copies, unless they are reserved.
 func (d *Directory) RemoveUnusedFiles(copies ...*Copy) error {
 	isReceived := map[uint64]bool{}
 	for _, c := range copies {
@@ -106,7 +108,7 @@ func (d *Directory) RemoveUnusedFiles(copies ...*Copy) error {
 		if parseError != nil || !strings.HasSuffix(name, fileSuffix) {
 			continue
 		}
-		if d.lastNumber.Store(max(d.lastNumber.Load(), number)); d.files[number] == nil && !isReceived[number] {
+		if d.lastNumber.Store(max(d.lastNumber.Load(), number)); d.files[number] == nil && !isReceived[number] && !d.isReserved[number] {
 			err = errors.Join(err, d.Options.FS.Remove(d.GetPath(number)))
 		}
 	}

@@ -75,6 +75,24 @@ func (d *Directory) RetainFile(number uint64) *File {
 	return nil
 }
 
+// ReserveFile keeps a stored file that is damaged or missing, and its number, until CancelReservation.
+// It must precede OpenCopies.
+func (d *Directory) ReserveFile(number uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isReserved[number] = true
+	d.lastNumber.Store(max(d.lastNumber.Load(), number))
+}
+
+// CancelReservation deletes the reserved file with number, unless it is open.
+func (d *Directory) CancelReservation(number uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if delete(d.isReserved, number); d.files != nil && d.files[number] == nil {
+		d.removals.Go(func() { d.removeFile(number) })
+	}
+}
+
 // ListFileNumbers returns the numbers of the open files.
 func (d *Directory) ListFileNumbers() []uint64 {
 	d.mutex.Lock()

@@ -63,7 +63,7 @@ func (s *Set) includeSplitOffReplica(replaced []*Replica, left, right replicaIma
 		return nil, nil, refusal
 	}
 	shard := right.checkpoint.State.Shard
-	if id := (raftlog.ID{Group: shard.Id, Replica: shard.Membership.FindNode(s.NodeID).GetReplicaId()}); id.Replica == 0 || s.IsRemoved(id) || s.Engine.Catalog.HasReplica(shard.Id) {
+	if id := (raftlog.ID{Group: shard.Id, Replica: shard.Membership.FindNode(s.NodeID).GetReplicaId()}); id.Replica == 0 || s.IsRemoved(id) || s.Engine.Catalog.HasReplica(shard.Id) || s.quarantine.checkRows(shard) != nil {
 		return nil, nil, refusal
 	}
 	for _, r := range s.listOverlappingReplicas(shard) {

@@ -2,13 +2,17 @@ package replica
 
 import (
 	"context"
+	"fmt"
 	"math"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/mvcc"
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/internal/store/shipping"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -16,6 +20,8 @@ import (
 
 // allReplicas is the tombstone of a shard that has been merged away.
 const allReplicas = math.MaxUint64
+
+const quarantinePollInterval = time.Second
 
 // WithLifecycle runs change while no other replica is created, destroyed or
 // resized. It returns multiraft.ErrStopped if cancelled is closed first.
@@ -27,15 +33,23 @@ func (s *Set) WithLifecycle(cancelled <-chan struct{}, change func() error) erro
 	return change()
 }
 
-// Open starts the replicas that are on disk. None can apply a split or
+// Open starts the replicas that are on disk, and quarantines those with damaged files. None can apply a split or
 // a merge until all are open.
 func (s *Set) Open(host *multiraft.Host) error {
-	s.host = host
 	err := s.WithLifecycle(nil, func() error {
+		s.host = host
 		if err := s.loadTombstones(); err != nil {
 			return err
 		}
+		for _, file := range s.Engine.DamagedAtOpen {
+			if err := s.quarantineReplicas(file.Number, file.ShardIDs); err != nil {
+				return fmt.Errorf("%w; its replicas cannot be replaced: %w", file.GetDamage(), err)
+			}
+		}
 		for _, shardID := range s.Engine.Catalog.ListShards(storage.RecordCheckpoint) {
+			if s.quarantine.hasShard(shardID) {
+				continue
+			}
 			if err := s.startReplica(shardID, false); err != nil {
 				return err
 			}
@@ -103,24 +117,34 @@ func (s *Set) HasReplayed() bool {
 // finishReplay waits until replayed splits have recreated the replicas that the catalog
 // lacks, as it can in a copy of a running store whose catalog is older than its log. A
 // log that still has no replica then belongs to one whose destruction was interrupted.
+//
+// The log of a quarantined replica may have such a split too, so no log is removed until the quarantine has ended.
 func (s *Set) finishReplay() {
-	defer close(s.replayed)
-	for replayed := map[*Replica]bool{}; ; {
-		replicas := s.ListReplicas()
-		index := slices.IndexFunc(replicas, func(r *Replica) bool { return !replayed[r] })
-		if index < 0 {
-			break
+	markReplayed := sync.OnceFunc(func() { close(s.replayed) })
+	for isFinished := false; !isFinished; {
+		hadQuarantine := s.CheckQuarantine() != nil
+		for replayed := map[*Replica]bool{}; ; {
+			replicas := s.ListReplicas()
+			index := slices.IndexFunc(replicas, func(r *Replica) bool { return !replayed[r] })
+			if index < 0 {
+				break
+			}
+			<-replicas[index].Group.Replayed()
+			replayed[replicas[index]] = true
 		}
-		<-replicas[index].Group.Replayed()
-		replayed[replicas[index]] = true
+		_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error {
+			if isFinished = !hadQuarantine && s.CheckQuarantine() == nil; !isFinished {
+				return nil
+			}
+			orphans := s.ListLogs()
+			for _, r := range s.ListReplicas() {
+				orphans = slices.DeleteFunc(orphans, func(id raftlog.ID) bool { return id == r.ID })
+			}
+			return s.removeLogs(orphans...)
+		}))
+		markReplayed()
+		isFinished = isFinished || rpc.Sleep(s.ctx, quarantinePollInterval) != nil
 	}
-	_ = s.Engine.CheckError(s.WithLifecycle(s.ctx.Done(), func() error {
-		orphans := s.ListLogs()
-		for _, r := range s.ListReplicas() {
-			orphans = slices.DeleteFunc(orphans, func(id raftlog.ID) bool { return id == r.ID })
-		}
-		return s.removeLogs(orphans...)
-	}))
 }
 
 // startReplica runs the replica whose checkpoint is in the catalog. The caller holds
@@ -248,7 +272,7 @@ func (s *Set) findMergeTarget(r *Replica) *Replica {
 // the coordinator's descriptor of the shard that holds its first row. mayDropRows runs
 // under the lifecycle lock.
 func (s *Set) DestroyIfStale(r *Replica, current *pb.ShardDescriptor, mayDropRows func() bool) {
-	isAllowed := func() bool { return s.findMergeTarget(r) == nil && mayDropRows() }
+	isAllowed := func() bool { return s.findMergeTarget(r) == nil && !s.quarantine.hasMergeTarget(r) && mayDropRows() }
 	switch shard := r.GetShard(); {
 	case IsMergedAway(shard, current):
 		s.DestroyReplica(r, allReplicas, nil, isAllowed)
@@ -263,7 +287,7 @@ func (s *Set) CreateFirstReplica(shard *pb.ShardDescriptor) {
 	isEmpty := func() bool {
 		s.mutex.RLock()
 		defer s.mutex.RUnlock()
-		return len(s.tombstones) == 0 && len(s.replicas.ListOverlapping(shard)) == 0
+		return len(s.tombstones) == 0 && len(s.replicas.ListOverlapping(shard)) == 0 && s.CheckQuarantine() == nil
 	}
 	if !isEmpty() {
 		return

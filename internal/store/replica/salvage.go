@@ -65,7 +65,7 @@ func (s *Set) canSalvage(source *Replica, request *pb.SalvageRequest) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	return !slices.ContainsFunc(request.Shards, func(shard *pb.ShardDescriptor) bool {
-		return shard.Membership.FindNode(s.NodeID) == nil ||
+		return shard.Membership.FindNode(s.NodeID) == nil || s.quarantine.checkRows(shard) != nil ||
 			slices.ContainsFunc(s.replicas.ListOverlapping(shard), func(other *pb.ShardDescriptor) bool { return other.Id != request.Source.GetId() })
 	})
 }
@@ -135,15 +135,20 @@ func adoptRegistrations(state *pb.ShardState, writer *mvcc.Writer, request *pb.S
 	state.ObservedColumns, state.ObserverRemovals = adopted.Columns, adopted.Removals
 }
 
-// DescribeReplicas returns the state and the last log position of each replica.
-func (s *Set) DescribeReplicas() (descriptions []*pb.ReplicaDescription, err error) {
+// DescribeReplicas returns the state and the last log position of each running replica. It fails
+// if others are quarantined, unless acceptsPartialList is set.
+func (s *Set) DescribeReplicas(acceptsPartialList bool) (descriptions []*pb.ReplicaDescription, isPartialList bool, err error) {
 	// The lock keeps both halves of a split in the list.
 	err = s.WithLifecycle(s.ctx.Done(), func() error {
+		cause := s.CheckQuarantine()
+		if isPartialList = cause != nil; isPartialList && !acceptsPartialList {
+			return pb.NewFailure(pb.Failure_INVALID, "%v; start those or, if they are gone, stop store %q and declare it lost too", cause, s.StoreName)
+		}
 		for _, r := range s.ListReplicas() {
 			last := r.Group.GetLastPosition()
 			descriptions = append(descriptions, &pb.ReplicaDescription{State: r.GetState(), LastTerm: last.Term, LastIndex: last.Index, Term: r.Group.GetStoredTerm()})
 		}
 		return nil
 	})
-	return descriptions, err
+	return descriptions, isPartialList, err
 }

@@ -59,7 +59,8 @@ type Set struct {
 	// is a channel so that a replica that is being stopped can cancel its wait.
 	lifecycle chan struct{}
 	// replayed is closed once the replicas have replayed their logs.
-	replayed chan struct{}
+	replayed   chan struct{}
+	quarantine quarantine
 
 	mutex      sync.RWMutex
 	replicas   shardmap.Map[*Replica]
@@ -72,7 +73,7 @@ type Set struct {
 
 // NewSet returns a set that is empty until Open. Its waits end with ctx.
 func NewSet(ctx context.Context, config Config) *Set {
-	return &Set{Config: config, ctx: ctx, lifecycle: make(chan struct{}, 1), replayed: make(chan struct{})}
+	return &Set{Config: config, ctx: ctx, lifecycle: make(chan struct{}, 1), replayed: make(chan struct{}), quarantine: quarantine{replicas: map[uint64]*quarantinedReplica{}}}
 }
 
 // GetLeaderChangeCount returns a number that grows after each change of a replica's GetLeader.

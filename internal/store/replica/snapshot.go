@@ -75,6 +75,9 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 	if shard.Membership.FindNode(s.NodeID).GetReplicaId() != id.Replica || s.IsRemoved(id) {
 		return nil, fmt.Errorf("replica %d of shard %d has been removed", id.Replica, shard.Id)
 	}
+	if err := s.quarantine.checkRows(shard); err != nil {
+		return nil, err
+	}
 	if s.Engine.Catalog.HasReplica(shard.Id) && s.FindShardReplica(shard) == nil {
 		return nil, fmt.Errorf("snapshot of shard %d has the ID of a replica with other rows", shard.Id)
 	}
@@ -87,7 +90,7 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 			}
 		}
 		mergeTarget := s.findMergeTarget(r)
-		if !isOlderCopy && (!IsMergedAway(r.GetShard(), shard) || (mergeTarget != nil && !slices.Contains(replaced, mergeTarget))) {
+		if !isOlderCopy && (!IsMergedAway(r.GetShard(), shard) || s.quarantine.hasMergeTarget(r) || (mergeTarget != nil && !slices.Contains(replaced, mergeTarget))) {
 			return nil, fmt.Errorf("snapshot of shard %d overlaps replica %d of shard %d", shard.Id, r.ID.Replica, r.ID.Group)
 		}
 		if bytes.Compare(r.GetShard().End, shard.End) > 0 && s.MayBeLastCopy(r, shard) {
@@ -98,9 +101,11 @@ func (s *Set) listReplaced(id raftlog.ID, state *pb.ShardState) ([]*Replica, err
 }
 
 func (s *Set) listOverlappingReplicas(shard *pb.ShardDescriptor) []*Replica {
-	return slices.DeleteFunc(s.ListReplicas(), func(r *Replica) bool {
-		return bytes.Compare(r.GetShard().End, shard.Start) <= 0 || bytes.Compare(r.GetShard().Start, shard.End) >= 0
-	})
+	return slices.DeleteFunc(s.ListReplicas(), func(r *Replica) bool { return !hasCommonRows(r.GetShard(), shard) })
+}
+
+func hasCommonRows(first, second *pb.ShardDescriptor) bool {
+	return bytes.Compare(first.End, second.Start) > 0 && bytes.Compare(first.Start, second.End) < 0
 }
 
 func (s *Set) replaceReplicas(replaced []*Replica, id raftlog.ID, images []replicaImage) error {

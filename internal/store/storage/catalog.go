@@ -38,6 +38,8 @@ type Catalog struct {
 	log   *raftlog.Log
 	// runs retains the stored runs of each replica, by shard.
 	runs map[uint64]lsm.Partitions
+	// deferredFiles retains the intact files of each shard that is not in runs, because it uses a DamagedFile.
+	deferredFiles map[uint64][]*table.File
 }
 
 // CatalogEdit is a set of changes that become durable together.
@@ -56,73 +58,127 @@ func getRecordID(shardID uint64, kind RecordKind) raftlog.ID {
 	return raftlog.ID{Group: shardID, Replica: uint64(kind)}
 }
 
-// repairFunction restores a file, or else removes the replicas of shardIDs, which use it, from the catalog.
-type repairFunction func(file table.FileDescriptor, damage error, shardIDs []uint64) error
-
-func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile repairFunction) error {
+// openAllRuns returns the files that it has not repaired. It does not open the runs of their shards.
+func (c *Catalog) openAllRuns(directory *lsm.Directory, repairFile func(*DamagedFile) error) ([]*DamagedFile, error) {
 	lists := map[uint64]*pb.RunList{}
 	var files []table.FileDescriptor
 	shardIDsByFile := map[uint64][]uint64{}
 	for _, shardID := range c.ListShards(RecordRuns) {
 		lists[shardID] = &pb.RunList{}
 		if err := c.ReadRecord(shardID, RecordRuns, lists[shardID]); err != nil {
-			return err
+			return nil, err
 		}
 		for _, file := range DecodeRuns(lists[shardID]).Files {
 			files, shardIDsByFile[file.Number] = append(files, file), append(shardIDsByFile[file.Number], shardID)
 		}
 	}
-	listUsers := func(file table.FileDescriptor) []uint64 {
-		return slices.DeleteFunc(c.ListShards(RecordRuns), func(shardID uint64) bool { return !slices.Contains(shardIDsByFile[file.Number], shardID) })
-	}
 	// After a failure these stay referenced, and so on disk.
-	opened, err := openFiles(directory, files, listUsers, repairFile)
+	opened, damagedFiles, err := openFiles(directory, files, repairFile)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	c.mutex.Lock()
+	for _, file := range damagedFiles {
+		directory.ReserveFile(file.Number)
+		file.ShardIDs = shardIDsByFile[file.Number]
+		for _, shardID := range file.ShardIDs {
+			c.deferredFiles[shardID] = nil
+		}
+	}
+	c.mutex.Unlock()
 	for _, shardID := range c.ListShards(RecordRuns) {
+		if c.hasDeferredRuns(shardID) {
+			continue
+		}
 		if err := c.openRuns(shardID, lists[shardID], directory); err != nil {
-			return fmt.Errorf("open the runs of shard %d: %w", shardID, err)
+			return nil, fmt.Errorf("open the runs of shard %d: %w", shardID, err)
 		}
 	}
 	for _, f := range opened {
+		c.retainDeferredFile(directory, f.Number, shardIDsByFile[f.Number])
 		f.Release()
 	}
-	return nil
+	return damagedFiles, nil
 }
 
 // openFiles opens all intact files before it repairs any. The stores that are to provide the
-// damaged ones may be starting too, and waiting for those. It omits the damaged files for which
-// listUsers no longer returns a shard.
-func openFiles(directory *lsm.Directory, files []table.FileDescriptor, listUsers func(table.FileDescriptor) []uint64, repairFile repairFunction) (opened []*table.File, _ error) {
-	openFile := func(file table.FileDescriptor) error {
-		f, err := openStoredFile(directory, file)
-		if err == nil {
+// damaged ones may be starting too, and waiting for those. It attempts no repair after one that has found no copy.
+func openFiles(directory *lsm.Directory, files []table.FileDescriptor, repairFile func(*DamagedFile) error) (opened []*table.File, damagedFiles []*DamagedFile, _ error) {
+	isDamaged := map[uint64]bool{}
+	for _, file := range files {
+		switch f, err := openStoredFile(directory, file); {
+		case err == nil:
 			opened = append(opened, f)
+		case !errors.Is(err, table.ErrCorrupted):
+			return nil, nil, err
+		case !isDamaged[file.Number]:
+			isDamaged[file.Number], damagedFiles = true, append(damagedFiles, &DamagedFile{FileDescriptor: file, damage: err})
 		}
+	}
+	for ; len(damagedFiles) > 0; damagedFiles = damagedFiles[1:] {
+		file := damagedFiles[0]
+		if err := repairFile(file); isCopyMissing(err) {
+			file.repairError = err
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		f, err := openStoredFile(directory, file.FileDescriptor)
+		if err != nil {
+			return nil, nil, err
+		}
+		opened = append(opened, f)
+	}
+	return opened, damagedFiles, nil
+}
+
+// hasDeferredRuns reports whether the runs of a stored shard await OpenDeferredRuns.
+func (c *Catalog) hasDeferredRuns(shardID uint64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, isDeferred := c.deferredFiles[shardID]
+	return isDeferred
+}
+
+// retainDeferredFile retains the open file with number for each of shardIDs that has deferred runs.
+func (c *Catalog) retainDeferredFile(directory *lsm.Directory, number uint64, shardIDs []uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, shardID := range shardIDs {
+		if files, isDeferred := c.deferredFiles[shardID]; isDeferred {
+			c.deferredFiles[shardID] = append(files, directory.RetainFile(number))
+		}
+	}
+}
+
+// OpenDeferredRuns opens the runs of a shard whose damaged files are all repaired, unless they are open.
+func (c *Catalog) OpenDeferredRuns(directory *lsm.Directory, shardID uint64) error {
+	if !c.hasDeferredRuns(shardID) {
+		return nil
+	}
+	var list pb.RunList
+	if err := c.ReadRecord(shardID, RecordRuns, &list); err != nil {
 		return err
 	}
-	var damagedFiles []table.FileDescriptor
-	for _, file := range files {
-		if err := openFile(file); errors.Is(err, table.ErrCorrupted) {
-			damagedFiles = append(damagedFiles, file)
-		} else if err != nil {
-			return nil, err
-		}
+	runs, err := directory.OpenPartitions(DecodeRuns(&list).Partitions)
+	if err != nil {
+		return err
 	}
-	// A file that several shards use is repaired for the first.
-	for _, file := range damagedFiles {
-		err := openFile(file)
-		if shardIDs := listUsers(file); len(shardIDs) > 0 && errors.Is(err, table.ErrCorrupted) {
-			if err = repairFile(file, err, shardIDs); err == nil {
-				err = openFile(file)
-			}
-		}
-		if err != nil && len(listUsers(file)) > 0 {
-			return nil, err
-		}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.releaseRuns(shardID)
+	c.runs[shardID] = runs
+	return nil
+}
+
+// releaseRuns drops the references of a shard. The caller holds the mutex.
+func (c *Catalog) releaseRuns(shardID uint64) {
+	c.runs[shardID].Release()
+	delete(c.runs, shardID)
+	for _, f := range c.deferredFiles[shardID] {
+		f.Release()
 	}
-	return opened, nil
+	delete(c.deferredFiles, shardID)
 }
 
 // openStoredFile opens a file that a record names. The caller must release it.
@@ -236,8 +292,7 @@ func (c *Catalog) Commit(edit *CatalogEdit) error {
 		return err
 	}
 	for _, shardID := range slices.AppendSeq(edit.removed, maps.Keys(edit.runs)) {
-		c.runs[shardID].Release()
-		delete(c.runs, shardID)
+		c.releaseRuns(shardID)
 	}
 	maps.Copy(c.runs, edit.runs)
 	return nil

@@ -65,9 +65,9 @@ type Config struct {
 	Tasks *sync.WaitGroup
 	// RepairFromPeer restores a damaged or missing file.
 	RepairFromPeer func(table.FileDescriptor) error
-	// DiscardReplicas deletes the replicas of listShardIDs, or none if one may be a needed copy. No replica
-	// changes its range between that call and the deletion. failure is the result of RepairFromPeer.
-	DiscardReplicas func(listShardIDs func() []uint64, failure *MissingCopyError) error
+	// DiscardReplicas quarantines the replicas of listShardIDs, which use the file fileNumber. It then deletes all
+	// that are quarantined for that file, or none if one may be a needed copy. failure is the result of RepairFromPeer.
+	DiscardReplicas func(fileNumber uint64, listShardIDs func() []uint64, failure *MissingCopyError) error
 
 	// These are the methods of node.Node.
 	OpenLog       func(kind restart.LogKind, path string) (*raftlog.Log, error)
@@ -84,6 +84,8 @@ type Engine struct {
 	Catalog   *Catalog
 	// RetainedAtOpen has the results of RetainFiles that earlier processes have not released.
 	RetainedAtOpen []*RetainedFiles
+	// DamagedAtOpen has the files that Open has not repaired. Their replicas must not start before ResolveDamage succeeds.
+	DamagedAtOpen []*DamagedFile
 
 	ctx context.Context
 	// signal wakes the Scheduler.
@@ -120,8 +122,8 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	}
 	log, err := e.OpenLog(restart.Catalog, e.FS.PathJoin(path, catalogDirectoryName))
 	if err == nil {
-		e.Catalog = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}}
-		err = e.Catalog.openAllRuns(e.Directory, e.repairUnopenedFile)
+		e.Catalog = &Catalog{log: log, runs: map[uint64]lsm.Partitions{}, deferredFiles: map[uint64][]*table.File{}}
+		e.DamagedAtOpen, err = e.Catalog.openAllRuns(e.Directory, func(file *DamagedFile) error { return e.repairFile(file.FileDescriptor, file.damage) })
 	}
 	if err == nil {
 		err = e.openRetainedFiles()
@@ -129,7 +131,7 @@ func (e *Engine) Open() (transfers []*transfer.Receiver, err error) {
 	if err != nil {
 		return nil, err
 	}
-	// OpenReceivers would delete the files of discarded replicas too, and fail if one is gone.
+	// OpenReceivers would delete the released files too, and fail if one is gone.
 	e.Directory.WaitForRemovals()
 	transfers, err = transfer.OpenReceivers(e.ctx, e.Directory)
 	if err = errors.Join(err, e.SyncDirectory(path), e.SyncDirectory(e.DataDirectory)); err != nil {

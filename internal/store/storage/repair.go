@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,23 +45,63 @@ func (e *MissingCopyError) Error() string {
 
 func (e *MissingCopyError) Unwrap() error { return e.Cause }
 
+func isCopyMissing(err error) bool {
+	_, isMissing := errors.AsType[*MissingCopyError](err)
+	return isMissing
+}
+
 // discardReplicas follows a repairFile that returned repairError. The peers may have the same rows in other
 // files, and then send snapshots. It returns an error that wraps repairError, unless the replicas are deleted.
-func (e *Engine) discardReplicas(repairError error, listShardIDs func() []uint64) error {
+func (e *Engine) discardReplicas(fileNumber uint64, repairError error, listShardIDs func() []uint64) error {
 	failure, isMissing := errors.AsType[*MissingCopyError](repairError)
 	if !isMissing {
 		return repairError
 	}
-	if err := e.DiscardReplicas(listShardIDs, failure); err != nil {
+	if err := e.DiscardReplicas(fileNumber, listShardIDs, failure); err != nil {
 		return fmt.Errorf("%w; its replicas cannot be replaced: %w", repairError, err)
 	}
 	e.Logger.Warn("the replicas that used a damaged run file are deleted, and will be received from other stores", "error", repairError)
 	return nil
 }
 
-// repairUnopenedFile is the repairFunction of Open.
-func (e *Engine) repairUnopenedFile(file table.FileDescriptor, damage error, shardIDs []uint64) error {
-	return e.discardReplicas(e.repairFile(file, damage), func() []uint64 { return shardIDs })
+// DamagedFile is a stored file that Open has found damaged or missing.
+type DamagedFile struct {
+	table.FileDescriptor
+	// ShardIDs are the shards that used the file at Open.
+	ShardIDs []uint64
+
+	damage error
+	// repairError is the result of the repair in Open, until the first ResolveDamage.
+	repairError error
+}
+
+// GetDamage returns the error with which the file failed to open.
+func (f *DamagedFile) GetDamage() error { return f.damage }
+
+// ResolveDamage repairs file, or else deletes the replicas that are quarantined for it. It may be repeated after a failure.
+func (e *Engine) ResolveDamage(file *DamagedFile) (err error) {
+	if slices.ContainsFunc(file.ShardIDs, e.Catalog.hasDeferredRuns) {
+		if err, file.repairError = file.repairError, nil; err == nil {
+			err = e.repairDeferredFile(file)
+		}
+		err = e.discardReplicas(file.Number, err, func() []uint64 { return nil })
+	}
+	if err == nil {
+		e.Directory.CancelReservation(file.Number)
+	}
+	return err
+}
+
+func (e *Engine) repairDeferredFile(file *DamagedFile) error {
+	if err := e.repairFile(file.FileDescriptor, file.damage); err != nil {
+		return err
+	}
+	f, err := openStoredFile(e.Directory, file.FileDescriptor)
+	if err == nil {
+		e.Catalog.retainDeferredFile(e.Directory, f.Number, file.ShardIDs)
+		f.Release()
+	}
+	return err
 }
 
 // maxRepairCount ends the repairs of a file whose disk loses them, or whose damage has valid checksums.
@@ -121,7 +162,7 @@ func (e *Engine) discardUsers(f *table.File, repairError error) error {
 	if !isPartial {
 		return repairError
 	}
-	return e.discardReplicas(repairError, func() []uint64 { return e.Catalog.listShardsUsingSections(f, unrepaired.SectionIndexes) })
+	return e.discardReplicas(f.Number, repairError, func() []uint64 { return e.Catalog.listShardsUsingSections(f, unrepaired.SectionIndexes) })
 }
 
 // isDamageUnused reports whether the repair that returned err has left damage only in sections of f

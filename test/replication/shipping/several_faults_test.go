@@ -75,8 +75,10 @@ func TestStoresStartTogetherWithDamageInOneShard(t *testing.T) {
 
 func TestStoresStartTogetherWithDamageInDifferentShards(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
-		exitCount := f.restartWithDamagedShards(2)
-		knownbug.ExpectFailure(t, "storage-damage-in-two-shards-deadlocks-start", func(t require.TestingT) { require.Zero(t, exitCount) })
+		require.Zero(t, f.restartWithDamagedShards(2))
+		for _, node := range f.followers {
+			f.requireRowsOn(node)
+		}
 	})
 }
 
