@@ -20,7 +20,8 @@ import (
 // The records of increments are those of all copies. An increment writes its record into its base
 // and into the sources from which that was merged, and a merged copy consults those sources. So it
 // may be removed only while they exist, or after a prune has removed them and found no record that
-// the copy lacks.
+// the copy lacks. A copy by another program, such as cp, lacks the later records of its original
+// and has no link to it, so only the operator can release it.
 
 const (
 	// sourceFileName has the dependentRecord of the source of a copy, until a prune removes that source.
@@ -91,6 +92,26 @@ func (m member) listSources(ctx context.Context) (sources []location.Directory, 
 func (m member) isCopiedIn(ctx context.Context, directory location.Directory) bool {
 	manifest, err := ReadManifest(ctx, directory)
 	return err == nil && manifest.ID == m.ID && manifest.Partition == m.Partition
+}
+
+// computeInstanceID returns a value that differs in each copy of m.
+func (m member) computeInstanceID(ctx context.Context) (string, error) {
+	fileName := ""
+	if len(m.Files) > 0 {
+		fileName = m.Files[0].Name
+	}
+	instanceID, err := location.GetInstanceID(ctx, m.directory, fileName)
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(instanceID))), err
+}
+
+// isForeignCopy reports whether another program has written the backup in directory. It also returns true if it cannot tell.
+func isForeignCopy(ctx context.Context, directory location.Directory) bool {
+	manifest, err := ReadManifest(ctx, directory)
+	if err != nil {
+		return true
+	}
+	instanceID, err := member{manifest, directory}.computeInstanceID(ctx)
+	return err != nil || instanceID != manifest.InstanceID
 }
 
 // checkReplacement fails unless directory has an intact chain for the backup of d, which does not

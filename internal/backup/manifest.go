@@ -38,6 +38,8 @@ type Manifest struct {
 	// HasVerifiedChunks is set if all chunks of the chain, also of one that was merged, arrived with
 	// checksums. Any other backup may lack rows although its files are intact.
 	HasVerifiedChunks bool `json:"verified_chunks,omitempty"`
+	// InstanceID is the result of computeInstanceID when the backup was written. It is set with RecordsIncrements.
+	InstanceID string `json:"instance_id,omitempty"`
 	// Base is set in an increment.
 	Base BaseReference `json:"base,omitzero"`
 	// Range has the rows of the partition, and is the same throughout a chain.

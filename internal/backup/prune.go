@@ -189,6 +189,8 @@ func (d *PruneDecision) keepIfNeeded(ctx context.Context, removed []*PruneDecisi
 		d.Action, d.Reason = ActionKeepUnrecorded, "v0.4.0 can have written an increment of it elsewhere"
 	case !hasAllSources:
 		d.Action, d.Reason = ActionKeepUnrecorded, "it is a merged copy, and the increments of its missing source may need it"
+	case slices.ContainsFunc(append(sources, d.member.directory), func(holder location.Directory) bool { return isForeignCopy(ctx, holder) }):
+		d.Action, d.Reason = ActionKeepUnrecorded, "another program has copied it or its source, and the increments of the original may need it"
 	default:
 		return nil
 	}

@@ -151,6 +151,9 @@ type pruneModel struct {
 	// isCopied has the IDs of the backups that copyBackup has copied, and baseIDByID the base of each increment.
 	isCopied   map[string]bool
 	baseIDByID map[string]string
+	// isFromCopyByName has the directories that copyBackup has written and their merged copies, and
+	// hasCopiedBase the IDs of the increments that were taken of one.
+	isFromCopyByName, hasCopiedBase map[string]bool
 	// sourceByName has the source of each merged copy.
 	sourceByName map[string]string
 	// selectedName is the directory to which the next operation is likely to apply.
@@ -175,7 +178,7 @@ func (m *pruneModel) runStep(step int) {
 	manifest, err := ReadManifest(m.t.Context(), location.Local(m.getPath(name)))
 	require.NoError(m.t, err)
 	_, openErr := Open(m.t.Context(), location.Local(m.getPath(name)))
-	// The deletion of a backup with an unrecorded copy is prune-removes-earlier-copy-of-lost-base.
+	// The source of a backup with an unlinked copy may lack its records.
 	sourceName, canReplace := m.sourceByName[name], false
 	if sources := listSourcesOf(m.t.Context(), location.Local(m.getPath(name))); len(sources) > 0 {
 		canReplace = m.isIntact(sourceName) && !m.hasUnlinkedCopy[manifest.ID]
@@ -185,10 +188,12 @@ func (m *pruneModel) runStep(step int) {
 		m.t.Log("increment", newName, "of", name)
 		m.writeBackup(newName, name)
 		m.baseIDByID[fmt.Sprint(m.backupCount)] = manifest.ID
+		m.hasCopiedBase[fmt.Sprint(m.backupCount)] = m.isFromCopyByName[name]
 	case choice >= 4 && choice < 7 && m.isIntact(name):
 		m.t.Log("merge", name, "into", newName)
 		m.mergeBackup(name, newName)
 		m.sourceByName[newName], m.selectedName = name, newName
+		m.isFromCopyByName[newName] = m.isFromCopyByName[name]
 	case (choice == 7 || choice == 8) && !m.copiesAndMoves:
 		m.t.Log("damage", name)
 		m.damageBackup(name, choice == 7)
@@ -196,10 +201,11 @@ func (m *pruneModel) runStep(step int) {
 		m.t.Log("copy", name, "to", newName)
 		m.copyBackup(name, newName)
 		m.hasUnlinkedCopy[manifest.ID] = true
-		m.isCopied[manifest.ID] = true
+		m.isCopied[manifest.ID], m.isFromCopyByName[newName] = true, true
 	case choice == 8:
 		m.t.Log("move", name, "to", newName)
 		m.moveBackup(name, newName)
+		m.isFromCopyByName[newName] = m.isFromCopyByName[name]
 		m.hasUnlinkedCopy[manifest.ID] = true
 	case choice == 9:
 		m.t.Log("damage", name)
@@ -252,18 +258,18 @@ func (m *pruneModel) checkPrune(rootName string, keptCount int) {
 	}
 }
 
-// isUnprotected reports whether a backup outside the root is subject to prune-removes-base-of-copied-increment
-// or, if it needs --base, to prune-removes-earlier-copy-of-lost-base.
+// isUnprotected reports whether a backup outside the root is subject to prune-removes-base-of-copied-increment:
+// it was copied, or it was taken of a copy that is now lost.
 func (m *pruneModel) isUnprotected(backupID string, needsNoFlags bool) bool {
 	baseID := m.baseIDByID[backupID]
-	return baseID != "" && (m.isCopied[backupID] || (m.isCopied[baseID] && !needsNoFlags) || m.isUnprotected(baseID, needsNoFlags))
+	return baseID != "" && (m.isCopied[backupID] || (m.hasCopiedBase[backupID] && !needsNoFlags) || m.isUnprotected(baseID, needsNoFlags))
 }
 
 func TestPruneKeepsRestorableBackupsAfterRandomOperations(t *testing.T) {
 	for seed := range uint64(120) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			model := &pruneModel{newBackupTree(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0, map[string]bool{}, map[string]bool{}, map[string]string{}, map[string]string{}, ""}
+			model := &pruneModel{newBackupTree(t), rand.New(rand.NewPCG(seed, 0)), seed%2 == 0, map[string]bool{}, map[string]bool{}, map[string]string{}, map[string]bool{}, map[string]bool{}, map[string]string{}, ""}
 			for step := range 40 {
 				model.runStep(step)
 			}
@@ -365,16 +371,62 @@ func TestPruneKeepsSourceThatItsCopyReplacesAfterThePlan(t *testing.T) {
 }
 
 func TestPruneKeepsEarlierCopyOfLostBase(t *testing.T) {
+	for variant, replaceBase := range map[string]func(*backupTree){
+		"moved back":  func(tree *backupTree) { tree.deleteBackup("root/0"); tree.moveBackup("tape/0", "root/0") },
+		"copied back": func(tree *backupTree) { tree.deleteBackup("root/0"); tree.copyBackup("tape/0", "root/0") },
+		"copied into the emptied directory": func(tree *backupTree) {
+			for _, name := range tree.listNames("root/0/*") {
+				tree.deleteBackup(name)
+			}
+			tree.copyBackup("tape/0", "root/0")
+		},
+		"left in another root": func(tree *backupTree) { tree.deleteBackup("root/0") },
+		"merged back": func(tree *backupTree) {
+			tree.deleteBackup("root/0")
+			tree.mergeBackup("tape/0", "root/0")
+			tree.damageBackup("tape/0", false)
+		},
+	} {
+		t.Run(variant, func(t *testing.T) {
+			tree := newBackupTree(t)
+			tree.writeBackup("root/0", "")
+			tree.copyBackup("root/0", "tape/0")
+			tree.writeBackup("archive/1", "root/0")
+			tree.writeBackup("root/2", "")
+			tree.writeBackup("tape/3", "")
+			replaceBase(tree)
+			expected := tree.findRestorableBackups()["archive/1"]
+			require.NotZero(t, expected)
+			tree.pruneBackups("root", 1)
+			tree.pruneBackups("tape", 1)
+			require.Equal(t, expected, tree.findRestorableBackups()["archive/1"])
+		})
+	}
+}
+
+func TestPruneRemovesRenamedBackupAndReleasedCopy(t *testing.T) {
 	tree := newBackupTree(t)
 	tree.writeBackup("root/0", "")
-	tree.copyBackup("root/0", "tape/0")
-	tree.writeBackup("archive/1", "root/0")
+	tree.writeBackup("root/1", "")
+	tree.copyBackup("root", "mirror")
+	tree.moveBackup("root", "renamed")
+	tree.pruneBackups("renamed", 1)
+	decisions, err := PlanPruning(t.Context(), location.Local(tree.getPath("mirror")), 1, true)
+	require.NoError(t, err)
+	require.NoError(t, ApplyPruning(t.Context(), decisions))
+	require.Equal(t, []string{"mirror/1", "renamed/1"}, tree.listNames("*/*"))
+}
+
+func TestPruneKeepsOriginalOfLostCopyWithIncrement(t *testing.T) {
+	tree := newBackupTree(t)
+	tree.writeBackup("root/0", "")
+	tree.copyBackup("root/0", "archive/0")
+	tree.writeBackup("archive/1", "archive/0")
 	tree.writeBackup("root/2", "")
-	tree.deleteBackup("root/0")
-	tree.moveBackup("tape/0", "root/0")
-	require.True(t, tree.isIntact("archive/1"))
+	tree.deleteBackup("archive/0")
+	require.Contains(t, tree.findRestorableBackups(), "archive/1")
 	tree.pruneBackups("root", 1)
-	knownbug.ExpectFailure(t, "prune-removes-earlier-copy-of-lost-base", func(t require.TestingT) { require.True(t, tree.isIntact("archive/1")) })
+	knownbug.ExpectFailure(t, "prune-removes-base-of-copied-increment", func(t require.TestingT) { require.Contains(t, tree.findRestorableBackups(), "archive/1") })
 }
 
 func TestPruneKeepsBaseOfCopiedIncrement(t *testing.T) {

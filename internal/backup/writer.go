@@ -160,6 +160,11 @@ func (w *Writer) Finish(ctx context.Context, manifest Manifest) (*Manifest, erro
 	} else if err := w.checkBase(ctx); err != nil {
 		return nil, err
 	}
+	if manifest.RecordsIncrements {
+		if manifest.InstanceID, err = (member{&manifest, w.directory}).computeInstanceID(ctx); err != nil {
+			return nil, err
+		}
+	}
 	encoded, err := encodeManifest(manifest)
 	if err != nil {
 		return nil, err

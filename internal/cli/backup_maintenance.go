@@ -97,9 +97,9 @@ func newBackupPruneCommand() *cobra.Command {
 their bases, and remove the older ones. The command first reads the N backups to prove
 that they are intact. It also keeps the bases of running increments, and of those outside ROOT.
 
-A backup from before 'upgrade finalize' of v0.5.0, and a merged copy whose source was deleted or
-replaced by hand, can have increments of which they have no record. Those backups stay until
---no-unrecorded-increments states that none that you need is outside ROOT.
+A backup from before 'upgrade finalize' of v0.5.0, a copy by another program such as cp, and a
+merged copy whose source was deleted or replaced by hand, can have increments of which they have
+no record. They stay until --no-unrecorded-increments states that none that you need is outside ROOT.
 
 If ROOT has only some partitions of each backup, name N backups with --complete-backup.
 Pass the same backups on every machine, and first succeed with --dry-run on all of them.`,
