@@ -17,7 +17,6 @@ import (
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/observer"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 // startFirstStage indexes pages, and leaves the ranking views behind.
@@ -142,7 +141,6 @@ func TestRepeatedUnblockWaitsForNoOtherBlock(t *testing.T) {
 
 func TestRepeatedUnblockWaitsForNoOtherBlockIfRankingLagExceedsRetention(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		response := repeatUnblockAfterOtherBlock(t, 10*time.Second, time.Minute)
-		knownbug.ExpectFailure(t, "repeated-unblock-waits-for-other-blocks", func(t require.TestingT) { require.NotContains(t, response, `"error"`) })
+		require.NotContains(t, repeatUnblockAfterOtherBlock(t, 10*time.Second, time.Minute), `"error"`)
 	})
 }

@@ -6,10 +6,10 @@
 
 **Cause:** a deleted block has no timestamp, so the request waited for the ranking views through the version of the whole list.
 
-**Fix:** if a scan of changes shows that the block's cell has not changed since the ranking watermark, the request waits no further.
+**First fix:** if a scan of changes showed that the block's cell had not changed since the ranking watermark, the request waited no further. That scan failed once garbage collection had passed the watermark: `repeated-unblock-waits-for-other-blocks`.
 
-**Cost:** one poll of the ranking queue and one scan for each `unblock`.
+**Fix:** the scan is gone. A removal sets an empty cell, chosen by a 16-bit hash of the block, in the row of the list's version, and the request waits for that cell's timestamp. v0.4.0 sets no such cell, and an older one would end the wait too early. So each change also sets a cell whose timestamp equals the version. If they differ, the version is the bound, and the next change keeps its own timestamp as one for all blocks. v0.4.0 reads none of these cells.
 
-**Still open:** the scan fails once garbage collection has passed the watermark, and the request then waits as before: `repeated-unblock-waits-for-other-blocks`. A fix needs a stored timestamp for each removed block, which was not built.
+**Cost:** one more read and one or two more cells for each change, and at most 65,538 cells in all. An `unblock` also waits for a later one with the same hash, and for changes that v0.4.0 makes.
 
-**Tests:** `TestRepeatedUnblockWaitsForNoOtherBlock`, and for the open part `TestRepeatedUnblockWaitsForNoOtherBlockIfRankingLagExceedsRetention`.
+**Tests:** `TestRepeatedUnblockWaitsForNoOtherBlock`, `TestRepeatedUnblockWaitsForNoOtherBlockIfRankingLagExceedsRetention` and `TestTimestampOfRemovedBlockCoversOnlyItsRemovalAndUntrackedChanges`.

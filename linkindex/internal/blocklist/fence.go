@@ -64,6 +64,7 @@ func supersedeBlockList(ctx context.Context, transaction client.ReadWriter) erro
 	if err == nil {
 		transaction.Set(BuildListVersionKey(version.Timestamp, SupersededColumn), nil)
 		transaction.Set(BlockListVersionKey, nil)
+		err = trackVersion(ctx, transaction, version.Timestamp)
 	}
 	return err
 }

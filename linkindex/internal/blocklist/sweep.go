@@ -120,6 +120,7 @@ func (b *StoredBlock) advanceSweep(ctx context.Context, transaction client.ReadW
 	}
 	if b.State = b.State.getFinalState(); b.State == "" {
 		transaction.Delete(b.buildKey())
+		transaction.Set(b.buildRemovalKey(), nil)
 	} else {
 		b.WriteCell(transaction)
 	}
