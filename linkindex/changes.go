@@ -207,7 +207,7 @@ func (s *changeScan) openEarlierSnapshot(ctx context.Context) (err error) {
 	if s.earlier, err = s.index.cluster.NewSnapshotAt(ctx, s.since); err != nil {
 		return err
 	}
-	return cmp.Or(checkRankingPhase(ctx, s.earlier, s.query), checkRankingPhase(ctx, s.snapshot, s.query), s.readReferrerPartitionRule(ctx))
+	return cmp.Or(s.checkRankingPhase(ctx, s.earlier), s.checkRankingPhase(ctx, s.snapshot), s.readReferrerPartitionRule(ctx))
 }
 
 // readEarlierCells returns the cell at s.since of each selected change of page.

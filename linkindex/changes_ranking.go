@@ -16,12 +16,16 @@ type ReferrerCount = ranking.ReferrerCount
 
 const rankingChanges = FeatureChanges | DomainLinkChanges | ReferrerCountChanges
 
-// checkRankingPhase fails with ErrInvalidFilter if query has a ranking view, and the snapshot of reader lacks them.
-func checkRankingPhase(ctx context.Context, reader client.Reader, query ChangeQuery) error {
-	if !query.hasView(rankingChanges) {
+// checkRankingPhase fails with ErrInvalidFilter if the query has a ranking view, and snapshot lacks them.
+func (s *changeScan) checkRankingPhase(ctx context.Context, snapshot *client.Snapshot) error {
+	if !s.query.hasView(rankingChanges) {
 		return nil
 	}
-	state, err := ranking.ReadState(ctx, reader)
+	// A final state is cached, and so needs no shard of MetadataTable.
+	state, err := s.index.ranking.GetState(ctx)
+	if err == nil && (!state.Phase.IsFinal() || snapshot.Timestamp() < state.Since) {
+		state, err = ranking.ReadState(ctx, snapshot)
+	}
 	if err == nil && state.Phase != RankingComplete {
 		return fmt.Errorf("%w: the ranking views were off or still being filled at the start or the end of the batch; start from an export that has them", ErrInvalidFilter)
 	}

@@ -50,14 +50,14 @@ func (s *changeScan) readReferrerPartitionRule(ctx context.Context) error {
 	if !s.query.hasView(ReferrerCountChanges) || s.query.Partition.IsWhole() {
 		return nil
 	}
-	earlierCell, earlierErr := s.earlier.Get(ctx, schema.ReferrerPartitionKey)
-	cell, err := s.snapshot.Get(ctx, schema.ReferrerPartitionKey)
+	wasVersion8, earlierErr := s.index.IsVersion8Snapshot(ctx, s.earlier)
+	isVersion8, err := s.index.IsVersion8Snapshot(ctx, s.snapshot)
 	switch err := cmp.Or(earlierErr, err); {
 	case err != nil:
 		return err
-	case cell.Exists != earlierCell.Exists:
+	case isVersion8 != wasVersion8:
 		return ErrPartitionChanged
-	case cell.Exists:
+	case isVersion8:
 		s.referrerPartitionTable = schema.DomainTable
 	default:
 		s.referrerPartitionTable = ranking.ReferrerCountTable

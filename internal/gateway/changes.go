@@ -203,7 +203,9 @@ func (c *changeStream) checkFirstView(ctx context.Context, until *client.Snapsho
 	}
 	view := c.options.Views[0]
 	if view == api.FeedReferringDomains {
-		view = api.FeedDomains
+		// This view has no file, and its table is in other shards than that of the domains.
+		query := linkindex.ChangeQuery{Views: linkindex.ReferrerCountChanges, Domain: c.query.Domain}
+		return export.CheckRange(ctx, until, query.ListRanges()[0])
 	}
 	file := export.FindFile(view + "." + string(api.FormatJSONLines))
 	rows, err := file.GetRange(linkindex.Filter{Domain: c.query.Domain, URLPrefix: c.query.URLPrefix})

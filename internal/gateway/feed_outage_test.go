@@ -29,6 +29,31 @@ func TestFeedOfDomainReadsNoMetadata(t *testing.T) {
 	})
 }
 
+// The locks stand for that shard, which also has the domain summaries.
+func TestFeedsOfRankingViewsReadNoRowInShardOfMetadata(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startTakedownFixture(t, 0)
+		since := f.createCheckpoint()
+		queries := []string{"views=link_features", "views=domain_links", "views=referring_domains", "views=referring_domains&partition=1/2"}
+		for _, query := range queries {
+			f.requireAccepted("GET /v1/changes?until=now&since=%s&%s", since, query)
+		}
+		lockContext, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer cancel()
+		for _, key := range []client.Key{
+			{Table: linkindex.MetadataTable, Row: "ranking_views", Column: "v"},
+			{Table: linkindex.MetadataTable, Row: "referrer_partition", Column: "v"},
+			{Table: "dm", Column: "absent"},
+		} {
+			holdUndecidedLock(lockContext, t, f.cluster, key)
+		}
+		for _, query := range queries {
+			require.Contains(t, f.requireAccepted("GET /v1/changes?until=now&since=%s&%s", since, query), `"type":"checkpoint"`)
+			require.NoError(t, lockContext.Err(), "the feed with %s has waited for a lock", query)
+		}
+	})
+}
+
 // createRangeCheckpoints holds a lock on lockedKey, and commits checkpoints of ranges of table
 // whose bounds together exceed the size limit of a timeline.
 func createRangeCheckpoints(t *testing.T, table string) (err error) {

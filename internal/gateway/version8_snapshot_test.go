@@ -16,7 +16,6 @@ import (
 	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/linkindex"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 func requireVersion8Snapshot(t *testing.T, gateway *service) {
@@ -56,8 +55,7 @@ func TestFeedOfRankingViewNeedsNoShardOfMetadata(t *testing.T) {
 		cluster.StoreNodes[0].Stop()
 		// CheckChanges precedes the first batch of a feed, and reads no row of a view.
 		require.NoError(t, gateway.index.CheckChanges(ctx, snapshot, snapshot.Timestamp(), linkindex.ChangeQuery{Views: linkindex.PageChanges}))
-		err = gateway.index.CheckChanges(ctx, snapshot, snapshot.Timestamp(), query)
-		knownbug.ExpectFailure(t, "ranking-feed-needs-metadata-shard", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, gateway.index.CheckChanges(ctx, snapshot, snapshot.Timestamp(), query))
 	})
 }
 

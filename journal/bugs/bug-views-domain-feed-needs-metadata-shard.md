@@ -8,6 +8,6 @@
 
 **Fix:** it asks the coordinators for the history, and reads the list only if that has changed.
 
-**Not changed:** a [feed of a ranking view](bug-ranking-feed-needs-metadata-shard.md) reads the phase of those views from that shard.
+**Fixed separately:** a [feed of a ranking view](bug-ranking-feed-needs-metadata-shard.md) read the phase of those views from that shard.
 
 **Test:** `TestFeedOfDomainReadsNoMetadata`.
