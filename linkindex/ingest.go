@@ -138,8 +138,19 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 		if err != nil {
 			return err
 		}
+		records, err := newRecordWriter(ctx, transaction, cells)
+		if err != nil {
+			return err
+		}
 		for keyIndex, cell := range cells {
 			versionIndex := winners[keyIndex]
+			if cell.Column == schema.NotModifiedColumn {
+				result.Timestamp = max(result.Timestamp, x.getReadableTimestamp(records.getRecordCell(cell.Row).Timestamp))
+				if result.IsWritten[versionIndex], err = records.writeIfGreater(versions[versionIndex]); err != nil {
+					return fmt.Errorf("not-modified record of page %s: %w", versions[versionIndex].url, err)
+				}
+				continue
+			}
 			version, order := versions[versionIndex], 1
 			if cell.Exists {
 				if order, err = schema.CompareEncodedPages(version.url, version.value, cell.Value, x.writesVersion8()); err != nil {
@@ -169,7 +180,7 @@ func (x *Index) commitVersions(ctx context.Context, options client.WriteOptions,
 				transaction.Set(keys[keyIndex], version.value)
 			}
 		}
-		return nil
+		return records.rewriteIndexedVersions(ctx)
 	})
 	if errors.Is(err, client.ErrUndetermined) {
 		return WriteResult{IsWritten: result.IsWritten}, err

@@ -71,7 +71,15 @@ func (l InitialLoad) ImportPages(ctx context.Context, versions []Version) error 
 		group.Go(func() error {
 			return l.load.ImportCandidates(ctx, func(writer client.ReadWriter) error {
 				for _, version := range round {
-					writer.Set(client.Key{Table: schema.PageTable, Row: version.row, Column: version.getColumn()}, version.value)
+					if !schema.IsRevokingRecord(version.value) {
+						writer.Set(client.Key{Table: schema.PageTable, Row: version.row, Column: version.getColumn()}, version.value)
+						continue
+					}
+					record, err := schema.DecodeNotModifiedRecord(version.value)
+					if err != nil {
+						return err
+					}
+					schema.SetRestoredRecord(writer, version.row, record)
 				}
 				return nil
 			})

@@ -125,7 +125,7 @@ func ReadLastSeenTimes(ctx context.Context, reader client.Reader, pages ...*craw
 	for index, page := range pages {
 		keys[index] = client.Key{Table: schema.PageTable, Row: schema.EncodeURLKey(page.URL), Column: schema.NotModifiedColumn}
 	}
-	notModifiedRecords, err := reader.BatchGet(ctx, keys)
+	notModifiedRecords, err := schema.ReadRecordCells(ctx, reader, keys)
 	for index, notModified := range notModifiedRecords {
 		err = cmp.Or(err, applyNotModifiedRecord(pages[index], notModified))
 	}
@@ -139,12 +139,12 @@ func joinNotModifiedRecords(cells iter.Seq2[client.Cell, error]) iter.Seq2[*craw
 }
 
 // pageCells is what a row of the page table has of its indexed version.
-type pageCells struct{ indexed, notModified client.Cell }
+type pageCells struct{ indexed, notModified, restoredRecord client.Cell }
 
 func (c pageCells) decodePage() (*crawl.Change, error) {
 	page, err := schema.DecodePageCell(c.indexed)
-	if err == nil && c.notModified.Row == c.indexed.Row {
-		err = applyNotModifiedRecord(page, c.notModified)
+	if err == nil {
+		err = applyNotModifiedRecord(page, schema.SelectRecordCell(c.notModified, c.restoredRecord))
 	}
 	return page, err
 }
@@ -153,22 +153,25 @@ func (c pageCells) decodePage() (*crawl.Change, error) {
 func groupPageCells(cells iter.Seq2[client.Cell, error]) iter.Seq2[pageCells, error] {
 	return func(yield func(pageCells, error) bool) {
 		var row pageCells
+		var rowKey string
 		for cell, err := range cells {
 			if err != nil {
 				yield(pageCells{}, err)
 				return
 			}
-			if row.indexed.Exists && cell.Row != row.indexed.Row {
-				if !yield(row, nil) {
+			if cell.Row != rowKey {
+				if row.indexed.Exists && !yield(row, nil) {
 					return
 				}
-				row = pageCells{}
+				row, rowKey = pageCells{}, cell.Row
 			}
 			switch cell.Column {
 			case schema.IndexedColumn:
 				row.indexed = cell
 			case schema.NotModifiedColumn:
 				row.notModified = cell
+			case schema.RestoredRecordColumn:
+				row.restoredRecord = cell
 			}
 		}
 		if row.indexed.Exists {
@@ -179,7 +182,7 @@ func groupPageCells(cells iter.Seq2[client.Cell, error]) iter.Seq2[pageCells, er
 
 // readNotModifiedRecords returns the not-modified record cell in the row of each of cells.
 func (s *changeScan) readNotModifiedRecords(ctx context.Context, cells []client.Cell) ([]client.Cell, error) {
-	return s.snapshot.BatchGet(ctx, listPageKeys(cells, schema.NotModifiedColumn))
+	return schema.ReadRecordCells(ctx, s.snapshot, listPageKeys(cells, schema.NotModifiedColumn))
 }
 
 func listPageKeys(cells []client.Cell, column string) (keys []client.Key) {
@@ -198,7 +201,8 @@ func (s *changeScan) visitNotModifiedRecords(ctx context.Context, changed []clie
 	for keys := range slices.Chunk(listPageKeys(changed, schema.IndexedColumn), maxPagesPerRead) {
 		indexedCells, err := s.snapshot.BatchGetPrefixes(ctx, keys, largePageBytes)
 		for index, indexed := range dropLargeValues(indexedCells) {
-			if err == nil && indexed.Exists && indexed.Timestamp <= s.since {
+			// The replay of a revoked record changes schema.NotModifiedColumn, but not the record of the page.
+			if err == nil && indexed.Exists && indexed.Timestamp <= s.since && notModifiedRecords[index].Timestamp > s.since {
 				err = s.visitPage(ctx, indexed, notModifiedRecords[index], func(version *crawl.Change) error {
 					if version.LastSeenAt.IsZero() && version.NotModifiedRevokedBefore.IsZero() {
 						return nil

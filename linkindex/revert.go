@@ -23,8 +23,10 @@ const (
 	PageTable = schema.PageTable
 	// SourceColumn has its Value.
 	SourceColumn = schema.SourceColumn
-	// NotModifiedColumn has that of a StoredNotModifiedRecord.
+	// NotModifiedColumn has the first argument of SelectNotModifiedRecord.
 	NotModifiedColumn = schema.NotModifiedColumn
+	// RestoredRecordColumn has its second one.
+	RestoredRecordColumn = schema.RestoredRecordColumn
 	// PageRowsEnd is above all rows of PageTable, which are ASCII.
 	PageRowsEnd = "\xff"
 
@@ -127,7 +129,7 @@ func (x *Index) RevertToSnapshot(ctx context.Context, revert Revert, earlier *cl
 			step.byteCount += len(change.First.Value) + len(change.Last.Value)
 			step.candidates = append(step.candidates, revertCandidate{row: change.Row, startValue: bytes.Clone(change.Last.Value)})
 		case NotModifiedColumn:
-			step.addRecordCandidate(change.Row, nil, change.Last.Value)
+			step.addRecordCandidate(change.Row, nil, nil)
 		default:
 			step.byteCount += len(change.Row)
 		}

@@ -2,8 +2,10 @@ package linkindex
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -19,12 +21,41 @@ import (
 // recordCandidateBytes is what a record counts towards revertStepBytes, apart from its row.
 const recordCandidateBytes = 512
 
-// StoredNotModifiedRecord is the cell of NotModifiedColumn in a row, as a backup has it.
+// StoredNotModifiedRecord is the result of SelectNotModifiedRecord for a row of a backup.
 type StoredNotModifiedRecord struct {
 	Row   []byte `json:"row"`
 	Value []byte `json:"value"`
 }
 
+// SelectNotModifiedRecord returns the record of a page, given the values of NotModifiedColumn and
+// RestoredRecordColumn in its row. An absent one is nil.
+func SelectNotModifiedRecord(latest, restored []byte) []byte {
+	return schema.SelectRecordCell(client.Cell{Value: latest, Exists: latest != nil}, client.Cell{Value: restored, Exists: restored != nil}).Value
+}
+
+// scanRecordCells yields the result of schema.SelectRecordCell for each of rows that has a not-modified record.
+func scanRecordCells(ctx context.Context, reader client.Reader, rows client.Range) iter.Seq2[client.Cell, error] {
+	return func(yield func(client.Cell, error) bool) {
+		latestRows, restoredRows := rows, rows
+		latestRows.Column, restoredRows.Column = NotModifiedColumn, RestoredRecordColumn
+		readRestored, stop := iter.Pull2(reader.Scan(ctx, restoredRows))
+		defer stop()
+		restored, restoredErr, _ := readRestored()
+		for cell, err := range reader.Scan(ctx, latestRows) {
+			for restored.Exists && restored.Row < cell.Row {
+				restored, restoredErr, _ = readRestored()
+			}
+			if restored.Row == cell.Row {
+				cell = schema.SelectRecordCell(cell, restored)
+			}
+			if err = cmp.Or(err, restoredErr); !yield(cell, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// addRecordCandidate needs no values if s.earlier is set.
 func (s *revertStep) addRecordCandidate(row string, earlierValue, startValue []byte) {
 	if s.index.writesVersion8() && (s.earlier != nil || !bytes.Equal(earlierValue, startValue)) {
 		s.byteCount += len(row) + recordCandidateBytes
@@ -60,8 +91,8 @@ func (s *revertStep) addStoredRecords(ctx context.Context, rows client.Range) er
 		}
 		return true
 	}
-	rows.Column, rows.End, s.byteCount = NotModifiedColumn, s.nextRow, 0
-	for cell, err := range s.Start.Scan(ctx, rows) {
+	rows.End, s.byteCount = s.nextRow, 0
+	for cell, err := range scanRecordCells(ctx, s.Start, rows) {
 		if err != nil || !addAbsentRecords(cell.Row) {
 			return err
 		}
@@ -103,10 +134,27 @@ func (c *revertCandidate) buildRecord(startTime time.Time) (_ schema.NotModified
 	return record, record.SeenAt != revoked.SeenAt, nil
 }
 
-// revertRecords is revertBatch for not-modified records. They notify no observer, so it returns no
+// readRecordValues does nothing if the candidates have their values already.
+func (s *revertStep) readRecordValues(ctx context.Context, batch []revertCandidate) error {
+	if s.earlier == nil {
+		return nil
+	}
+	keys := listCandidateKeys(batch)
+	earlierCells, earlierErr := schema.ReadRecordCells(ctx, s.earlier, keys)
+	startCells, startErr := schema.ReadRecordCells(ctx, s.Start, keys)
+	if err := cmp.Or(earlierErr, startErr); err != nil {
+		return err
+	}
+	for index := range batch {
+		batch[index].earlierValue, batch[index].startValue = earlierCells[index].Value, startCells[index].Value
+	}
+	return nil
+}
+
+// revertRecords is revertBatch for not-modified records. They leave nothing to index, so it returns no
 // timestamp. Only the record of a live page or a redirect gets an action.
 func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate) error {
-	if err := s.readEarlierValues(ctx, batch); err != nil {
+	if err := s.readRecordValues(ctx, batch); err != nil {
 		return err
 	}
 	var changed []*revertCandidate
@@ -133,7 +181,15 @@ func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate)
 			return err
 		}
 		cells, err := transaction.BatchGet(ctx, recordKeys)
-		for index, cell := range cells {
+		if err != nil {
+			return err
+		}
+		writer, err := newRecordWriter(ctx, transaction, cells)
+		if err != nil {
+			return err
+		}
+		for index, key := range recordKeys {
+			cell := writer.getRecordCell(key.Row)
 			stored, err := decodeOptionalRecord(cell.Value)
 			if err != nil {
 				return &MalformedRowError{Key: cell.Key, Cause: err}
@@ -142,7 +198,7 @@ func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate)
 			// The revoked record has the greater rank if it is dated after the start.
 			isReplaced := stored.Rank < records[index].Rank || cell.Timestamp <= s.Start.Timestamp()
 			if isReplaced && !s.IsDryRun {
-				transaction.Set(cell.Key, records[index].EncodeRecord())
+				writer.restoreRecord(key.Row, records[index])
 			} else if !isReplaced && stored != records[index] {
 				action = RevertKept
 			}
@@ -150,7 +206,7 @@ func (s *revertStep) revertRecords(ctx context.Context, batch []revertCandidate)
 				changed[index].Action = action
 			}
 		}
-		return err
+		return writer.rewriteIndexedVersions(limitBatchRead(ctx, batch))
 	}
 	return indexwait.RetryWhileTooOld(ctx, func() error {
 		_, err := s.index.cluster.Update(ctx, writeRecords)

@@ -21,7 +21,7 @@ type revertCandidate struct {
 	row                      string
 	earlierValue, startValue []byte
 	isBlocked                bool
-	// isNotModifiedRecord says that the values are of NotModifiedColumn.
+	// isNotModifiedRecord says that the values are not-modified records.
 	isNotModifiedRecord bool
 }
 
@@ -158,19 +158,28 @@ func (s *revertStep) revertSourceVersions(ctx context.Context, batch []revertCan
 	return timestamp, err
 }
 
+func listCandidateKeys(batch []revertCandidate) []client.Key {
+	keys := make([]client.Key, len(batch))
+	for index := range batch {
+		keys[index] = batch[index].getKey()
+	}
+	return keys
+}
+
+// limitBatchRead makes a read of more than revertBatchBytes fail, unless revertBatch cannot split batch.
+func limitBatchRead(ctx context.Context, batch []revertCandidate) context.Context {
+	if len(batch) == 1 {
+		return ctx
+	}
+	return client.WithBatchReadLimit(ctx, revertBatchBytes)
+}
+
 // readEarlierValues does nothing if the candidates have them already.
 func (s *revertStep) readEarlierValues(ctx context.Context, batch []revertCandidate) error {
 	if s.earlier == nil {
 		return nil
 	}
-	keys := make([]client.Key, len(batch))
-	for index := range batch {
-		keys[index] = batch[index].getKey()
-	}
-	if len(batch) > 1 {
-		ctx = client.WithBatchReadLimit(ctx, revertBatchBytes)
-	}
-	cells, err := s.earlier.BatchGet(ctx, keys)
+	cells, err := s.earlier.BatchGet(limitBatchRead(ctx, batch), listCandidateKeys(batch))
 	for index, cell := range cells {
 		batch[index].earlierValue = cell.Value
 	}

@@ -67,8 +67,8 @@ func (x *Index) submitColumn(ctx context.Context, options client.WriteOptions, v
 	}
 	s := &pageSubmission{index: x, options: options, report: report, pages: groupVersions(versions, winners), tieSlots: make(chan struct{}, maxParallelTies)}
 	s.pages = slices.DeleteFunc(s.pages, func(page submittedPage) bool {
-		// The stores would let it replace the version of which it is the blocked form.
-		needsTransaction := schema.MayPassRevocationOn(page.winner.value)
+		// The stores would let a page replace the version of which it is the blocked form. A revoking record has two cells.
+		needsTransaction := schema.MayPassRevocationOn(page.winner.value) || schema.IsRevokingRecord(page.winner.value)
 		if needsTransaction {
 			s.startTransaction(ctx, page)
 		}
@@ -134,7 +134,7 @@ func (p *submittedPage) appendResults(results []PageResult, winner PageResult) [
 
 func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.SetResult) {
 	results := make([]PageResult, 0, len(setResults))
-	var superseded []client.SetResult
+	var undecided []client.SetResult
 	for _, result := range setResults {
 		page := &s.pages[result.Index]
 		// A deletion may use the disk reserve only in a transaction, which finds whether its page is stored.
@@ -147,14 +147,14 @@ func (s *pageSubmission) handleResults(ctx context.Context, setResults []client.
 		// A page is safe to write twice, since its tombstone keeps a fetch time.
 		if result.Outcome == client.SetUnordered || isRefusedDeletion || errors.Is(result.Err, client.ErrSnapshotTooOld) {
 			s.transactions.Go(func() { s.writeInTransaction(ctx, page) })
-		} else if page.mayReplaceBlockTombstone(result) || mayHideErasedVersion {
-			superseded = append(superseded, result)
+		} else if page.mayReplaceBlockTombstone(result) || mayHideErasedVersion || page.mayBeRevokedRecord(result) {
+			undecided = append(undecided, result)
 		} else {
 			results = page.appendResults(results, PageResult{Timestamp: s.index.getReadableTimestamp(result.Timestamp), IsWritten: result.Outcome == client.SetWritten, Err: result.Err})
 		}
 	}
-	if len(superseded) > 0 {
-		s.transactions.Go(func() { s.checkSupersededPages(ctx, superseded) })
+	if len(undecided) > 0 {
+		s.transactions.Go(func() { s.checkRevocations(ctx, undecided) })
 	}
 	s.report(results)
 }

@@ -211,6 +211,7 @@ func (m *versionModel) requireEqualPages(history []string) {
 	}
 	for _, page := range m.readViews(snapshot).pages {
 		actual[page.URL] = fmt.Sprintln(page.FetchedAt.UnixNano(), page.Revision, page.ContentHash+page.GetDeletionReasonName(), page.LastSeenAt)
+		m.requireVersion7SeenTime(snapshot, page)
 	}
 	require.Equal(m.t, expected, actual, "after %v", history)
 	m.targets = append(m.targets, revertTarget{snapshot, slices.Clone(m.pages)})

@@ -10,8 +10,8 @@
 
 **Cost:** a stopped gateway counts for 5 s more. A first version also refused workers, which made programs of v0.4.0 with their own observers block the upgrade, although no worker reads that record. It also refused a gateway for 2 s after its upgrade, which failed a rolling upgrade under an independent checker. A gateway now reports at its start (`TestGatewayReportsItsBuildAtStart`).
 
-**Still open,** as `old-program-misreads-last-seen-time`: the coordinators know no other Go program, and nothing stops a gateway of v0.4.0 that starts later. By the code, a gateway is also missed if it is cut off, or has not yet reported to a leader of 2 s. A fix needs a stored form that v0.4.0 reads correctly, or stores that refuse its clients. Neither was attempted. The manual now has programs rebuilt before `finalize`.
+The coordinators know no other Go program, and nothing stops a gateway of v0.4.0 that starts later, so [the stored form changed](bug-old-program-misreads-last-seen-time.md) too. The refusal stays, since such a gateway omits the new fields of exports and reverts no not-modified record.
 
-**Tests:** `TestFinalizeRefusesGatewayOfEarlierRelease`, which failed without the fix, and `TestFinalVersionNeedsGatewaysButNoWorkers`. `TestRollingUpgradeKeepsLastSeenTimeOfLateGateway` runs v0.4.0, and is marked as expected to fail.
+**Tests:** `TestFinalizeRefusesGatewayOfEarlierRelease`, which failed without the fix, and `TestFinalVersionNeedsGatewaysButNoWorkers`.
 
 Both tests of the rolling upgrade finalized while an old worker and gateway ran. They now require the refusal, stop that gateway, finalize, and start it again with the old binary.

@@ -6,7 +6,7 @@
 
 **Cause:** `revert` compared only the source versions, and a not-modified record had no revocation.
 
-**Fix:** `revert` also restores that cell. Its header, which the stores compare, gets the first microsecond after the revoked record, and the restored time follows. A replay therefore loses without a tie. Exports carry the header time as `not_modified_revoked_before`.
+**Fix:** `revert` also restores that cell. Its header, which the stores compare, gets the first microsecond after the revoked record, and the restored time follows. A replay therefore loses without a tie. Exports carry the header time as `not_modified_revoked_before`. That form has since moved to [its own column](bug-old-program-misreads-last-seen-time.md).
 
 Using the page's `revoked_through` was rejected. It would hide the good records before it, also of pages that v0.4.0 has reverted, and `expire` would delete those pages.
 

@@ -88,27 +88,50 @@ func TestRollingUpgradeKeepsLastSeenTimeOfLateGateway(t *testing.T) {
 	if !*upgradeFlag {
 		t.Skip("run by make check-upgrade")
 	}
-	const pageURL = "https://example.com/page"
+	const unseenURL, seenURL = "https://example.com/unseen", "https://example.com/seen"
 	oldBinary, d := buildPreviousRelease(t), startDeployment(t, 3)
-	d.runClient(t, strings.NewReader(`{"url":"`+pageURL+`","fetched_at":"2020-01-01T00:00:00Z","links":[]}`), "ingest", "-")
-	target := decodeJSON[struct{ Snapshot string }](t, d.runClient(t, nil, "wait")).Snapshot
-	d.runClient(t, strings.NewReader(`{"url":"`+pageURL+`","fetched_at":"2020-01-09T00:00:00Z","not_modified":true}`), "ingest", "-")
-	d.runClient(t, nil, "revert", "--to", target)
-	d.runClient(t, nil, "wait")
-	getLastSeenTime := func() time.Time {
-		page, err := d.gateway.GetPage(t.Context(), pageURL, api.ReadOptions{Fresh: true})
-		require.NoError(t, err)
-		return page.LastSeenAt
+	ingestLines := func(day, fields string, urls ...string) {
+		for _, url := range urls {
+			d.runClient(t, strings.NewReader(`{"url":"`+url+`","fetched_at":"2020-01-`+day+`T00:00:00Z",`+fields+`}`), "ingest", "-")
+		}
 	}
-	expected := getLastSeenTime()
+	takeSnapshot := func() string { return decodeJSON[struct{ Snapshot string }](t, d.runClient(t, nil, "wait")).Snapshot }
+	requireRestoredTimes := func() {
+		for url, expected := range map[string]time.Time{unseenURL: {}, seenURL: time.Date(2020, 1, 3, 0, 0, 0, 0, time.UTC)} {
+			page, err := d.gateway.GetPage(t.Context(), url, api.ReadOptions{Fresh: true})
+			require.NoError(t, err)
+			require.Equal(t, expected, page.LastSeenAt, url)
+		}
+	}
+	ingestLines("01", `"links":[]`, unseenURL, seenURL)
+	ingestLines("03", `"not_modified":true`, seenURL)
+	target := takeSnapshot()
+	ingestLines("09", `"not_modified":true`, unseenURL, seenURL)
+	beforeRevert := takeSnapshot()
+	d.runClient(t, nil, "revert", "--to", target)
+	ingestLines("09", `"not_modified":true`, unseenURL, seenURL)
+	afterRevert := takeSnapshot()
+	requireRestoredTimes()
 
 	lateGateway := d.gateways[0]
 	lateGateway.stop(syscall.SIGTERM)
 	lateGateway.binaryPath = oldBinary
 	lateGateway.start()
 	waitUntilReady(lateGateway)
-	actual := getLastSeenTime()
-	knownbug.ExpectFailure(t, "old-program-misreads-last-seen-time", func(t require.TestingT) { require.Equal(t, expected, actual) })
+	requireRestoredTimes()
+	events := string(d.runClient(t, nil, "watch", "--views", "pages", "--since", beforeRevert, "--until", afterRevert))
+	require.Contains(t, events, unseenURL)
+	require.Contains(t, events, `"last_seen_at":"2020-01-03T00:00:00Z"`)
+	require.NotContains(t, events, "2020-01-09")
+	// This record ties with the restored one.
+	ingestLines("03", `"not_modified":true`, seenURL)
+	requireRestoredTimes()
+
+	d.runClient(t, nil, "block", seenURL)
+	tombstone, err := d.gateway.GetPage(t.Context(), seenURL, api.ReadOptions{Fresh: true})
+	require.NoError(t, err)
+	require.Equal(t, "blocked", tombstone.DeletionReason)
+	knownbug.ExpectFailure(t, "old-program-reads-digest-as-content-hash", func(t require.TestingT) { require.Empty(t, tombstone.ContentHash) })
 }
 
 func TestRollingUpgradeRefusesBackupOfPreviousRelease(t *testing.T) {

@@ -1,6 +1,7 @@
 package initialload
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -97,7 +98,28 @@ func (l *Load) finishCell(ctx context.Context, b *batch) error {
 		}
 	}
 	b.losers, b.loserBytes = nil, 0
+	if err := b.replaceRevokedRecord(); err != nil {
+		return err
+	}
 	return b.writeWinner()
+}
+
+// replaceRevokedRecord gives the winner of schema.NotModifiedColumn the restored time, if it is revoked.
+func (b *batch) replaceRevokedRecord() error {
+	if b.winner.Column == schema.RestoredRecordColumn {
+		b.restoredRecord = b.winner
+	}
+	if b.winner.Column != schema.NotModifiedColumn || b.winner.Row != b.restoredRecord.Row {
+		return nil
+	}
+	record, err := schema.DecodeNotModifiedRecord(schema.SelectRecordCell(b.winner, b.restoredRecord).Value)
+	if err != nil {
+		return fmt.Errorf("compare the not-modified records of page %s: %w", schema.GetRowURL(b.winner.Row), err)
+	}
+	if value := record.EncodeSeenTime(); !bytes.Equal(value, b.winner.Value) {
+		b.winner.Value, b.winner.Timestamp = value, admin.ImportTimestamp
+	}
+	return nil
 }
 
 // scanLosers yields b.losers, or reads all candidates of the current cell again if that is incomplete.
@@ -132,6 +154,8 @@ type batch struct {
 	// losers has the other candidates of the current cell, while loserBytes is at most maxLoserBytes.
 	losers     [][]byte
 	loserBytes int
+	// restoredRecord is the last winner of schema.RestoredRecordColumn.
+	restoredRecord client.Cell
 }
 
 func (b *batch) isFull() bool { return b.byteCount+b.deriver.CountBytes() >= maxBatchBytes }

@@ -7,9 +7,9 @@
 // https://www.example.com/a becomes com.example.www/s/a.
 //
 //   - pg, by URL key. Column s has the source version, and i the indexed version, as a reference to
-//     a version of s. Column t has the latest not-modified record, and r marks a page that the fill
-//     of the ranking views has counted. The rows "", "com.m" and "d" have replicas of the block
-//     list's fences.
+//     a version of s. Column t has the latest not-modified record, and n the one that a revert has
+//     restored. Column r marks a page that the fill of the ranking views has counted. The rows "",
+//     "com.m" and "d" have replicas of the block list's fences.
 //   - ln, by target key and 0x00: the counter of inlinks. With a relative source key after that:
 //     one link's flags and anchor. One flag marks an update, for the change feed.
 //   - rd, by target key, 0x00 and source key: one redirect.

@@ -22,6 +22,8 @@ const (
 	SourceColumn      = "s"
 	IndexedColumn     = "i"
 	NotModifiedColumn = "t"
+	// RestoredRecordColumn precedes NotModifiedColumn, on which an initial load relies.
+	RestoredRecordColumn = "n"
 	// declarationColumn, in ClusterMemberTable, has only tombstones.
 	declarationColumn = "d"
 	// ValueColumn holds the values of every table but PageTable.

@@ -216,7 +216,7 @@ func (s *rangeScan) addPageCell(entry *client.Entry) {
 		s.source = client.Cell{Value: entry.Value, Exists: true}
 	case ranking.CountedColumn:
 		s.isPageCounted = true
-	case schema.NotModifiedColumn:
+	case schema.NotModifiedColumn, schema.RestoredRecordColumn:
 		if _, err := schema.DecodeNotModifiedRecord(entry.Value); err != nil {
 			s.reportMalformedEntry(ViewNotModifiedRecords, entry, err)
 		}
