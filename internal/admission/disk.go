@@ -150,8 +150,12 @@ func (c *Controller) getQuotaBytes(request *Request, quota *pb.DiskQuota) (int64
 }
 
 func newDiskFullFailure(disk *pb.DiskStatus) error {
-	failure := pb.NewFailure(pb.Failure_OVERLOADED, "store %q has %s of disk space available and keeps %s in reserve; add space or stores, or delete data",
-		disk.GetStoreName(), formatBytes(disk.GetAvailableBytes()), formatBytes(disk.GetReserveBytes()))
+	remedy := "add space or stores, or delete data"
+	if disk.GetDeletionSpareBytes() < 0 {
+		remedy = "that is too little even for deletions: stop any other program that fills the disk and add space, or start a stopped store"
+	}
+	failure := pb.NewFailure(pb.Failure_OVERLOADED, "store %q has %s of disk space available and keeps %s in reserve; %s",
+		disk.GetStoreName(), formatBytes(disk.GetAvailableBytes()), formatBytes(disk.GetReserveBytes()), remedy)
 	if shortage := disk.GetShortage(); shortage != "" {
 		failure = pb.NewFailure(pb.Failure_OVERLOADED, "on store %q, %s", disk.GetStoreName(), shortage)
 	}

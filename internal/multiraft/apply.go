@@ -19,7 +19,7 @@ type StateMachine interface {
 	// Apply applies committed entries, and stores the position of the last one
 	// atomically with their effects. Any error but ErrStopped fails the node.
 	Apply(entries []Entry) error
-	// BecomeLeader is called once every entry of earlier terms has been applied.
+	// BecomeLeader is called once every command of earlier terms that can commit has been applied.
 	BecomeLeader(term uint64) error
 	// StepDown is called after leadership ends, but not after Group.Stop.
 	StepDown()
@@ -96,6 +96,9 @@ func (g *Group) runApplyTask(task *replica.ApplyTask, membership *pb.Membership)
 		return membership, nil
 	}
 	committed := task.Entries
+	if len(committed) == 0 {
+		return membership, g.stateMachine.BecomeLeader(task.LeaderTerm)
+	}
 	if task.HasOnlyHeaders {
 		var err error
 		if committed, err = g.host.config.Log.GetEntries(g.id, committed[0].GetIndex(), committed[len(committed)-1].GetIndex()+1, math.MaxUint64); err != nil {

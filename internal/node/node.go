@@ -229,6 +229,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.CommitRegistry,
 		MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: registry, FailWithLostWrites: n.FailWithLostWrites,
 		HasProtobufCommands: true, IOBudget: n.IOBudget, CheckConnection: n.checkConnection,
+		CanSealLog: func() bool { return n.GetClusterVersion() >= migration.ClusterVersion8 },
 	})
 }
 

@@ -36,7 +36,7 @@
 
 ## Reads at a new leader
 
-**Open.** If the stopped store was the leader, its successor serves no read while the full follower cannot store an entry of the new term. These options were argued, and not built:
+If the stopped store was the leader, its successor served no read while the full follower could not store an entry of the new term. These options were argued first:
 
 | Option | Why not |
 |---|---|
@@ -44,3 +44,21 @@
 | Register the new term's first entry with one holder, which bars that write | Only that store could then lead. If it were lost, two current stores would need `recover-shards`, so a stall could become a permanent outage. |
 | Register that earlier terms end at the position, and have a returning replica truncate its log to it | It may be right, but changes the registry's rules and their model, and needs a leader that serves before Raft commits. Reads of locked rows would still wait. |
 | Reject writes once any follower is full and has no replacement | One full disk would stop ingest in a cluster without a spare store. |
+
+**Fix:** the third option, as a *seal* (`internal/multiraft/replica/log_seal.go`). A leader whose first entry has no quorum after 2 s registers the next term for no candidate. The registry then rejects each candidate with an entry of an earlier term after the registered position. A rejected candidate replaces those entries by an empty entry of the sealed term, and campaigns again. The leader of the term after the seal serves once it has applied the registered position.
+
+**Why that is safe:** no discarded entry was registered, so none was committed. The sealed term has no leader, so its one entry is equal on all replicas. Every later leader's log is the registered prefix, followed only by entries of the sealed term or later ones. The position and its holders do not change, so any replica that could lead before still can. A leader without a commit checks the seal at each confirmation, since a rebuild loses it. Spin checks the rules without rollbacks (`-DWITH_SEAL`), and finds the wrong read with `-DIGNORE_SEAL`.
+
+A voter that cannot apply a split has no replica of the new shard, and so could not confirm its reads. The balancer now splits no shard with an exhausted voter, as it splits none with a stopped one.
+
+**Result:** three stores as real processes, on 1.5 GiB each, under ingest, with one disk filled by another program. After a kill of either other store, queries answered within 4.1 s, and an export ran. Ingest got 429, and resumed with the store's return. The counts matched a model, and `verify --replicas` passed.
+
+**Tests:** `TestNewLeaderServesReadsIfLagOfFullFollowerExceedsHeadroom`, `TestWriteThatReadBesideFullFollowerMissesNeverCommits`, `TestShardIsNotSplitWhileDiskOfVoterIsExhausted` and `log_seal_test.go`. `TestReadBesideFullFollowerDoesNotMissWriteThatStoppedLeaderCommitsLater` now runs at cluster version 7, which has no seal.
+
+**Cost:** two fields of the registry, used from cluster version 8. A leader whose quorum takes over 2 s to catch up causes one more election; that delay doubles with each further seal. Shards of an exhausted store without a replacement grow unsplit.
+
+## Writes in that state
+
+**No fix exists.** A confirmed write must survive the loss of any one disk, so it needs two. One store is down, and the follower must first store its lag, which can exceed any headroom. So writes and deletions get 429, with the store's name and the remedy, and resume with space or with the stopped store. The three tests that expected a commit now assert that nothing commits, that reads continue, and that commits resume.
+
+**Still open:** `locks-wait-for-full-follower`. Only a commit decides a lock, so a backup or a fresh read of a locked row waits, as in a shard without a quorum. Default queries read below the locks. A shard that the full store has no replica of has no quorum at all. `TestLockedRowIsReadIfLagOfFullFollowerExceedsHeadroom` is expected to fail.

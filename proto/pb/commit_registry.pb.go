@@ -37,7 +37,9 @@ type CommitRegistration struct {
 	// The replicas that have acknowledged the entry.
 	Holders []*Member `protobuf:"bytes,7,rep,name=holders,proto3" json:"holders,omitempty"`
 	// That of the entry, or zero.
-	Checksum      uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,8,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Requests the term for no candidate, as ShardCommit.sealed_term. Needs cluster version 8.
+	SealsLog      bool `protobuf:"varint,9,opt,name=seals_log,json=sealsLog,proto3" json:"seals_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *CommitRegistration) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *CommitRegistration) GetSealsLog() bool {
+	if x != nil {
+		return x.SealsLog
+	}
+	return false
+}
+
 // ShardCommit is the result of a shard's admitted registrations.
 type ShardCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -142,7 +151,9 @@ type ShardCommit struct {
 	Checksum uint64    `protobuf:"fixed64,7,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// No commit follows the position, and no candidate or leader has a term above granted_term.
 	// After an upgrade, a rebuild or an accepted loss, that is known only once a leader has registered.
-	IsComplete    bool `protobuf:"varint,8,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,8,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// No entry after the position commits if its term is below this one, which has no leader. The next commit clears it.
+	SealedTerm    uint64 `protobuf:"varint,9,opt,name=sealed_term,json=sealedTerm,proto3" json:"sealed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +242,13 @@ func (x *ShardCommit) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *ShardCommit) GetSealedTerm() uint64 {
+	if x != nil {
+		return x.SealedTerm
+	}
+	return 0
 }
 
 type RegisterCommitsRequest struct {
@@ -479,7 +497,7 @@ var File_cutwater_commit_registry_proto protoreflect.FileDescriptor
 
 const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\n" +
-	"\x1ecutwater/commit_registry.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\x83\x02\n" +
+	"\x1ecutwater/commit_registry.proto\x12\bcutwater\x1a\x13cutwater/raft.proto\"\xa0\x02\n" +
 	"\x12CommitRegistration\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -488,7 +506,8 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\rprevious_term\x18\x05 \x01(\x04R\fpreviousTerm\x12%\n" +
 	"\x0eprevious_index\x18\x06 \x01(\x04R\rpreviousIndex\x12*\n" +
 	"\aholders\x18\a \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
-	"\bchecksum\x18\b \x01(\x06R\bchecksum\"\xf4\x01\n" +
+	"\bchecksum\x18\b \x01(\x06R\bchecksum\x12\x1b\n" +
+	"\tseals_log\x18\t \x01(\bR\bsealsLog\"\x95\x02\n" +
 	"\vShardCommit\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12!\n" +
 	"\fgranted_term\x18\x02 \x01(\x04R\vgrantedTerm\x12\x14\n" +
@@ -498,7 +517,9 @@ const file_cutwater_commit_registry_proto_rawDesc = "" +
 	"\aholders\x18\x06 \x03(\v2\x10.cutwater.MemberR\aholders\x12\x1a\n" +
 	"\bchecksum\x18\a \x01(\x06R\bchecksum\x12\x1f\n" +
 	"\vis_complete\x18\b \x01(\bR\n" +
-	"isComplete\"\xac\x01\n" +
+	"isComplete\x12\x1f\n" +
+	"\vsealed_term\x18\t \x01(\x04R\n" +
+	"sealedTerm\"\xac\x01\n" +
 	"\x16RegisterCommitsRequest\x12B\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1c.cutwater.CommitRegistrationR\rregistrations\x12$\n" +
 	"\x0eholder_node_id\x18\x02 \x01(\x06R\fholderNodeId\x12(\n" +

@@ -32,6 +32,7 @@ func (m *CommitRegistration) CloneVT() *CommitRegistration {
 	r.PreviousTerm = m.PreviousTerm
 	r.PreviousIndex = m.PreviousIndex
 	r.Checksum = m.Checksum
+	r.SealsLog = m.SealsLog
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -62,6 +63,7 @@ func (m *ShardCommit) CloneVT() *ShardCommit {
 	r.Index = m.Index
 	r.Checksum = m.Checksum
 	r.IsComplete = m.IsComplete
+	r.SealedTerm = m.SealedTerm
 	if rhs := m.Holders; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -211,6 +213,9 @@ func (this *CommitRegistration) EqualVT(that *CommitRegistration) bool {
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.SealsLog != that.SealsLog {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -263,6 +268,9 @@ func (this *ShardCommit) EqualVT(that *ShardCommit) bool {
 		return false
 	}
 	if this.IsComplete != that.IsComplete {
+		return false
+	}
+	if this.SealedTerm != that.SealedTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -430,6 +438,16 @@ func (m *CommitRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SealsLog {
+		i--
+		if m.SealsLog {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.Checksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Checksum))
@@ -511,6 +529,11 @@ func (m *ShardCommit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SealedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealedTerm))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.IsComplete {
 		i--
@@ -816,6 +839,9 @@ func (m *CommitRegistration) SizeVT() (n int) {
 	if m.Checksum != 0 {
 		n += 9
 	}
+	if m.SealsLog {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -852,6 +878,9 @@ func (m *ShardCommit) SizeVT() (n int) {
 	}
 	if m.IsComplete {
 		n += 2
+	}
+	if m.SealedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SealedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1115,6 +1144,26 @@ func (m *CommitRegistration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealsLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SealsLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1316,6 +1365,25 @@ func (m *ShardCommit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedTerm", wireType)
+			}
+			m.SealedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1950,6 +2018,26 @@ func (m *CommitRegistration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Checksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealsLog", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SealsLog = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2151,6 +2239,25 @@ func (m *ShardCommit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SealedTerm", wireType)
+			}
+			m.SealedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SealedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,9 @@
  * With WITH_UPGRADE, the run begins under the earlier rule, by which an entry that all voters
  * have is not registered. The upgrade restarts all replicas, and none resumes with its memory.
  *
+ * With WITH_SEAL, a leader without a commit may seal the log, and the leader of the next term then
+ * reads before its first commit.
+ *
  * A vote or an acknowledgement is counted in a later step, or never, so it can be delayed across
  * the rollback of its sender. An entry counts as committed as soon as it is registered.
  */
@@ -27,7 +30,11 @@
  * An entry is twice its term, plus one if a resumed leader has appended it. A log is a number
  * with one digit for each entry, so it also stands for the checksum of its last entry.
  */
+#if MAX_TERM > 3
+#define BASE 14
+#else
 #define BASE 8
+#endif
 #define LENGTH(log) ((log) >= BASE -> 2 : ((log) > 0 -> 1 : 0))
 #define LAST_TERM(log) ((log) % BASE / 2)
 #define POSITION(log) (LAST_TERM(log) * BASE + LENGTH(log))
@@ -43,6 +50,9 @@
 #define ELECTION_SAFETY 3
 /* After a restart, a replica votes for no log that ends before a commit from before that restart. */
 #define RECOVERED_VOTE 4
+
+/* No later leader has an entry from before the seal that a read has missed. */
+#define REPEATABLE_READ 5
 
 #ifdef CHECKED
 #define REQUIRE(property, condition) assert(property != CHECKED || (condition))
@@ -68,12 +78,14 @@ Replica replicas[REPLICA_COUNT], copies[REPLICA_COUNT];
 byte copied_set, restored_set, resumed_set;
 
 /* The record. */
-byte granted_term, registered_log;
+byte granted_term, registered_log, sealed_term;
 bool is_complete;
 
 bool is_upgraded;
 /* Only the properties read these. */
 byte committed, winners[MAX_TERM + 1], committed_at_restart[REPLICA_COUNT];
+/* The term and the log of the last read without a commit. */
+byte read_term, read_log;
 
 #define R replicas[_pid]
 #define BIT(r) (1 << (r))
@@ -86,10 +98,15 @@ byte committed, winners[MAX_TERM + 1], committed_at_restart[REPLICA_COUNT];
 #else
 #define IS_TERM_FREE (R.term > granted_term)
 #endif
+#ifdef IGNORE_SEAL
+#define IS_EXCLUDED false
+#else
+#define IS_EXCLUDED (LAST_TERM(R.log) < sealed_term && LAST_TERM(R.log) >= LAST_TERM(registered_log) && LENGTH(R.log) > LENGTH(registered_log))
+#endif
 #ifdef IGNORE_CANDIDATE_POSITION
 #define ADMITS_CANDIDATE IS_TERM_FREE
 #else
-#define ADMITS_CANDIDATE (IS_TERM_FREE && POSITION(R.log) >= POSITION(registered_log))
+#define ADMITS_CANDIDATE (IS_TERM_FREE && POSITION(R.log) >= POSITION(registered_log) && !IS_EXCLUDED)
 #endif
 #ifdef IGNORE_CANDIDATE_CHECKSUM
 #define HAS_FORKED_LOG false
@@ -190,13 +207,25 @@ active [REPLICA_COUNT] proctype replica() {
 		fi }
 	:: d_step { R.role == CANDIDATE && R.peers != 0 ->
 		REQUIRE(LOG_AGREEMENT, R.term <= LAST_TERM(committed) || IS_PREFIX(committed, R.log));
+		REQUIRE(REPEATABLE_READ, R.term <= read_term || R.log == read_log || LAST_TERM(R.log) >= read_term);
 		REQUIRE(ELECTION_SAFETY, (winners[R.term] & ~BIT(_pid)) == 0);
 		winners[R.term] = BIT(_pid); set_role(_pid, LEADER); R.released = R.log }
 	:: d_step { R.role == LEADER && LENGTH(R.log) < MAX_LENGTH -> R.log = R.log * BASE + 2 * R.term + (resumed_set >> _pid & 1) }
 	:: d_step { HAS_NEW_QUORUM && ADMITS_LEADER ->
-		granted_term = R.term; registered_log = R.acknowledged; is_complete = is_upgraded; commit_acknowledged() }
+		granted_term = R.term; registered_log = R.acknowledged; sealed_term = 0; is_complete = is_upgraded; commit_acknowledged() }
 	:: d_step { HAS_NEW_QUORUM && SKIPS_REGISTRATION -> commit_acknowledged() }
 	:: d_step { HAS_COMMITTED_IN_TERM && CONFIRMS_READ -> REQUIRE(FRESH_READ, IS_PREFIX(committed, R.released)) }
+#ifdef WITH_SEAL
+	:: d_step { R.role == LEADER && !HAS_COMMITTED_IN_TERM && R.term < MAX_TERM && is_complete && LENGTH(registered_log) == 1 ->
+		follow_term(R.term + 1);
+		if
+		:: IS_TERM_FREE -> granted_term = R.term; sealed_term = R.term
+		:: else
+		fi }
+	:: d_step { R.role == FOLLOWER && R.term >= sealed_term && IS_EXCLUDED && IS_PREFIX(registered_log, R.log) -> R.log = registered_log * BASE + 2 * sealed_term }
+	:: d_step { R.role == LEADER && sealed_term != 0 && R.term == sealed_term + 1 && ADMITS_LEADER ->
+		REQUIRE(FRESH_READ, IS_PREFIX(committed, registered_log)); read_term = sealed_term; read_log = registered_log }
+#endif
 
 	:: d_step { (ROLLED_BACK & ~copied_set & BIT(_pid)) != 0 ->
 #ifdef WITHOUT_RESUMPTION

@@ -56,3 +56,17 @@ func TestLowDiskNeitherCostsFailureDomainNorCausesEndlessMoves(t *testing.T) {
 	require.Empty(t, planMoves(stores, spareBytes, newShard(1, 1, 2, 3)), "no store with space improves the diversity")
 	require.Empty(t, planMoves(stores, spareBytes, newShard(1, 1, 3, 5)), "the low store is the only one in its domain")
 }
+
+// Failure: the exhausted store has no replica of the new shard, which then serves no read while another store is down.
+func TestShardIsNotSplitWhileDiskOfVoterIsExhausted(t *testing.T) {
+	for isExhausted, expectedSplitCount := range map[bool]int{false: 1, true: 0} {
+		stores, storeIDs := newStores("lll"), []uint64{1, 2, 3}
+		stores[1].IsDiskExhausted = isExhausted
+		shard := newShard(1, storeIDs...)
+		shard.End = []byte("z")
+		r := newRound(stores, []Shard{shard}, nil, 3)
+		r.planDiversity()
+		r.planLayout(layout{{stores: storeIDs, leader: 1}, {start: []byte("m"), stores: storeIDs, leader: 1}}, 1)
+		require.Len(t, r.operations, expectedSplitCount)
+	}
+}

@@ -63,6 +63,10 @@ func (l layout) listOverlapping(s *Shard) layout {
 
 // planSplit cuts s into overlapping. A small shard is first scattered in pieces of stride of them.
 func (p *round) planSplit(s *shardView, overlapping layout, stride int) {
+	// A voter that cannot apply the split has no replica of the new shard, and so cannot vote or confirm reads there.
+	if slices.ContainsFunc(s.voters, func(voter storeIndex) bool { return p.stores[voter].isDiskExhausted }) {
+		return
+	}
 	pieceCount := len(overlapping)
 	if stride >= minScatterCount && pieceCount >= stride && s.SizeBytes <= maxScatterBytes*int64(pieceCount/stride) {
 		if pieceCount >= 2*stride {

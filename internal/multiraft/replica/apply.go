@@ -6,7 +6,7 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// ApplyTask is one step of the state machine. Unless it has StepsDown, it needs a call of ApplyMembership
+// ApplyTask is one step of the state machine. If it has Entries, it needs a call of ApplyMembership
 // for each change that takes effect, then one of FinishApply, and then one of each proposal's Done.
 type ApplyTask struct {
 	Entries []*raftpb.Entry
@@ -56,6 +56,9 @@ func (r *Replica) FinishApply(task *ApplyTask, hasCommand bool) {
 	r.deliverResponses(task.responses)
 	r.appliedIndex = task.Entries[len(task.Entries)-1].GetIndex()
 	r.log.tail.removeApplied(r.appliedIndex)
+	if task.Entries[len(task.Entries)-1].GetTerm() == r.currentTerm {
+		r.election.sealCount = 0
+	}
 	if r.leader != nil {
 		r.leader.finishProposals(task.Proposals)
 		r.leader.releaseReads()

@@ -22,6 +22,8 @@ const (
 type candidacy struct {
 	term                      uint64
 	isRegistering, isAdmitted bool
+	// record is nil until the candidacy is admitted.
+	record *pb.ShardCommit
 }
 
 // sendVoteRequest holds request until the membership and the candidacy are registered. It is
@@ -83,13 +85,16 @@ func (e *election) registerCandidacy(request *pb.RaftMessage) (isAdmitted bool) 
 
 func (e *election) finishCandidacy(record *pb.ShardCommit, isAdmitted bool) {
 	c, registered := &e.candidacy, newEntryChecksum(record.Term, record.Index, record.Checksum)
+	last := e.log.GetLastPosition()
 	switch c.isRegistering = false; {
 	case e.log.hasConflict(registered):
 		e.reportRollback(record)
 	case isAdmitted:
-		c.isAdmitted = true
-	case !e.log.GetLastPosition().IsAtLeast(registered.Position):
+		c.isAdmitted, c.record = true, record
+	case !last.IsAtLeast(registered.Position):
 		e.onMissingCommit(record)
+	case record.ExcludesLastEntry(last.Term, last.Index) && e.isCandidateOf(c.term):
+		e.discardSealedEntries(record)
 	case record.GrantedTerm > e.currentTerm:
 		e.restartElection(record.GrantedTerm)
 	}

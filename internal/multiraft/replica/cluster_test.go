@@ -37,6 +37,7 @@ type cluster struct {
 	heldPatterns []string
 	transcript   []string
 	nonce        uint64
+	canSealLog   bool
 }
 
 type event struct {
@@ -92,7 +93,7 @@ func (c *cluster) startNode(nodeID uint64, bounds *recovery.Bounds) {
 	n := &testNode{log: &evictingLog{Log: stored}, prober: probe.NewProber(probe.Config{HeartbeatTicks: heartbeatTicks, ActiveTicks: electionTicks, ProbesAllFollowers: true})}
 	n.Replica, err = New(Config{
 		ID: id, NodeID: nodeID, Membership: pb.NewMembership([]uint64{1, 2, 3}), Tail: NewTail(EntryChecksum{Position: initial}), Log: n.log, Bounds: bounds,
-		CampaignsImmediately: nodeID == 1, HasRegistry: true, HasProtobufCommands: true, Prober: n.prober,
+		CampaignsImmediately: nodeID == 1, HasRegistry: true, HasProtobufCommands: true, Prober: n.prober, CanSealLog: func() bool { return c.canSealLog },
 		OnReady: func() {}, IsLost: func(uint64) bool { return false }, NewNonce: func() uint64 { c.nonce++; return c.nonce }, ResolveAddress: func(uint64) string { return "" },
 		Logger: slog.New(slog.DiscardHandler), RaftLogger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
@@ -192,6 +193,10 @@ func (c *cluster) addApplyEvent(n *testNode, task ApplyTask) {
 		c.addEvent(func() {}, "%d steps down", n.id.Replica)
 		return
 	}
+	if len(task.Entries) == 0 {
+		c.addEvent(func() {}, "%d serves term %d without a commit", n.id.Replica, task.LeaderTerm)
+		return
+	}
 	c.addEvent(func() {
 		for _, proposal := range task.Proposals {
 			defer proposal.Done(nil)
@@ -204,6 +209,8 @@ func (c *cluster) addRegistryEvent(nodeID uint64, request RegistryRequest) {
 	registration, description := request.Registration, "read"
 	if registration.Index != 0 {
 		description = fmt.Sprintf("commit %d/%d", registration.Term, registration.Index)
+	} else if registration.SealsLog {
+		description = fmt.Sprint("seal of term ", registration.Term)
 	} else if registration.IsWrite() {
 		description = fmt.Sprint("candidacy for term ", registration.Term)
 	}

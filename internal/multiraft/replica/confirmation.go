@@ -60,9 +60,9 @@ func (r *Replica) ConfirmQuorum(term uint64, done func(error)) {
 }
 
 // ConfirmInNextRound is Confirm for a caller that runs the rounds of probes. It keeps the replica
-// quiescent, and fails if the term has no commit yet.
+// quiescent, and fails if the leader does not serve yet.
 func (r *Replica) ConfirmInNextRound(term uint64, done func(error)) {
-	if l := r.findLeader(term); l != nil && l.hasCommittedInTerm {
+	if l := r.findLeader(term); l != nil && l.isServing {
 		l.requestProbedReads(done)
 	} else {
 		done(ErrNotLeader)
@@ -78,7 +78,7 @@ func (l *leader) startQueuedReads() {
 			l.node.ReadIndex(l.readRounds.startRound(l.config.NewNonce(), l.queuedReads, l.queuedTermChecks))
 			l.queuedReads, l.queuedTermChecks = nil, nil
 		}
-	case l.hasCommittedInTerm && (len(l.probedReads) == 0 || l.probedReads[len(l.probedReads)-1].hasQuorum):
+	case l.isServing && (len(l.probedReads) == 0 || l.probedReads[len(l.probedReads)-1].hasQuorum):
 		l.requestProbedReads(l.queuedReads...)
 		l.probedReads[len(l.probedReads)-1].quorumChecks = l.queuedTermChecks
 		l.queuedReads, l.queuedTermChecks, l.getOutput().NeedsProbeRound = nil, nil, true
@@ -129,7 +129,9 @@ func (l *leader) receiveRecord(record *pb.ShardCommit) {
 		return
 	}
 	hasEntry := l.gate.registered.IsAtLeast(recovery.GetRegisteredPosition(record)) || (record.Term == l.term && l.hasOwnEntry(record.Index, record.Checksum))
-	if record.GrantedTerm > l.term || !hasEntry {
+	// A rebuild of the registry or an accepted loss removes the seal on which a leader without a commit depends.
+	hasLostSeal := l.gate.registered.Term != l.term && record.Term != l.term && !record.IsSealedBefore(l.term)
+	if record.GrantedTerm > l.term || !hasEntry || hasLostSeal {
 		l.handleRejection(record)
 		return
 	}

@@ -46,6 +46,8 @@ type election struct {
 	// lateRegistrationCount counts the registrations that have ended after their timeout since
 	// the replica last knew a leader.
 	lateRegistrationCount int
+	// sealCount counts the seals of the log since the replica last applied an entry of its current term.
+	sealCount int
 	// syncDuration is the argument of the last Tick.
 	syncDuration time.Duration
 	// transferExtensionTicks is what remains of the extension of this replica's last leadership transfer.

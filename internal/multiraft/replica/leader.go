@@ -31,9 +31,13 @@ type leader struct {
 	hasEnded bool
 	// hasCommittedInTerm is set once the term's first, empty entry has committed.
 	hasCommittedInTerm bool
-	gate               registryGate
-	deferral           deferral
-	commitHistory      commitHistory
+	// isServing is set with hasCommittedInTerm, or earlier if the term follows a seal of the log.
+	isServing bool
+	// uncommittedTicks counts toward a seal of the log.
+	uncommittedTicks int
+	gate             registryGate
+	deferral         deferral
+	commitHistory    commitHistory
 
 	// queued proposals wait to be appended. Every later entry of the term is one of appended, in order.
 	queued, appended []*Proposal
@@ -156,7 +160,10 @@ func (l *leader) attachProposals(task *ApplyTask) {
 		case l.hasCommittedInTerm:
 			proposalCount++
 		default:
-			l.hasCommittedInTerm, task.LeaderTerm = true, l.term
+			if !l.isServing {
+				task.LeaderTerm = l.term
+			}
+			l.hasCommittedInTerm, l.isServing = true, true
 		}
 	}
 	task.Proposals = append(task.Proposals, l.appended[:proposalCount]...)

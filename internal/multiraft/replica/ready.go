@@ -146,7 +146,7 @@ func (v *logView) prepareMessage(source *raftpb.Message) *pb.RaftMessage {
 // sendRaftMessage takes the result of prepareMessage.
 func (r *Replica) sendRaftMessage(message *pb.RaftMessage) {
 	switch {
-	case message == nil:
+	case message == nil || message.To == nonMemberReplicaID:
 	case message.Type == int32(raftpb.MsgVote):
 		r.election.sendVoteRequest(message)
 	default:

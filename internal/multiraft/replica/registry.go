@@ -42,10 +42,14 @@ func (s *raftState) readRegistry(onDone func(record *pb.ShardCommit)) {
 
 // writeRegistry registers a commit of index by holders or, if index is zero, a candidacy.
 func (s *raftState) writeRegistry(term, index uint64, previous raftlog.Position, holders []*pb.Member, onDone func(record *pb.ShardCommit, isAdmitted bool)) {
-	registration := &pb.CommitRegistration{
-		ShardId: s.id.Group, Nonce: s.config.NewNonce(), Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index,
-		Holders: holders, Checksum: s.log.findChecksum(term, index),
-	}
+	s.submitRegistration(&pb.CommitRegistration{
+		Term: term, Index: index, PreviousTerm: previous.Term, PreviousIndex: previous.Index, Holders: holders, Checksum: s.log.findChecksum(term, index),
+	}, onDone)
+}
+
+// submitRegistration adds the shard and a nonce to registration.
+func (s *raftState) submitRegistration(registration *pb.CommitRegistration, onDone func(record *pb.ShardCommit, isAdmitted bool)) {
+	registration.ShardId, registration.Nonce = s.id.Group, s.config.NewNonce()
 	output := s.getOutput()
 	output.RegistryRequests = append(output.RegistryRequests, RegistryRequest{registration, func(record *pb.ShardCommit) {
 		s.markChanged()

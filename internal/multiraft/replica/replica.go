@@ -63,6 +63,8 @@ type Config struct {
 	OnReady func()
 	// IsSlow, if not nil, reports whether the other followers of a failed leader should campaign first.
 	IsSlow func() bool
+	// CanSealLog, if not nil, reports whether the registry and all replicas know pb.ShardCommit.SealedTerm.
+	CanSealLog func() bool
 	// IsLost, CheckLostWrites and NewNonce are as in recovery.Config. No nonce is zero.
 	IsLost          func(nodeID uint64) bool
 	CheckLostWrites func() error
@@ -165,8 +167,11 @@ func (r *Replica) Tick(syncDuration time.Duration) {
 		l.tickOutgoingLeader()
 		l.readRounds.overlapRound()
 		l.hasAppendedInTick, l.deferral.isSuspended = false, false
-		if !l.hasCommittedInTerm && r.election.skipFirstLeaderTick() {
-			return
+		if !l.hasCommittedInTerm {
+			if r.election.skipFirstLeaderTick() {
+				return
+			}
+			r.election.advanceSealTimer(l)
 		}
 	}
 	r.election.advanceTimers(r.heldBatchCount > 0)
@@ -262,6 +267,7 @@ func (r *Replica) updateLeadership() {
 		r.endLeadership()
 		r.leader = newLeader(r.raftState)
 	}
+	r.election.startSealedLeadership(r.leader)
 	r.leader.submitRequests(status.LeadTransferee != raft.None)
 }
 

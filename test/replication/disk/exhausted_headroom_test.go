@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/diskspace"
+	"github.com/cutwater/cutwater/internal/migration"
 	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/rpc"
 	"github.com/cutwater/cutwater/observer"
@@ -22,7 +24,7 @@ import (
 
 const exhaustingMebibyteCount = diskspace.StoreHeadroomBytes>>20 + 4
 
-// commitSafePoint commits the command with which a backup begins. Admission does not reject it.
+// commitSafePoint commits a command that admission does not reject.
 func commitSafePoint(f *fixture.Fixture) error {
 	request := &pb.Request{Body: &pb.Request_SafePoint{SafePoint: &pb.SafePointCommand{Fence: f.AllocateTimestamp()}}}
 	_, err := f.Router.CallRow(f.NewDeadline(30*time.Second), fixture.EncodeRow(fixture.LeftRow), request)
@@ -46,18 +48,37 @@ func exhaustFollowerHeadroom(f *fixture.Fixture) []*limiteddisk.Disk {
 	return disks
 }
 
-// Failure: the only quorum includes a follower that cannot store the committed entries.
-func TestShardCommitsIfLagOfFullFollowerExceedsHeadroom(t *testing.T) {
+// Failure: only a commit decides a lock, and the only quorum includes a follower that cannot store it.
+func TestLockedRowIsReadIfLagOfFullFollowerExceedsHeadroom(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{})
+		disks := exhaustFollowerHeadroom(f)
+		_, err := f.Router.CallRow(f.Ctx, fixture.EncodeRow(fixture.LeftRow), fixture.NewPrewrite(fixture.LeftRow, fixture.LeftRow, f.AllocateTimestamp()))
+		require.NoError(t, err)
+		f.StoreNodes[2].Stop()
+		errorWhileFull := f.ReadWithTimeout(fixture.LeftRow, time.Minute)
+
+		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+		knownbug.ExpectFailure(t, "locks-wait-for-full-follower", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+	})
+}
+
+// The only quorum includes a follower that cannot store the committed entries, so a commit would have one copy.
+func TestShardReadsAndCommitsNothingWhileLagOfFullFollowerExceedsHeadroom(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
 		disks := exhaustFollowerHeadroom(f)
 		f.StoreNodes[2].Stop()
-		errorWhileFull := commitSafePoint(f)
+		require.Error(t, commitSafePoint(f))
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
+		errorWhileFull := deleteWithRetries(f, fixture.LeftRow)
+		require.ErrorIs(t, errorWhileFull, client.ErrDiskFull)
+		require.ErrorContains(t, errorWhileFull, "add space, or start a stopped store")
 
 		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
 		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
 		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
-		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
 
@@ -115,8 +136,8 @@ func deleteWithRetries(f *fixture.Fixture, rows ...string) error {
 	}
 }
 
-// Failure: the follower catches up in its headroom, and then has no space for deletions, nor any garbage.
-func TestDeletionCommitsAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T) {
+// The follower catches up in its headroom, and then has no space for deletions, nor any garbage.
+func TestDeletionIsRejectedWithRemedyAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{Retention: 5 * time.Second})
 		disks := attachMinimumDisks(f)
@@ -130,10 +151,13 @@ func TestDeletionCommitsAfterFullFollowerCatchesUpWhileOtherIsDown(t *testing.T)
 		require.NoError(t, commitSafePoint(f))
 		time.Sleep(20 * time.Second)
 		errorWhileFull := deleteWithRetries(f, fixture.LeftRow)
+		require.ErrorIs(t, errorWhileFull, client.ErrDiskFull)
+		require.ErrorContains(t, errorWhileFull, f.StoreNodes[1].Name)
+		require.ErrorContains(t, errorWhileFull, "add space, or start a stopped store")
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
 
 		f.StoreNodes[2].Start()
 		require.NoError(t, deleteWithRetries(f, fixture.LeftRow))
-		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
 
@@ -172,53 +196,86 @@ func TestDeletionsCommitWhileAnotherProgramKeepsDiskFull(t *testing.T) {
 func TestNewLeaderServesReadsIfLagOfFullFollowerExceedsHeadroom(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
 		f := fixture.Start(t, clustertest.Options{})
-		exhaustFollowerHeadroom(f)
+		disks := exhaustFollowerHeadroom(f)
 		f.StoreNodes[0].Stop()
-		errorWhileFull := f.ReadWithTimeout(fixture.LeftRow, 30*time.Second)
+		require.NoError(t, f.ReadWithTimeout(fixture.LeftRow, 30*time.Second))
+		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
 
+		f.StoreNodes[2].Stop()
+		f.StoreNodes[2].Start()
+		require.NoError(t, f.ReadWithTimeout(fixture.LeftRow, 30*time.Second))
+
+		setFreeBytes(disks, 1<<30)
+		f.RetryUntilSuccess("commit a safe point with free space", func() error { return commitSafePoint(f) })
 		f.StoreNodes[0].Start()
 		require.Equal(t, "before", f.GetCell(fixture.LeftRow))
-		knownbug.ExpectFailure(t, "full-follower-stalls-shard-while-other-is-down", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
+		f.Workload.VerifyReplicas()
 	})
 }
 
-// The stopped leader has an uncommitted write below the timestamp of the read, and commits it later.
-// So a new leader that served that read before an entry of its term has a quorum would be wrong.
+// readAroundUncommittedWrite stops the leader with an uncommitted write of "version1". It reads at one
+// timestamp above that write before and after the leader returns. responseWhileFull is nil if that read fails.
+func readAroundUncommittedWrite(f *fixture.Fixture) (responseWhileFull, responseAfterOutage *pb.Response, valueAfterOutage string) {
+	disks, leader, follower := exhaustFollowerHeadroom(f), f.StoreNodes[0], f.StoreNodes[2]
+	resumeEntries := f.WithholdEntries(fixture.FirstShardID, follower)
+	mutation := rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(fixture.PlainColumn), Value: []byte("version1")}
+	write := &pb.ConditionalWriteRequest{Rows: rowcodec.Batch{}.Append(nil, fixture.EncodeRow(fixture.RightRow), rowcodec.Mutations{}.Append(mutation))}
+	request, leaderID := fixture.NewRowRequest(fixture.RightRow, &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: write}}), f.GetStoreID(leader)
+	result := fixture.StartCall(func() error {
+		_, err := f.Router.CallStore(f.NewDeadline(2*time.Second), leaderID, request)
+		return err
+	})
+	time.Sleep(500 * time.Millisecond)
+	leader.Stop()
+	require.Error(f.T, <-result)
+	resumeEntries()
+	timestamp := f.AllocateTimestamp()
+	readAtTimestamp := func() (*pb.Response, error) {
+		return f.Router.CallRow(f.NewDeadline(10*time.Second), fixture.EncodeRow(fixture.RightRow), fixture.NewRead(fixture.RightRow, timestamp))
+	}
+	responseWhileFull, _ = readAtTimestamp()
+
+	follower.Stop()
+	setFreeBytes(disks, 1<<30)
+	leader.Start()
+	valueAfterOutage = f.GetCell(fixture.RightRow)
+	f.RetryUntilSuccess("read at the timestamp of the outage", func() (err error) {
+		responseAfterOutage, err = readAtTimestamp()
+		return err
+	})
+	return responseWhileFull, responseAfterOutage, valueAfterOutage
+}
+
+// Before cluster version 8 the log is not sealed, so the stopped leader commits its write later.
+// A new leader that served the read before an entry of its term has a quorum would be wrong.
 func TestReadBesideFullFollowerDoesNotMissWriteThatStoppedLeaderCommitsLater(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		disks, leader, follower := exhaustFollowerHeadroom(f), f.StoreNodes[0], f.StoreNodes[2]
-		resumeEntries := f.WithholdEntries(fixture.FirstShardID, follower)
-		mutation := rowcodec.Mutation{Operation: rowcodec.OperationSet, Column: []byte(fixture.PlainColumn), Value: []byte("version1")}
-		write := &pb.ConditionalWriteRequest{Rows: rowcodec.Batch{}.Append(nil, fixture.EncodeRow(fixture.RightRow), rowcodec.Mutations{}.Append(mutation))}
-		request, leaderID := fixture.NewRowRequest(fixture.RightRow, &pb.Request{Body: &pb.Request_ConditionalWrite{ConditionalWrite: write}}), f.GetStoreID(leader)
-		result := fixture.StartCall(func() error {
-			_, err := f.Router.CallStore(f.NewDeadline(2*time.Second), leaderID, request)
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3}, grpc.WithChainUnaryInterceptor(func(
+			ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+		) error {
+			err := invoke(ctx, method, request, response, connection, options...)
+			if identity, _ := response.(*pb.IdentifyResponse); identity.GetUsage().GetBuild() != nil {
+				identity.Usage.Build.MaxClusterVersion = migration.FirstClusterVersion
+			}
 			return err
-		})
-		time.Sleep(500 * time.Millisecond)
-		leader.Stop()
-		require.Error(t, <-result)
-		resumeEntries()
-		timestamp := f.AllocateTimestamp()
-		readAtTimestamp := func() (*pb.Response, error) {
-			return f.Router.CallRow(f.NewDeadline(10*time.Second), fixture.EncodeRow(fixture.RightRow), fixture.NewRead(fixture.RightRow, timestamp))
-		}
-		responseWhileFull, errorWhileFull := readAtTimestamp()
-
-		follower.Stop()
-		setFreeBytes(disks, 1<<30)
-		leader.Start()
-		require.Equal(t, "version1", f.GetCell(fixture.RightRow))
-		var response *pb.Response
-		f.RetryUntilSuccess("read at the timestamp of the outage", func() (err error) {
-			response, err = readAtTimestamp()
-			return err
-		})
-		require.Contains(t, string(pb.MustMarshal(response)), "version1")
-		if errorWhileFull == nil {
+		}))
+		responseWhileFull, responseAfterOutage, valueAfterOutage := readAroundUncommittedWrite(f)
+		require.Equal(t, "version1", valueAfterOutage)
+		require.Contains(t, string(pb.MustMarshal(responseAfterOutage)), "version1")
+		if responseWhileFull != nil {
 			require.Contains(t, string(pb.MustMarshal(responseWhileFull)), "version1")
 		}
+	})
+}
+
+// Failure: the read waits for the full follower, or the stopped leader later commits a write that the read has missed.
+func TestWriteThatReadBesideFullFollowerMissesNeverCommits(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		responseWhileFull, responseAfterOutage, valueAfterOutage := readAroundUncommittedWrite(fixture.Start(t, clustertest.Options{}))
+		require.NotNil(t, responseWhileFull)
+		require.NotContains(t, string(pb.MustMarshal(responseWhileFull)), "version1")
+		require.NotContains(t, string(pb.MustMarshal(responseAfterOutage)), "version1")
+		require.Empty(t, valueAfterOutage)
 	})
 }
 
