@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/recovery"
 	"github.com/cutwater/cutwater/internal/rpc"
-	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/storage"
 	"github.com/cutwater/cutwater/proto/pb"
 )
@@ -139,16 +137,7 @@ func containsCommit(replicas []*pb.ReplicaDescription, commit lostCommit) bool {
 // map lists a merged shard until a heartbeat reports the merge. A replica applies a merge only with the frozen right
 // replica, which has applied every write of its shard. A split may have divided those rows since.
 func hasMergedShard(replicas []*pb.ReplicaDescription, shard *pb.ShardDescriptor) bool {
-	for remainder := shard.CloneVT(); bytes.Compare(remainder.Start, remainder.End) < 0; {
-		index := slices.IndexFunc(replicas, func(described *pb.ReplicaDescription) bool {
-			return replica.IsMergedAway(remainder, described.State.Shard)
-		})
-		if index < 0 {
-			return false
-		}
-		remainder.Start = replicas[index].State.Shard.End
-	}
-	return true
+	return coversRows(replicas, shard.Start, shard.End, func(later *pb.ShardDescriptor) bool { return later.Id != shard.Id && later.Epoch > shard.Epoch })
 }
 
 // waitForLostCommits returns nil once the replicas may recover.

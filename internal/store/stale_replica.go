@@ -1,11 +1,13 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/cutwater/cutwater/internal/rowcodec"
 	"github.com/cutwater/cutwater/internal/store/replica"
 	"github.com/cutwater/cutwater/internal/store/reshard"
 	"github.com/cutwater/cutwater/proto/pb"
@@ -33,6 +35,7 @@ func (s *store) mayBeLastCopy(r *replica.Replica, replacement *pb.ShardDescripto
 
 // checkSuccessors has each shard with rows of stale commit an entry. The quorum of a shard of this
 // store may need the new replica that the stale one overlaps, so there a peer's replica is enough.
+// Such a shard has no leader either, so the shard map may lack the split or the merge that made it.
 func (s *store) checkSuccessors(stale *pb.ShardDescriptor) error {
 	ctx, cancel := context.WithTimeout(s.ctx, successorCheckTimeout)
 	defer cancel()
@@ -40,10 +43,9 @@ func (s *store) checkSuccessors(stale *pb.ShardDescriptor) error {
 	if err != nil {
 		return err
 	}
-	// The spans between the omitted shards include the gaps of the shard map.
 	start := stale.Start
-	for _, shard := range shards {
-		if shard.Membership.FindNode(s.node.GetID()) != nil && s.hasPeerReplica(ctx, shard) {
+	for _, shard := range fillGaps(shards, stale) {
+		if s.hasPeerReplicas(ctx, shard, stale) {
 			if err := s.router.CallSpan(ctx, start, shard.Start, reshard.NewEmptyCommandRequest(), nil); err != nil {
 				return err
 			}
@@ -53,22 +55,71 @@ func (s *store) checkSuccessors(stale *pb.ShardDescriptor) error {
 	return s.router.CallSpan(ctx, start, stale.End, reshard.NewEmptyCommandRequest(), nil)
 }
 
-// hasPeerReplica reports whether another member has a replica of shard, at its epoch or a later one.
-func (s *store) hasPeerReplica(ctx context.Context, shard *pb.ShardDescriptor) bool {
-	results := make(chan bool, len(shard.Membership.Members))
-	for _, member := range shard.Membership.Members {
-		go func() {
-			results <- slices.ContainsFunc(s.describePeer(ctx, member.NodeId).GetReplicas(), func(described *pb.ReplicaDescription) bool {
-				return member.NodeId != s.node.GetID() && described.State.Shard.Id == shard.Id && described.State.Shard.Epoch >= shard.Epoch
-			})
-		}()
+// fillGaps returns shards, and a descriptor without an ID for each range of stale that none of them has.
+func fillGaps(shards []*pb.ShardDescriptor, stale *pb.ShardDescriptor) (filled []*pb.ShardDescriptor) {
+	start := stale.Start
+	addGap := func(end []byte) {
+		if bytes.Compare(start, end) < 0 {
+			filled = append(filled, &pb.ShardDescriptor{Start: start, End: end})
+		}
 	}
-	for range shard.Membership.Members {
-		if <-results {
+	for _, shard := range shards {
+		addGap(shard.Start)
+		filled, start = append(filled, shard), shard.End
+	}
+	addGap(stale.End)
+	return filled
+}
+
+// hasPeerReplicas reports whether the responses of other stores satisfy holdsSuccessors for listed, which is from fillGaps.
+func (s *store) hasPeerReplicas(ctx context.Context, listed, stale *pb.ShardDescriptor) bool {
+	var nodeIDs []uint64
+	if listed.Id == 0 {
+		// Nothing names the members of an unreported shard.
+		nodeIDs = s.listRepairSources()
+	} else if listed.Membership.FindNode(s.node.GetID()) != nil {
+		for _, member := range listed.Membership.Members {
+			if member.NodeId != s.node.GetID() {
+				nodeIDs = append(nodeIDs, member.NodeId)
+			}
+		}
+	}
+	results := make(chan []*pb.ReplicaDescription, len(nodeIDs))
+	for _, nodeID := range nodeIDs {
+		go func() { results <- s.describePeer(ctx, nodeID).GetReplicas() }()
+	}
+	var replicas []*pb.ReplicaDescription
+	for range nodeIDs {
+		if replicas = append(replicas, <-results...); holdsSuccessors(replicas, listed, stale, s.node.GetID()) {
 			return true
 		}
 	}
 	return false
+}
+
+// holdsSuccessors reports whether replicas have listed at its epoch or a later one. Otherwise each row that it shares
+// with stale must be in a shard that is later than both, and that has a member on the store nodeID.
+func holdsSuccessors(replicas []*pb.ReplicaDescription, listed, stale *pb.ShardDescriptor, nodeID uint64) bool {
+	start := slices.MaxFunc([][]byte{listed.Start, stale.Start}, bytes.Compare)
+	return slices.ContainsFunc(replicas, func(described *pb.ReplicaDescription) bool {
+		return described.State.Shard.Id == listed.Id && described.State.Shard.Epoch >= listed.Epoch
+	}) || coversRows(replicas, start, rowcodec.GetLesserRow(listed.End, stale.End), func(shard *pb.ShardDescriptor) bool {
+		return shard.Epoch > max(listed.Epoch, stale.Epoch) && shard.Membership.FindNode(nodeID) != nil
+	})
+}
+
+// coversRows reports whether each row of [start, end) is in one of replicas whose shard matches.
+func coversRows(replicas []*pb.ReplicaDescription, start, end []byte, matches func(*pb.ShardDescriptor) bool) bool {
+	for bytes.Compare(start, end) < 0 {
+		index := slices.IndexFunc(replicas, func(described *pb.ReplicaDescription) bool {
+			return described.State.Shard.ContainsRow(start) && matches(described.State.Shard)
+		})
+		if index < 0 {
+			return false
+		}
+		start = replicas[index].State.Shard.End
+	}
+	return true
 }
 
 // describePeers is replica.Config.DescribePeers.
