@@ -103,7 +103,7 @@ func (c *Client) waitForDecisionsInShards(ctx context.Context, checkpoint *pb.Ra
 	ctx, cancel := context.WithTimeout(ctx, shardCheckpointTimeout)
 	defer cancel()
 	if shards, err := c.router.ListShards(ctx, checkpoint.Start, checkpoint.End); err == nil && len(shards) > 0 {
-		extended := &pb.RangeCheckpoint{Start: shards[0].Start, End: shards[len(shards)-1].End, Timestamp: checkpoint.Timestamp}
+		extended := extendCheckpoint(checkpoint, shards[0].Start, shards[len(shards)-1].End)
 		if extended.CoversCheckpoint(checkpoint) && c.waitForDecisions(ctx, extended) == nil {
 			return extended, nil
 		}

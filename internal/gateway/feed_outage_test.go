@@ -93,9 +93,6 @@ func TestRangeCheckpointsOfShardsWithLongBoundsStaySmall(t *testing.T) {
 		for index := 0; index < shardCount && err == nil; index++ {
 			_, err = f.service.cluster.NewCheckpointOfRanges(t.Context(), client.NewPrefixRange("ln", fmt.Sprintf("%02d-y", index)))
 		}
-		if err != nil {
-			require.ErrorContains(t, err, "the checkpoints of ranges would exceed")
-		}
-		knownbug.ExpectFailure(t, "long-shard-bounds-exhaust-range-checkpoints", func(t require.TestingT) { require.NoError(t, err) })
+		require.NoError(t, err)
 	})
 }

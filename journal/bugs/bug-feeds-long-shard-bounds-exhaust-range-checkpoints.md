@@ -6,6 +6,6 @@
 
 **Cause:** [an earlier fix](bug-views-filtered-feeds-exhaust-range-checkpoints.md) extends a short range to the bounds of its shards, which are whole row keys. A timeline is limited to 256 KiB.
 
-**Open,** as `long-shard-bounds-exhaust-range-checkpoints`. No fix was attempted. Adjacent checkpoints could be joined, or the bounds shortened to prefixes within the shard.
+**Fix:** the bounds are cut to prefixes inside the shard, of 16 bytes if those cover the range, or else of the least power of two that does. So a bound is at most about twice as long as the filter's own, and most filters of a shard get the same checkpoint. Joining adjacent checkpoints was not built: they have different timestamps, of which only the least holds for both.
 
-**Test:** `TestRangeCheckpointsOfShardsWithLongBoundsStaySmall`, which is marked as expected to fail.
+**Tests:** `TestRangeCheckpointsOfShardsWithLongBoundsStaySmall` and `TestExtendedCheckpointHasShortBoundsInsideItsLimits`.
