@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -83,7 +84,7 @@ func (c *Client) addDecidedCheckpoints(ctx context.Context, token Token, request
 		allRowsContext, cancel = context.WithTimeout(ctx, checkpointLockTimeout)
 		defer cancel()
 	}
-	if err := c.waitForDecisions(allRowsContext, allRows); err == nil || !isLimited {
+	if err := c.waitForDecisions(allRowsContext, allRows, nil); err == nil || !isLimited {
 		request.SnapshotCheckpoint = allRows.Timestamp
 		return err
 	}
@@ -94,28 +95,38 @@ func (c *Client) addDecidedCheckpoints(ctx context.Context, token Token, request
 	return err
 }
 
-// waitForDecisionsInShards is waitForDecisions, and returns checkpoint extended to the bounds of its shards, so that
-// a timeline needs about one for each shard. It returns checkpoint itself if their other rows have an undecided lock.
+// waitForDecisionsInShards is waitForDecisions, and returns checkpoint extended to the nearest locked rows or else the
+// bounds of its shards, so that filters share checkpoints. It returns checkpoint itself if those rows stay undecided.
 func (c *Client) waitForDecisionsInShards(ctx context.Context, checkpoint *pb.RangeCheckpoint) (*pb.RangeCheckpoint, error) {
-	if err := c.waitForDecisions(ctx, checkpoint); err != nil {
+	start, end := []byte(nil), rowcodec.MaxRow
+	err := c.waitForDecisions(ctx, checkpoint, func(response *pb.Response) {
+		if row := response.GetRead().GetPreviousLockedRow(); len(row) > 0 {
+			start = rowcodec.GetGreatestRow(start, rowcodec.GetSuccessor(bytes.Clone(row)))
+		}
+		if row := response.GetRead().GetNextLockedRow(); len(row) > 0 {
+			end = rowcodec.GetLesserRow(end, bytes.Clone(row))
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardCheckpointTimeout)
 	defer cancel()
 	if shards, err := c.router.ListShards(ctx, checkpoint.Start, checkpoint.End); err == nil && len(shards) > 0 {
-		extended := extendCheckpoint(checkpoint, shards[0].Start, shards[len(shards)-1].End)
-		if extended.CoversCheckpoint(checkpoint) && c.waitForDecisions(ctx, extended) == nil {
+		// The locked rows are only a hint, since the shards may have changed.
+		extended := extendCheckpoint(checkpoint, rowcodec.GetGreatestRow(start, shards[0].Start), rowcodec.GetLesserRow(end, shards[len(shards)-1].End))
+		if extended.CoversCheckpoint(checkpoint) && c.waitForDecisions(ctx, extended, nil) == nil {
 			return extended, nil
 		}
 	}
 	return checkpoint, nil
 }
 
-// waitForDecisions returns once no row of checkpoint has a lock that can commit at or below it.
-func (c *Client) waitForDecisions(ctx context.Context, checkpoint *pb.RangeCheckpoint) error {
+// waitForDecisions returns once no row of checkpoint has a lock that can commit at or below it. handleResponse may be nil.
+func (c *Client) waitForDecisions(ctx context.Context, checkpoint *pb.RangeCheckpoint, handleResponse func(*pb.Response)) error {
 	// The interval is empty, so this scan of changes only waits.
 	read := &pb.ReadRequest{SinceTimestamp: checkpoint.Timestamp, Timestamp: checkpoint.Timestamp}
-	return convertError(c.router.CallSpan(ctx, checkpoint.Start, checkpoint.End, &pb.Request{Body: &pb.Request_Read{Read: read}}, nil))
+	return convertError(c.router.CallSpan(ctx, checkpoint.Start, checkpoint.End, &pb.Request{Body: &pb.Request_Read{Read: read}}, handleResponse))
 }
 
 // listRangeCheckpoints requires a token with a limit.

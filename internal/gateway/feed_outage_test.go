@@ -71,8 +71,30 @@ func TestRangeCheckpointsOfOneShardDoNotAccumulate(t *testing.T) {
 }
 
 func TestRangeCheckpointsOfShardWithUndecidedLockDoNotAccumulate(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) { require.NoError(t, createRangeCheckpoints(t, lockedKey.Table)) })
+}
+
+// createCheckpointsBetweenLocks locks gapCount+1 rows with prefix, and commits checkpoints of long ranges between them.
+func createCheckpointsBetweenLocks(t *testing.T, gapCount, rangesPerGap int, prefix string) (err error) {
+	f := startRollbackFixture(t, 1)
+	for gapIndex := range gapCount + 1 {
+		holdUndecidedLock(t.Context(), t, f.cluster, client.Key{Table: "ln", Row: fmt.Sprintf("%s%02d", prefix, gapIndex), Column: "c"})
+	}
+	for index := 0; index < gapCount*rangesPerGap && err == nil; index++ {
+		rows := client.NewPrefixRange("ln", fmt.Sprintf("%s%02d-%d-%s", prefix, index%gapCount, index, strings.Repeat("x", 4<<10-len(prefix))))
+		_, err = f.service.cluster.NewCheckpointOfRanges(t.Context(), rows)
+	}
+	return err
+}
+
+func TestRangeCheckpointsBetweenTwoLocksDoNotAccumulate(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) { require.NoError(t, createCheckpointsBetweenLocks(t, 2, 20, "")) })
+}
+
+// The long common prefix makes 40 checkpoints as large as thousands of ordinary ones.
+func TestRangeCheckpointsThatLocksSeparateDoNotAccumulate(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		err := createRangeCheckpoints(t, lockedKey.Table)
+		err := createCheckpointsBetweenLocks(t, 40, 1, strings.Repeat("x", 4<<10))
 		if err != nil {
 			require.ErrorContains(t, err, "the checkpoints of ranges would exceed")
 		}

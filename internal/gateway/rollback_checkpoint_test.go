@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/gateway/api"
+	"github.com/cutwater/cutwater/linkindex"
 )
 
 func TestQueryWithTokenNeedsNoCoordinator(t *testing.T) {
@@ -198,7 +199,8 @@ func TestCheckpointOfRangesCoversNoOtherRowsAndNoLaterToken(t *testing.T) {
 		domain    string
 	}{
 		"lock in another shard":  {lockedKey, "b.org"},
-		"lock in the same shard": {client.Key{Table: "ln", Row: "com.c", Column: "c"}, "b.com"},
+		"lock in the same shard": {client.Key{Table: "ln", Row: "com.c", Column: "c"}, "d.com"},
+		"lock in the other rows": {client.Key{Table: "ln", Row: (&linkindex.ChangeQuery{Views: linkindex.LinkChanges, Domain: "b.com"}).ListRanges()[0].Start, Column: "c"}, "b.com"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			clustertest.RunInVirtualTime(t, func(t *testing.T) {

@@ -2101,9 +2101,13 @@ type ReadResponse struct {
 	// For a scan of changes that stopped early: row keys that cut the remaining
 	// rows into ranges of about one response each, which can be read in parallel.
 	// They are estimates, and may repeat or lie outside those rows.
-	SplitRows     [][]byte `protobuf:"bytes,16,rep,name=split_rows,json=splitRows,proto3" json:"split_rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitRows [][]byte `protobuf:"bytes,16,rep,name=split_rows,json=splitRows,proto3" json:"split_rows,omitempty"`
+	// For a scan of an empty interval of changes: the nearest rows of the shard before and after
+	// the scanned ones that have a lock which can commit at or below timestamp, if there are any.
+	PreviousLockedRow []byte `protobuf:"bytes,17,opt,name=previous_locked_row,json=previousLockedRow,proto3" json:"previous_locked_row,omitempty"`
+	NextLockedRow     []byte `protobuf:"bytes,18,opt,name=next_locked_row,json=nextLockedRow,proto3" json:"next_locked_row,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -2188,6 +2192,20 @@ func (x *ReadResponse) GetChanges() []byte {
 func (x *ReadResponse) GetSplitRows() [][]byte {
 	if x != nil {
 		return x.SplitRows
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetPreviousLockedRow() []byte {
+	if x != nil {
+		return x.PreviousLockedRow
+	}
+	return nil
+}
+
+func (x *ReadResponse) GetNextLockedRow() []byte {
+	if x != nil {
+		return x.NextLockedRow
 	}
 	return nil
 }
@@ -4953,7 +4971,7 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x11includes_reserved\x18< \x01(\bR\x10includesReserved\x12:\n" +
 	"\fstart_column\x18= \x01(\v2\x17.cutwater.ColumnAddressR\vstartColumn\x12'\n" +
 	"\x0fpartition_index\x18P \x01(\rR\x0epartitionIndex\x12'\n" +
-	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\"\xa9\x02\n" +
+	"\x0fpartition_count\x18Q \x01(\rR\x0epartitionCount\"\x81\x03\n" +
 	"\fReadResponse\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1d\n" +
 	"\n" +
@@ -4965,7 +4983,9 @@ const file_cutwater_store_proto_rawDesc = "" +
 	"\x03sum\x18\x05 \x01(\v2\x0e.cutwater.CellR\x03sum\x12\x18\n" +
 	"\achanges\x18\x0f \x01(\fR\achanges\x12\x1d\n" +
 	"\n" +
-	"split_rows\x18\x10 \x03(\fR\tsplitRows\"\xfe\x02\n" +
+	"split_rows\x18\x10 \x03(\fR\tsplitRows\x12.\n" +
+	"\x13previous_locked_row\x18\x11 \x01(\fR\x11previousLockedRow\x12&\n" +
+	"\x0fnext_locked_row\x18\x12 \x01(\fR\rnextLockedRow\"\xfe\x02\n" +
 	"\x0fPrewriteRequest\x12'\n" +
 	"\x0fstart_timestamp\x18\x01 \x01(\x04R\x0estartTimestamp\x12\x1f\n" +
 	"\vprimary_row\x18\x02 \x01(\fR\n" +

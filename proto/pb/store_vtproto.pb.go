@@ -778,6 +778,16 @@ func (m *ReadResponse) CloneVT() *ReadResponse {
 		}
 		r.SplitRows = tmpContainer
 	}
+	if rhs := m.PreviousLockedRow; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PreviousLockedRow = tmpBytes
+	}
+	if rhs := m.NextLockedRow; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NextLockedRow = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3223,6 +3233,12 @@ func (this *ReadResponse) EqualVT(that *ReadResponse) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if string(this.PreviousLockedRow) != string(that.PreviousLockedRow) {
+		return false
+	}
+	if string(this.NextLockedRow) != string(that.NextLockedRow) {
+		return false
 	}
 	if !this.ResumeColumn.EqualVT(that.ResumeColumn) {
 		return false
@@ -6406,6 +6422,24 @@ func (m *ReadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xea
+	}
+	if len(m.NextLockedRow) > 0 {
+		i -= len(m.NextLockedRow)
+		copy(dAtA[i:], m.NextLockedRow)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextLockedRow)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
+	}
+	if len(m.PreviousLockedRow) > 0 {
+		i -= len(m.PreviousLockedRow)
+		copy(dAtA[i:], m.PreviousLockedRow)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousLockedRow)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x8a
 	}
 	if len(m.SplitRows) > 0 {
 		for iNdEx := len(m.SplitRows) - 1; iNdEx >= 0; iNdEx-- {
@@ -9730,6 +9764,14 @@ func (m *ReadResponse) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.PreviousLockedRow)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NextLockedRow)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ResumeColumn != nil {
 		l = m.ResumeColumn.SizeVT()
@@ -15219,6 +15261,74 @@ func (m *ReadResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SplitRows = append(m.SplitRows, make([]byte, postIndex-iNdEx))
 			copy(m.SplitRows[len(m.SplitRows)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLockedRow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousLockedRow = append(m.PreviousLockedRow[:0], dAtA[iNdEx:postIndex]...)
+			if m.PreviousLockedRow == nil {
+				m.PreviousLockedRow = []byte{}
+			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextLockedRow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextLockedRow = append(m.NextLockedRow[:0], dAtA[iNdEx:postIndex]...)
+			if m.NextLockedRow == nil {
+				m.NextLockedRow = []byte{}
+			}
 			iNdEx = postIndex
 		case 61:
 			if wireType != 2 {
@@ -25340,6 +25450,68 @@ func (m *ReadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SplitRows = append(m.SplitRows, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 17:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousLockedRow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousLockedRow = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextLockedRow", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextLockedRow = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 61:
 			if wireType != 2 {

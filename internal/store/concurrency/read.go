@@ -61,6 +61,29 @@ func (r Read) FindBlocker(candidate *Lock) *Lock {
 	return nil
 }
 
+// FindAdjacentLockedRows returns the last row of candidates below r.Start, and their first one from r.End on.
+// Each is nil if there is none. It needs no manager.
+func (r Read) FindAdjacentLockedRows(candidates []*Lock) (previousRow, nextRow []byte) {
+	for _, candidate := range candidates {
+		lock := candidate.FindUnreleased()
+		if lock == nil {
+			continue
+		}
+		for row := range lock.Rows.All() {
+			if bytes.Compare(row, r.End) >= 0 {
+				if nextRow == nil || bytes.Compare(row, nextRow) < 0 {
+					nextRow = bytes.Clone(row)
+				}
+				break
+			}
+			if bytes.Compare(row, r.Start) < 0 && bytes.Compare(row, previousRow) > 0 {
+				previousRow = append(previousRow[:0], row...)
+			}
+		}
+	}
+	return previousRow, nextRow
+}
+
 func (r Read) includesFamilyOf(mutation rowcodec.Mutation) bool {
 	isCell, isCounter := mutation.ChangesFamily(rowcodec.FamilyCell), mutation.ChangesFamily(rowcodec.FamilyCounter)
 	switch {

@@ -95,6 +95,9 @@ func (l *Leader) readCells(c Call, request *pb.ReadRequest) (*pb.ReadResponse, e
 				}
 			}
 		}
+		if request.SinceTimestamp == response.Timestamp {
+			response.PreviousLockedRow, response.NextLockedRow = read.FindAdjacentLockedRows(candidates)
+		}
 	}
 	var valueBytes atomic.Int64
 	isIndexing := c.IsClaim || request.IsIndexing
