@@ -14,7 +14,7 @@
 | Let the string win | It silently undoes a program's `revision + 1`. |
 | Reject each number that jq could have printed | It rejects valid files, such as revisions of whole seconds in nanoseconds. |
 
-**Open for other files.** The rounded line is, byte for byte, a valid line that a crawler writes for another revision. A reader gives both the same result, so it can neither repair nor reject only one.
+**Open for other files.** The rounded line is, byte for byte, a valid line that a crawler writes for another revision. A reader gives both the same result, so it can neither repair nor reject only one. v0.4.0 documents any integer as valid, so rejecting all numbers above 2^53 without `revision_digits` would break crawlers that follow its manual. No fix exists.
 
 **Tests.** `TestExportedRevisionIsRejectedOnlyIfItWasRounded`. `TestRevisionsThatJQHasRoundedAreRejectedOrKeepTheirOrder` is marked as expected to fail.
 

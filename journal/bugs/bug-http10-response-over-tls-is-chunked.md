@@ -20,3 +20,5 @@
 | A refusal | Exports and feeds of the Python client and `curl` fail through a default nginx, which the manual of each release supports. |
 | `Content-Length` | The whole export must be stored before its first byte, within the proxy's timeout. A feed has no length. |
 | A refusal with `X-Accel-Redirect`, which only nginx follows | Under a `location` that removes a prefix, nginx sends the request and its token to another upstream. |
+
+**No fix exists for both clients.** After a killed gateway, nginx detects truncation only by a length or by chunks. A feed has no length, so nginx needs chunks. A chunked body begins with a hexadecimal number, which no line of JSON objects and no Parquet file does, so no body is right both with and without decoding. The same fact keeps the failure visible: such a client's first line is not a record.

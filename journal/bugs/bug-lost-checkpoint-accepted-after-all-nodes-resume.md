@@ -19,4 +19,6 @@
 - The list has an entry for each batch since the safe point. At the limits, which are 64 feeds on one gateway, 10 batches a second and a named feed that lags by a day, that is 55 million.
 - The checkpoints of `ingest` have no such bound.
 
+**Also not built:** a keyed hash in the counter bits of the checkpoint's timestamp, with a new random key for each period. It keeps the token's format, and needs one entry for each period. But it misses the checkpoints of the period that contains the snapshot, and a feed would have to refuse each `since` without that hash. The tokens of `until_time` and of `until` with a query's snapshot have none, and are valid checkpoints.
+
 **Test:** `TestLostCheckpointIsRefusedAfterAllNodesResume`, marked as expected to fail.

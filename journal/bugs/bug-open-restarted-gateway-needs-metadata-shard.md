@@ -10,7 +10,7 @@
 
 The hash must be that of the built-in list, which is the same in all releases so far. A release with another list must keep this one for the fallback.
 
-**Still open,** as `restarted-worker-needs-metadata-shard`: a worker also needs the block list, which is in that shard, changes at any time and can have 10,000 entries. Without it, the worker would index blocked pages, so it waits.
+**Still open,** as `restarted-worker-needs-metadata-shard`: a worker also needs the block list, which is in that shard, changes at any time and can have 10,000 entries. Without it, the worker would index blocked pages, so it waits. A worker that only opened the index from the copy would be ready and index nothing. A fix would store the cached list, with its version, snapshot and history, in the three rows that repeat its fence, which already prove whether a cached list is usable. It was not built: it adds a stored format and a background job, and the largest list has tens of MB, which each change would write three times.
 
 **Tests:** `TestRestartedGatewayOpensIndexWhileShardOfMetadataIsUnavailable`, whose last assertion is the open part, `TestGatewayWaitsForShardOfMetadataWithAnotherSuffixList` and `TestMetadataCopyEndsWithItsHistory`.
 
