@@ -60,3 +60,16 @@ func TestCorrectFetchWinsAfterRevertOfFutureFetch(t *testing.T) {
 	require.EqualValues(t, 1, gateway.getCount(t, goodTarget), "a fetch time after the revoked one wins")
 	knownbug.ExpectFailure(t, "reverted-future-fetch-hides-correct-fetches", func(t require.TestingT) { require.EqualValues(t, 1, linkCount) })
 }
+
+// The earlier bad fetch has the time of the correct one in TestCorrectFetchWinsAfterRevertOfFutureFetch.
+func TestEarlierFutureFetchStaysRevoked(t *testing.T) {
+	t.Parallel()
+	gateway, now := startIndex(t), time.Now()
+	badLines := []string{formatTimedLine(revertedURL, now.Add(time.Minute), badFields), formatTimedLine(revertedURL, now.Add(20*time.Hour), badFields)}
+	gateway.indexLines(t, formatDatedLine(revertedURL, 1, `"links":[]`))
+	target := gateway.getSnapshot(t)
+	gateway.indexLines(t, badLines...)
+	gateway.requireRevert(t, [4]int64{1}, "--to", target)
+	gateway.indexLines(t, badLines[0])
+	require.Zero(t, gateway.getCount(t, spamTarget))
+}

@@ -8,6 +8,6 @@
 
 **Attempt:** the tombstone is compared with the stored version, with all of its batch, and in an initial load with all stored candidates. That leaves this order in a plain ingest.
 
-**Open:** a fix must keep every version that has ever lost, and the index keeps one.
+**Open. No fix exists with bounded storage for a page.** The tombstone has only a digest, since a block must erase the content, so the content must come from the cluster. Before the tombstone arrives, any earlier version of any page can be the one that it will name. A fix must therefore keep every version that has ever lost. Keeping the last loser fails once a page has two revoked fetches, and the stores' old versions last only for the retention.
 
 **Test:** `TestErasedVersionReturnsIfExportedTombstoneArrivesLast`, marked as expected to fail.

@@ -15,6 +15,14 @@
 
 **Cost,** by the code: one more read for each shard in a batch of not-modified records, and one more cell for each reader. A revoked record, or an exported revocation, takes a transaction. Page observers run once more for a page that has lost its `last_seen_at`.
 
+Measured with `cutwater up` and 30,000 records, in three alternating runs on a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Ingest | 0.24 to 0.26 s | 0.36 to 0.37 s |
+| Revert, beside a recrawl | 0.6 to 1.1 s | 1.1 to 1.5 s |
+| Replay of the revoked records | 0.22 to 0.24 s | 3.1 to 3.7 s |
+
 **Limit:** v0.4.0 does not revoke not-modified records, as its guide says. Its programs see a revoked record that they have replayed themselves, or whose replay has not returned. The next replay by a new gateway removes it.
 
 **Tests:** `TestRollingUpgradeKeepsLastSeenTimeOfLateGateway` runs v0.4.0. It failed without the fix, as did `TestReplayOfRevokedRecordHasNoEffect`, `TestLossOfLastSeenTimeRewritesIndexedVersion` and `TestInitialLoadReplacesRevokedRecord`. The model of versions checks column `t` after each operation.

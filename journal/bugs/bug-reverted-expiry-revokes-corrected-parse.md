@@ -14,8 +14,10 @@ By the order of versions, any new parse of an old crawl would then revive its ex
 
 - Restore the page without a revocation. It would then lose to the tombstone in every cluster that ingests both from exports or feeds.
 - Admit greater revisions under such a revocation. The tombstone does not record the revision that expired, so a bad parse that expired and was revoked would return.
-- Record that revision in the tombstone and the revocation. Ingest would pass the revocation on to a greater revision, as it does after a block. This should work for new expiries, and changes the stored format and the exports.
+- Record that revision in the tombstone and the revocation. Ingest would pass the revocation on to a greater revision, as it does after a block. The argument below rules it out.
 
-**Open:** the last option remains to be tried.
+**Open. No fix exists while a losing version is not stored.** Take two histories: the page expires and is reverted, and in the second a bad parse X with a greater revision arrives between the two. X loses to the tombstone and leaves no trace, so both end in the same state, whatever the tombstone records. If X then arrives, it must win in the first, as a correction, and lose in the second, as a replay of the reverted crawl.
 
-**Test:** `TestCorrectedParseWinsAfterRevertOfExpiry`, marked as expected to fail.
+So every ingest that loses to an expiry would have to write its revision. The programs of v0.4.0 do not, and a replay would no longer be free of writes. Of the two errors, the index keeps the one that a new fetch repairs.
+
+**Test:** `TestCorrectedParseWinsAfterRevertOfExpiry`, marked as expected to fail. `TestParseThatLostToExpiryStaysRevoked` has the second history.

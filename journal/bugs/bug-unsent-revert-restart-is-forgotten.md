@@ -10,6 +10,6 @@
 
 **Not built:** a local record of the restart does not cover a kill before it is written, or a rerun on another machine. A restart ID chosen by the operator, like `expire --run-id`, would make one command safe to repeat. The API has it already, but it leaves plain `--restart` unchanged.
 
-**Open:** the guide says to compare `began at`.
+**Open. No fix exists for these command lines.** A command that is killed before its first instruction leaves nothing on any machine. The state and the rerun are then those of a history without that command, in which the rerun must change nothing and exit with 0. The guide says to compare `began at`.
 
 **Test:** `TestRerunOfUnsentRestartRevertsOrFails`, marked as expected to fail.
