@@ -127,8 +127,7 @@ func (r *restoreRun) checkClusterVersion(ctx context.Context) error {
 	}
 	status, err := callGateway(ctx, r.connection, r.connection.gateway.GetUpgradeStatus)
 	if err == nil && status.ClusterVersion < migration.ClusterVersion8 {
-		return fmt.Errorf("the backup needs cluster version %d, but the cluster has version %d; upgrade all nodes, and run 'cutwater upgrade finalize'",
-			migration.ClusterVersion8, status.ClusterVersion)
+		return api.NewClusterVersionError(status.ClusterVersion)
 	}
 	return err
 }

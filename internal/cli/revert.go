@@ -125,11 +125,12 @@ func (r *revertRun) revertPages(ctx context.Context) error {
 
 func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 	reader, err := r.source.openBackup(ctx)
+	if err == nil {
+		_, err = api.CheckBackupSchemaVersion(reader.SchemaVersion)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case !linkindex.IsSupportedSchema(reader.SchemaVersion):
-		return nil, fmt.Errorf("the backup has link index schema version %.20q; this release reads versions up to %q", reader.SchemaVersion, linkindex.SchemaVersion)
 	case !reader.Partition.IsWhole() && reader.Range == "":
 		return nil, errors.New("a partition from an earlier release does not say which pages it covers; restore the backup into a new cluster, and back that up")
 	case !reader.Partition.IsWhole() && !reader.HasVerifiedChunks && !r.acceptsUnverified:

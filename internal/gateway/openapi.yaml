@@ -2296,7 +2296,7 @@ components:
       properties:
         index_id: {$ref: "#/components/schemas/Timestamp"}
         snapshot: {$ref: "#/components/schemas/Token"}
-        schema_version: {type: string, description: That of the link index.}
+        schema_version: {type: string, description: "That of the link index, with the suffix `-cluster8` if a restore needs cluster version 8."}
         cursors: {type: array, items: {type: string}, description: "The start of each range, which may be read concurrently."}
         observers: {type: array, items: {$ref: "#/components/schemas/Observer"}}
         last_removal_timestamp:

@@ -133,17 +133,3 @@ func TestRollingUpgradeKeepsLastSeenTimeOfLateGateway(t *testing.T) {
 	require.Equal(t, "blocked", tombstone.DeletionReason)
 	knownbug.ExpectFailure(t, "old-program-reads-digest-as-content-hash", func(t require.TestingT) { require.Empty(t, tombstone.ContentHash) })
 }
-
-func TestRollingUpgradeRefusesBackupOfPreviousRelease(t *testing.T) {
-	if !*upgradeFlag {
-		t.Skip("run by make check-upgrade")
-	}
-	oldBinary, d := buildPreviousRelease(t), startDeployment(t, 3)
-	d.runClient(t, strings.NewReader(`{"url":"https://example.com/","fetched_at":"2020-01-01T00:00:00Z","links":[]}`), "ingest", "-")
-	d.runClient(t, nil, "backup", "--output-dir", t.TempDir())
-
-	command := newCommand(t.Context(), "backup", "--output-dir", t.TempDir(), "--endpoint", d.endpoint)
-	command.Path = oldBinary
-	output, err := command.CombinedOutput()
-	knownbug.ExpectFailure(t, "old-command-writes-unmarked-backup", func(t require.TestingT) { require.Error(t, err, "%s", output) })
-}

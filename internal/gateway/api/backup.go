@@ -60,7 +60,7 @@ type BackupResponse struct {
 	// Snapshot stays pinned for a minute, and for 1 to 15 after each request that has it as since.
 	Snapshot client.Token     `json:"snapshot"`
 	IndexID  client.Timestamp `json:"index_id"`
-	// SchemaVersion is that of the link index.
+	// SchemaVersion is a result of FormatBackupSchemaVersion.
 	SchemaVersion string `json:"schema_version"`
 	// Cursors has the start of each range. The ranges may be read concurrently.
 	Cursors []string `json:"cursors"`
