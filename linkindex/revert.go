@@ -63,6 +63,9 @@ type Revert struct {
 	// NotModifiedRecords has all that the backup holds in the rows of a RevertToPages call, in order. If
 	// it is nil rather than empty, they are unknown, and the step leaves those of the index unchanged.
 	NotModifiedRecords []StoredNotModifiedRecord
+	// BackupTimestamp, unless zero, is the snapshot of the backup of a RevertToPages call, which must be of
+	// this index. The step fails with ErrInvalidRevert if the backup lacks a page that is unchanged since.
+	BackupTimestamp client.Timestamp
 	// IsDryRun writes nothing.
 	IsDryRun bool
 	// CheckAttempt, unless nil, runs in each transaction that writes pages, and aborts it by an error.
@@ -166,6 +169,9 @@ func (x *Index) RevertToPages(ctx context.Context, revert Revert, pages []Stored
 		if step.byteCount += len(cell.Value); len(pages) > 0 && string(pages[0].Row) == cell.Row {
 			step.addStoredPage(pages[0], cell.Value)
 			pages = pages[1:]
+		} else if revert.BackupTimestamp != 0 && cell.Timestamp <= revert.BackupTimestamp {
+			return RevertResult{}, fmt.Errorf("%w: the backup has lost pages, such as row %.120q, which was committed at %s, before its snapshot; "+
+				"use another backup, or pass --accept-unverified, which removes all selected pages that this one lacks", ErrInvalidRevert, cell.Row, cell.Timestamp)
 		} else {
 			step.candidates = append(step.candidates, revertCandidate{row: cell.Row, startValue: cell.Value})
 		}

@@ -31,6 +31,23 @@ func TestPruneReleasesTwoMergedBasesOfOneSource(t *testing.T) {
 	require.Equal(t, []string{"local/3", "remote/3", "staging/3"}, tree.listNames("*/*"))
 }
 
+// The move stands for any outage of the source, such as that of an S3 server.
+func TestPruneKeepsMergedBaseAfterOutageOfItsSource(t *testing.T) {
+	tree := newBackupTree(t)
+	tree.writeBackup("source/0", "")
+	tree.writeBackup("source/1", "source/0")
+	tree.mergeBackup("source/1", "root/1-full")
+	tree.moveBackup("source", "unavailable")
+	tree.writeBackup("archive/2", "root/1-full")
+	tree.moveBackup("unavailable", "source")
+	tree.deleteBackup("root/1-full")
+	tree.mergeBackup("source/1", "root/1-full")
+	tree.writeBackup("root/3", "")
+	require.True(t, tree.isIntact("archive/2"))
+	tree.pruneBackups("root", 1)
+	knownbug.ExpectFailure(t, "prune-removes-merged-base-after-source-outage", func(t require.TestingT) { require.True(t, tree.isIntact("archive/2")) })
+}
+
 func TestS3SourceOfBaseDoesNotDelayLocalIncrement(t *testing.T) {
 	server, tree := s3test.Start(t), newBackupTree(t)
 	tree.writeBackup("0", "")

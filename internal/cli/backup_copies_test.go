@@ -155,16 +155,41 @@ func TestPruneOfOnePartitionNeedsCompleteBackups(t *testing.T) {
 	require.Contains(t, result.requireExitCode(t, exitFailure).stderr, "is not complete")
 }
 
-// The totals of a backup do not count the pages that no worker has indexed.
-func TestRevertKeepsUnindexedPagesThatEarlierBackupLacks(t *testing.T) {
-	t.Parallel()
+// writeBackupWithoutUnindexedPages returns a backup without chunk checksums that lacks sampleLines.
+// Its totals do not count them, since no worker had indexed them.
+func writeBackupWithoutUnindexedPages(t *testing.T) (_ testSystem, directory string) {
 	gateway, directory := startSystem(t, clustertest.Options{}), t.TempDir()
 	gateway.requireSuccess(t, "ingest", writeInputFile(t, "pages.jsonl", strings.Join(sampleLines, "\n")))
 	require.NoError(t, gateway.client.Split(t.Context(), linkindex.PageTable, ""))
 	gateway.omitBackupClusterVersion(t).omitPageChunks(t).writeBackupTo(t, directory)
 	gateway.startWorker(t)
 	gateway.requireSuccess(t, "wait")
-	result := gateway.runCommand(t, "revert", "--from-backup", directory, "--dry-run")
+	return gateway, directory
+}
+
+func TestRevertKeepsUnindexedPagesThatEarlierBackupLacks(t *testing.T) {
+	t.Parallel()
+	gateway, directory := writeBackupWithoutUnindexedPages(t)
+	for _, flag := range []string{"--dry-run", "--dry-run=false"} {
+		result := gateway.runCommand(t, "revert", "--from-backup", directory, flag).requireExitCode(t, exitFailure)
+		require.Contains(t, result.stderr, "--accept-unverified")
+	}
+	gateway.requireRevert(t, [4]int64{0, int64(len(sampleLines))}, "--from-backup", directory, "--accept-unverified")
+}
+
+func TestRevertToEarlierBackupRemovesLaterPages(t *testing.T) {
+	t.Parallel()
+	gateway := startIndex(t)
+	gateway.indexLines(t, sampleLines...)
+	directory, _ := gateway.omitBackupClusterVersion(t).writeBackup(t)
+	gateway.indexLines(t, preciseLine)
+	gateway.requireRevert(t, [4]int64{0, 1}, "--from-backup", directory)
+}
+
+func TestRestoreRefusesEarlierBackupWithoutUnindexedPages(t *testing.T) {
+	t.Parallel()
+	_, directory := writeBackupWithoutUnindexedPages(t)
+	result := startIndex(t).runCommand(t, "restore", "--input-dir", directory)
 	knownbug.ExpectFailure(t, "earlier-backup-lacks-uncounted-pages", func(t require.TestingT) { require.Equal(t, exitFailure, result.exitCode, result.stdout) })
 }
 

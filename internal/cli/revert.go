@@ -32,6 +32,8 @@ type revertRun struct {
 	partition         client.Partition
 	acceptsOtherIndex bool
 	acceptsUnverified bool
+	// backupTimestamp is that of api.RevertPagesRequest.
+	backupTimestamp client.Timestamp
 	// state is the last response.
 	state                       atomic.Pointer[api.RevertResponse]
 	checkedBytes, comparedCount atomic.Int64
@@ -146,7 +148,15 @@ func (r *revertRun) openBackup(ctx context.Context) (*backup.Reader, error) {
 	if r.options.BackupID = fmt.Sprintf("%s %s %s", reader.ID, reader.Partition, r.partition); !r.acceptsOtherIndex {
 		r.options.BackupIndexID = reader.IndexID
 	}
-	return reader, nil
+	if reader.HasVerifiedChunks || r.acceptsUnverified {
+		return reader, nil
+	}
+	// The totals count neither tombstones nor unindexed pages. The timestamps of an ancestor prove nothing in this index.
+	indexID, err := callGateway(ctx, r.connection, r.connection.gateway.GetIndexID)
+	if indexID == reader.IndexID {
+		r.backupTimestamp = reader.Snapshot.Timestamp()
+	}
+	return reader, err
 }
 
 func (r *revertRun) sendBackup(ctx context.Context, pages backup.PageReader) error {
@@ -209,7 +219,7 @@ func (r *revertRun) sendPages(ctx context.Context, request *api.RevertPagesReque
 	defer r.comparedCount.Add(int64(len(request.Pages)))
 	for {
 		sent := *request
-		sent.Pages = selectValues(request.Pages, r.state.Load().MissingRows)
+		sent.Pages, sent.BackupTimestamp = selectValues(request.Pages, r.state.Load().MissingRows), r.backupTimestamp
 		if err := r.runStep(ctx, &sent); err != nil {
 			return err
 		}

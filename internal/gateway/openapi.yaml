@@ -1942,6 +1942,7 @@ components:
         start_row: {type: string, description: In base64.}
         end_row: {type: string, description: In base64.}
         last: {type: boolean, description: The backup covers no later row.}
+        backup_timestamp: {type: string, description: "The timestamp of the snapshot of a backup of this index. The request gets 400 if `pages` lacks a page that is unchanged since."}
         pages:
           type: array
           description: All cells of column `s` of table `pg` that the backup has in these rows, in order.

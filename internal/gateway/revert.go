@@ -58,8 +58,11 @@ func (s *service) handleRevertPages(ctx context.Context, incoming *request) (any
 			step.NotModifiedRecords = slices.DeleteFunc(body.NotModifiedRecords, func(record linkindex.StoredNotModifiedRecord) bool {
 				return string(record.Row) < string(progress.NextRow)
 			})
+			step.BackupTimestamp = body.BackupTimestamp
 			result, err := s.index.RevertToPages(ctx, step, pages, string(body.EndRow))
-			if err != nil {
+			if errors.Is(err, linkindex.ErrInvalidRevert) {
+				return newInvalidRequestError("%v", err)
+			} else if err != nil {
 				return err
 			}
 			progress.AddStep(result)

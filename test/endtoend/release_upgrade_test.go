@@ -119,7 +119,7 @@ func TestRollingUpgradeKeepsLastSeenTimeOfLateGateway(t *testing.T) {
 	lateGateway.start()
 	waitUntilReady(lateGateway)
 	requireRestoredTimes()
-	events := string(d.runClient(t, nil, "watch", "--views", "pages", "--since", beforeRevert, "--until", afterRevert))
+	events := d.runClient(t, nil, "watch", "--views", "pages", "--since", beforeRevert, "--until", afterRevert)
 	require.Contains(t, events, unseenURL)
 	require.Contains(t, events, `"last_seen_at":"2020-01-03T00:00:00Z"`)
 	require.NotContains(t, events, "2020-01-09")

@@ -66,6 +66,8 @@ type RevertPagesRequest struct {
 	Pages    []linkindex.StoredPage `json:"pages"`
 	// NotModifiedRecords is nil in the requests of v0.4.0, which then revert none. Its gateways ignore it.
 	NotModifiedRecords []linkindex.StoredNotModifiedRecord `json:"not_modified_records,omitzero"`
+	// BackupTimestamp is that of linkindex.Revert. The gateways of v0.4.0 ignore it.
+	BackupTimestamp client.Timestamp `json:"backup_timestamp,omitzero"`
 	// IsLast says that the backup, which may be one partition, covers no later row.
 	IsLast bool `json:"last"`
 }
