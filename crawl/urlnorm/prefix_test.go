@@ -19,6 +19,9 @@ func TestNormalizePrefixKeepsItsEnd(t *testing.T) {
 		"https://site.example/ ":        "https://site.example/%20",
 		"https://site.example?":         "https://site.example/?",
 		"https://site.example/é?x":      "https://site.example/%C3%A9?x",
+		"https://site.example/%c3":      "https://site.example/%C3",
+		"https://site.example/100%25":   "https://site.example/100%25",
+		"https://site.example/100%x":    "https://site.example/100%25x",
 	} {
 		actual, err := NormalizePrefix(rawPrefix)
 		require.NoError(t, err, rawPrefix)
@@ -27,5 +30,12 @@ func TestNormalizePrefixKeepsItsEnd(t *testing.T) {
 	for _, rawPrefix := range []string{"https://site.example/#/admin", "https://site.example#", "site.example/a", "https://"} {
 		_, err := NormalizePrefix(rawPrefix)
 		require.Error(t, err, rawPrefix)
+	}
+}
+
+func TestNormalizePrefixRejectsIncompleteEscape(t *testing.T) {
+	for _, suffix := range []string{"%", "%C", "%c", "%C3%A", "?q=%", "?q=%2", "%%", "%\tC", "%C\r\n"} {
+		_, err := NormalizePrefix("https://site.example/caf" + suffix)
+		require.ErrorIs(t, err, errPrefixEndsInEscape, suffix)
 	}
 }

@@ -51,6 +51,14 @@ func TestPrefixBlockMatchesOnlyURLsThatContinueIt(t *testing.T) {
 	require.EqualValues(t, 1, gateway.getCount(targetURL, api.ReadOptions{}).Count)
 }
 
+func TestPrefixThatEndsInsideEscapeIsRejected(t *testing.T) {
+	t.Parallel()
+	gateway, _ := startSystem(t)
+	query := "?url_prefix=" + url.QueryEscape("https://a.com/caf%C")
+	gateway.requireRefusal(api.CodeInvalidRequest, http.MethodPost, "/v1/block"+query, "")
+	gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, "/v1/export"+query, "")
+}
+
 func TestBlockedURLGetsNoLinksThroughRedirects(t *testing.T) {
 	t.Parallel()
 	const blockedURL, redirectURL = "https://spam.com/", "https://short.com/a"
