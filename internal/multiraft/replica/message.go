@@ -18,9 +18,11 @@ func encodeMessage(message *raftpb.Message) *pb.RaftMessage {
 	return encoded
 }
 
+// decodeMessage copies From, which Raft shares with its response. That waits for the log, and a pointer
+// into message would retain the entries, and the frame that holds their data.
 func decodeMessage(message *pb.RaftMessage) *raftpb.Message {
 	decoded := &raftpb.Message{
-		From: &message.From, To: &message.To, Type: (*raftpb.MessageType)(&message.Type), Term: &message.Term,
+		From: new(message.From), To: &message.To, Type: (*raftpb.MessageType)(&message.Type), Term: &message.Term,
 		LogTerm: &message.LogTerm, Index: &message.Index, Commit: &message.Commit, Reject: &message.Reject,
 		RejectHint: &message.RejectHint, Context: message.Context, Entries: make([]*raftpb.Entry, len(message.Entries)),
 	}

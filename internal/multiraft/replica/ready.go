@@ -185,8 +185,10 @@ func (r *Replica) appendToLog(message *raftpb.Message, mustSync bool) {
 		write.Update.HardState = &raftlog.HardState{Term: message.GetTerm(), Vote: message.GetVote(), Commit: message.GetCommit()}
 	}
 	if len(message.Responses) > 0 {
+		r.pendingResponseCount += len(message.Responses)
 		write.OnDone = func() {
 			r.markChanged()
+			r.pendingResponseCount -= len(message.Responses)
 			r.deliverResponses(message.Responses)
 		}
 	}

@@ -29,6 +29,9 @@ const (
 
 	maxAppendBytes   = 1 << 20
 	maxInflightCount = 512
+	// maxPendingResponseCount bounds the responses that wait for a stalled log. A leader repeats
+	// an append for each heartbeat response, and those repetitions do not count as in flight.
+	maxPendingResponseCount = 2 * maxInflightCount
 	// These two bound what a replica that is catching up holds, under the default memory budget.
 	maxInflightBytes = 16 << 20
 	maxApplyingBytes = 8 << 20
@@ -88,6 +91,8 @@ type Replica struct {
 	droppedAppends droppedAppends
 	// heldBatchCount is the number of batches of messages that wait for a log write.
 	heldBatchCount int
+	// pendingResponseCount is the number of Raft's responses that wait for one.
+	pendingResponseCount int
 }
 
 // New returns a follower. The log must continue from the applied position.
@@ -213,6 +218,9 @@ func (r *Replica) Step(fromNodeID uint64, message *pb.RaftMessage) {
 	r.receiveSnapshotRequest(message)
 	r.election.postponeCampaign(message)
 	r.catchUp.leaderCommitIndex = max(r.catchUp.leaderCommitIndex, message.Commit)
+	if message.Type == int32(raftpb.MsgApp) && r.pendingResponseCount >= maxPendingResponseCount {
+		return
+	}
 	if l := r.findLeader(message.Term); l == nil || l.admitHeartbeatResponse(message) {
 		r.stepRaft(decodeMessage(message))
 	}
