@@ -64,8 +64,10 @@ type Group struct {
 	fallbackTimer *time.Timer
 	// checkpoints has the applied index at the last maxCheckpointCount log checkpoints.
 	checkpoints []uint64
-	// snapshotIndexes has, by replica, the last snapshot begun for it.
-	snapshotIndexes   map[uint64]uint64
+	// snapshotIndexes has, by replica, the last snapshot begun for it, until it has caught up.
+	snapshotIndexes map[uint64]uint64
+	// installationTimes has, by replica, the end of its last successful transfer.
+	installationTimes map[uint64]time.Time
 	snapshotSendCount int
 	// snapshotFailureCount counts the failed transfers since the last successful one.
 	snapshotFailureCount int
@@ -91,7 +93,7 @@ func (h *Host) NewGroup(config GroupConfig) (*Group, error) {
 	g := &Group{
 		host: h, id: id, stateMachine: config.StateMachine, logger: h.config.Logger.With("group", id.Group, "replica", id.Replica),
 		applyQueue: queue.New[replica.ApplyTask](), replayed: make(chan struct{}), replayIndex: hardState.Commit,
-		snapshotIndexes: map[uint64]uint64{}, checkTransferTarget: config.CheckTransferTarget,
+		snapshotIndexes: map[uint64]uint64{}, installationTimes: map[uint64]time.Time{}, checkTransferTarget: config.CheckTransferTarget,
 	}
 	g.estimateCheckpoints()
 	tail, err := g.readTail(config.Applied.Index)

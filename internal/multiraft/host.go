@@ -87,8 +87,10 @@ type Config struct {
 	RestartRecord *restart.Record
 	// LogRetentionBytes is how much of the log is kept for lagging followers.
 	LogRetentionBytes int64
-	MemoryBudget      memory.Budget
-	Owner             Owner
+	// CatchUpRetentionBytes, if greater, replaces it for a follower that catches up from a snapshot.
+	CatchUpRetentionBytes int64
+	MemoryBudget          memory.Budget
+	Owner                 Owner
 	// LogSpace may be nil if the space of the log is unlimited.
 	LogSpace LogSpace
 	// IOBudget, if not nil, receives the durations of the log's syncs.

@@ -72,6 +72,7 @@ func GetSnapshotTarget(header *pb.SnapshotHeader) (raftlog.ID, raftlog.Position)
 func (g *Group) startSnapshots(ready *replica.Ready) {
 	if slices.ContainsFunc(ready.ApplyTasks, func(task replica.ApplyTask) bool { return task.StepsDown }) {
 		clear(g.snapshotIndexes)
+		clear(g.installationTimes)
 	}
 	for _, replicaID := range ready.SnapshotReplicaIDs {
 		g.startTransfer(replicaID, true)
@@ -103,6 +104,8 @@ func (g *Group) startTransfer(replicaID uint64, offersLog bool) {
 			g.snapshotSendCount--
 			if g.recordSnapshotResult(replicaID, err); err != nil {
 				g.snapshotIndexes[replicaID] = g.getAppliedIndex()
+			} else {
+				g.installationTimes[replicaID] = time.Now()
 			}
 			g.replica.ReportSnapshot(replicaID, status)
 		})

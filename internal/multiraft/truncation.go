@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/internal/multiraft/replica"
@@ -14,10 +15,14 @@ const (
 	retainedCheckpointCount = 4
 	// maxCheckpointCount bounds how long a live follower can delay truncation.
 	maxCheckpointCount = 4 * retainedCheckpointCount
+	// installationGracePeriod is how long a follower counts as live after it has installed a snapshot. It
+	// restarts its replica for that, and does not respond until the replica has recovered.
+	installationGracePeriod = 5 * time.Second
 )
 
 func (h *Host) takeCheckpoint() {
 	for _, group := range h.groups {
+		group.deleteFinishedSnapshots()
 		group.checkpoints = append(group.checkpoints[1:], group.getAppliedIndex())
 	}
 	h.isTruncationDue = true
@@ -35,10 +40,7 @@ func (g *Group) estimateCheckpoints() {
 // updateRetention applies the bound of Config.LogSpace. Once that has halved the retention, the
 // checkpoints are estimated again, since no further write may cause one.
 func (h *Host) updateRetention() {
-	retentionBytes := h.config.LogRetentionBytes
-	if h.config.LogSpace != nil {
-		retentionBytes = min(retentionBytes, h.config.LogSpace.GetMaxRetentionBytes())
-	}
+	retentionBytes := h.limitRetention(h.config.LogRetentionBytes)
 	h.retentionBytes.Store(retentionBytes)
 	if h.checkpointedRetentionBytes = max(h.checkpointedRetentionBytes, retentionBytes); 2*retentionBytes < h.checkpointedRetentionBytes {
 		h.checkpointedRetentionBytes, h.isTruncationDue = retentionBytes, true
@@ -46,6 +48,13 @@ func (h *Host) updateRetention() {
 			group.estimateCheckpoints()
 		}
 	}
+}
+
+func (h *Host) limitRetention(retentionBytes int64) int64 {
+	if h.config.LogSpace == nil {
+		return retentionBytes
+	}
+	return min(retentionBytes, h.config.LogSpace.GetMaxRetentionBytes())
 }
 
 // truncateLogs is called at each tick too. A flush or a follower that delays a truncation then
@@ -106,6 +115,36 @@ func (g *Group) getRetainedIndex() uint64 {
 	return g.checkpoints[maxCheckpointCount-retainedCheckpointCount]
 }
 
+// getTruncationIndex lowers the retained index to the last entry that no live follower needs, within bounds.
 func (g *Group) getTruncationIndex() uint64 {
-	return max(g.replica.LimitTruncation(g.getRetainedIndex(), g.snapshotIndexes), g.checkpoints[0])
+	index := g.getRetainedIndex()
+	g.replica.VisitFollowers(func(replicaID, matchIndex uint64, isLive bool) {
+		snapshotIndex, hasSnapshot := g.snapshotIndexes[replicaID]
+		neededIndex := max(matchIndex, snapshotIndex)
+		if neededIndex >= index || (!isLive && time.Since(g.installationTimes[replicaID]) >= installationGracePeriod) {
+			return
+		}
+		minIndex := g.checkpoints[0]
+		// Without the entries after its snapshot, a follower needs another, whose installation takes as long.
+		if h := g.host; hasSnapshot && neededIndex < minIndex {
+			if catchUpBytes := h.limitRetention(h.config.CatchUpRetentionBytes); catchUpBytes > h.retentionBytes.Load() {
+				minIndex = min(minIndex, h.config.Log.FindIndexBefore(g.id, catchUpBytes*maxCheckpointCount/retainedCheckpointCount))
+			}
+		}
+		index = min(index, max(neededIndex, minIndex))
+	})
+	return index
+}
+
+// deleteFinishedSnapshots forgets the snapshots of the followers that have caught up with the retained log.
+func (g *Group) deleteFinishedSnapshots() {
+	if len(g.snapshotIndexes) == 0 {
+		return
+	}
+	g.replica.VisitFollowers(func(replicaID, matchIndex uint64, _ bool) {
+		if matchIndex >= max(g.getRetainedIndex(), g.snapshotIndexes[replicaID]) {
+			delete(g.snapshotIndexes, replicaID)
+			delete(g.installationTimes, replicaID)
+		}
+	})
 }

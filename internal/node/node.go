@@ -46,6 +46,8 @@ type Config struct {
 	// LogRetentionBytes is how much Raft log is kept for lagging replicas. Each
 	// role has its own default.
 	LogRetentionBytes int64
+	// CatchUpRetentionBytes is as in multiraft.Config.
+	CatchUpRetentionBytes int64
 	// HeadroomBytes is the argument of diskspace.NewBudget. The default suits a coordinator.
 	HeadroomBytes int64
 	Logger        *slog.Logger
@@ -226,7 +228,7 @@ func (n *Node) NewHost(owner multiraft.Owner, registry multiraft.CommitRegistry,
 	return multiraft.NewHost(multiraft.Config{
 		ClusterID: n.GetClusterID(), NodeID: n.GetID(), Log: n.log, RestartRecord: n.RestartRecord, LogRetentionBytes: n.LogRetentionBytes,
 		Owner: owner, DialOptions: n.DialOptions, Logger: n.Logger, MemoryBudget: n.MemoryBudget, LogSpace: logSpace{n.Disk},
-		MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
+		CatchUpRetentionBytes: n.CatchUpRetentionBytes, MembershipSource: memberships, CheckLostWrites: n.CheckLostWrites,
 		TakeLongestRead: n.readTimer.takeLongestRead, CommitRegistry: registry, FailWithLostWrites: n.FailWithLostWrites,
 		HasProtobufCommands: true, IOBudget: n.IOBudget, CheckConnection: n.checkConnection,
 		CanSealLog: func() bool { return n.GetClusterVersion() >= migration.ClusterVersion8 },

@@ -29,7 +29,7 @@ import (
 // newStore connects the components, from the lowest layer up. It does no I/O.
 func newStore(ctx context.Context, n *node.Node, config Config, router *routing.Router, gate *startGate) *store {
 	splitBytes, logRetentionBytes := storage.GetDefaultSizes(n.Disk, config.MemoryBytes)
-	n.LogRetentionBytes = cmp.Or(n.LogRetentionBytes, logRetentionBytes)
+	n.LogRetentionBytes, n.CatchUpRetentionBytes = cmp.Or(n.LogRetentionBytes, logRetentionBytes), logRetentionBytes
 	s := &store{node: n, config: config, ctx: ctx, router: router, gate: gate, barriers: barrierState{signal: make(chan struct{}, 1)}, heartbeatSignal: make(chan struct{}, 1)}
 	peers := &shipping.Client{
 		ResolveAddress: s.ResolveAddress,

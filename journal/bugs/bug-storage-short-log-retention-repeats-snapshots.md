@@ -2,12 +2,17 @@
 
 **Who found it:** a model testing storage, after [a stall in a load test](bug-damaged-file-without-copy-stops-store.md).
 
-**How it shows:** with `--log-retention-bytes=2MiB`, 30 MB/s of writes and fsyncs of 30 ms, a restarted follower installed about 170 snapshots a minute and never became ready. It did not show with default flags, even on nearly full disks. v0.4.0 fails too.
+**How it showed:** with `--log-retention-bytes=2MiB`, 30 MB/s of writes and fsyncs of 30 ms, a restarted follower installed about 170 snapshots a minute and never became ready. It did not show with default flags, even on nearly full disks. v0.4.0 fails too.
 
-**Cause:** `getTruncationIndex` keeps at most four times the retention for a follower, also during its snapshot. If an installation takes longer than the leader needs to write that much, the entries after the snapshot are gone before the first append.
+**Cause:** the entries after a snapshot were gone before the first append, for two reasons:
 
-**Status:** open. No fix was built. The leader could keep the entries after a snapshot until the follower has matched. But all groups share the log, so one stalled follower could then fill the leader's disk. That needs a second bound, from the free space, and tests on full disks.
+- `getTruncationIndex` kept at most four times the retention for a follower, also during its snapshot.
+- A follower restarts its replica to install a snapshot, and responds only once that has recovered. The leader took it for inactive meanwhile, and kept nothing for it.
 
-**Remedy:** with the default retention, the same follower caught up after one snapshot for each of its 20 shards. In the test it also catches up once the load and the fsync delay end.
+**Fix:** from a snapshot until it has caught up, a follower gets four times the default retention, if the configured one is shorter. The free space bounds that as it bounds the default. The follower also counts as live for 5 s after an installation.
 
-**Test:** `TestFollowerWithSlowDiskCatchesUpWithShortLogRetention`, marked as expected to fail. It counted 19 snapshots in each of 20 runs.
+**Failed attempt:** the larger bound alone still gave five or six snapshots in at least 6 of 20 runs. A log of the leader's truncations showed the second cause.
+
+**Cost:** with a short retention, the log can temporarily grow as large as with the default. A follower that is slower than the load still never catches up.
+
+**Tests:** `TestFollowerWithSlowDiskCatchesUpWithShortLogRetention` counted 19 snapshots without the fix, and allows three. `TestLogIsTruncatedAfterFollowerStopsDuringCatchUp` shows that a stopped follower keeps no log.

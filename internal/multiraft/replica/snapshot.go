@@ -21,15 +21,11 @@ func (r *Replica) ReportSnapshot(replicaID uint64, status raft.SnapshotStatus) {
 	r.markChanged()
 }
 
-// LimitTruncation lowers index to the last entry that no live follower of a leader needs.
-// snapshotIndexes has, by replica ID, the index of the last snapshot that was begun.
-func (r *Replica) LimitTruncation(index uint64, snapshotIndexes map[uint64]uint64) uint64 {
+// VisitFollowers calls visit for each member, if the replica leads. A live one responds, or is receiving a snapshot.
+func (r *Replica) VisitFollowers(visit func(replicaID, matchIndex uint64, isLive bool)) {
 	if r.leader != nil {
 		r.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if r.probe.IsActive(replicaID) || progress.State == tracker.StateSnapshot {
-				index = min(index, max(progress.Match, snapshotIndexes[replicaID]))
-			}
+			visit(replicaID, progress.Match, r.probe.IsActive(replicaID) || progress.State == tracker.StateSnapshot)
 		})
 	}
-	return index
 }

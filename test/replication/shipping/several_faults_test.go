@@ -13,7 +13,6 @@ import (
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/internal/lsm/table"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -120,6 +119,31 @@ func TestReplicaComparisonOfFileWithoutCopyDoesNotStopStore(t *testing.T) {
 	})
 }
 
+// Failure: the log is still kept for a follower that has stopped after its snapshot.
+func TestLogIsTruncatedAfterFollowerStopsDuringCatchUp(t *testing.T) {
+	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
+		node := f.followers[0]
+		resumeEntries := f.WithholdEntries(fixture.FirstShardID, node)
+		f.writeRows(fixture.LeftRow, 8)
+		resumeAppends := f.AddFilter(func(m fixture.Message) bool {
+			return m.To == node.Name && m.IsInGroup(fixture.FirstShardID) && len(m.Raft.Entries) > 0
+		})
+		transferCount := f.CountMessages(func(m fixture.Message) bool { return m.To == node.Name && m.Chunk.GetIsLast() })
+		f.ResumeBySnapshot(resumeEntries, fixture.RightRow, node)
+		time.Sleep(settleDuration)
+		f.writeRows(fixture.LeftRow, 8)
+		time.Sleep(settleDuration)
+		require.EqualValues(t, 1, transferCount.Load(), "the log must be kept for a live follower")
+
+		node.Stop()
+		resumeAppends()
+		time.Sleep(settleDuration)
+		node.Start()
+		f.requireRowsOn(node)
+		require.EqualValues(t, 2, transferCount.Load())
+	})
+}
+
 // An installation takes several fsyncs, during which the leader writes over four times its log retention.
 func TestFollowerWithSlowDiskCatchesUpWithShortLogRetention(t *testing.T) {
 	runShippingTest(t, func(t *testing.T, f *shippingFixture) {
@@ -140,6 +164,6 @@ func TestFollowerWithSlowDiskCatchesUpWithShortLogRetention(t *testing.T) {
 		stopLoad()
 		fault.RemoveInjector()
 		f.requireRowsOn(node)
-		knownbug.ExpectFailure(t, "storage-short-log-retention-repeats-snapshots", func(t require.TestingT) { require.LessOrEqual(t, snapshotCount, 3) })
+		require.LessOrEqual(t, snapshotCount, 3)
 	})
 }
