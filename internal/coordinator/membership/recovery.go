@@ -118,7 +118,8 @@ func (r *Recovery) DescribeMissingPeer(nodeID uint64) (addressList, remedy strin
 			"restart the peers with the --coordinators of " + r.node.AdvertiseAddress
 	}
 	if len(addresses) == 0 {
-		return fmt.Sprintf("coordinator %s (not in --coordinators)", metadata.FormatNodeID(nodeID)), fmt.Sprintf("restart the coordinator at %s with: --accept-data-loss", r.node.AdvertiseAddress)
+		return fmt.Sprintf("coordinator %s (not in --coordinators; also restart all coordinators with the former --coordinators)", metadata.FormatNodeID(nodeID)),
+			fmt.Sprintf("restart the coordinator at %s with: --accept-data-loss", r.node.AdvertiseAddress)
 	}
 	addressList = strings.Join(addresses, ",")
 	return addressList, r.describeDeclareLost(addressList)

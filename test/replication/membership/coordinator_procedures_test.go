@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/client/admin"
 	"github.com/cutwater/cutwater/clustertest"
 	"github.com/cutwater/cutwater/clustertest/memnet"
 	"github.com/cutwater/cutwater/internal/routing"
@@ -95,6 +96,26 @@ func TestCoordinatorsStartAfterPowerLossThatFollowsShrink(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Failure: the wait advises only starting the stopped members, which the new list cannot address.
+func TestRebootDuringShrinkNamesFormerList(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 5, StoreCount: 1})
+		f.WaitForCoordinatorRecovery()
+		formerNodes := f.CoordinatorNodes
+		fixture.StopNodes(formerNodes)
+		f.CoordinatorNodes = formerNodes[:3]
+		fixture.RestartWithDisk(formerNodes[0], formerNodes[0].CopyDisk())
+		fixture.StartNodes(formerNodes[1:3])
+		f.AdvanceTime(3 * fixture.ElectionDuration)
+		require.Contains(t, fmt.Sprint(admin.New(f.Client).ListRecoveryWaits(f.Ctx)), "the former --coordinators")
+
+		fixture.StopNodes(f.CoordinatorNodes)
+		f.CoordinatorNodes = formerNodes
+		fixture.StartNodes(formerNodes)
+		requireCoordinatorCommit(f)
+	})
 }
 
 func TestCoordinatorsNameRebuildIfHalfOfThemAreEmpty(t *testing.T) {
