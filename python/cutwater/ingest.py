@@ -7,6 +7,9 @@ from typing import Any
 from cutwater import types
 from cutwater.transport import Backoff, CutwaterError, Transport, split_requests
 
+# The gateway's limit on a JSON line.
+MAX_LINE_BYTES = 56 << 20
+
 
 class RejectedRecordsError(CutwaterError):
     """Some changes were invalid. The others are committed."""
@@ -46,6 +49,8 @@ def send_lines(transport: Transport, lines: Sequence[bytes]) -> types.IngestResu
 
 def ingest_lines(transport: Transport, lines: Sequence[bytes]) -> types.IngestResult:
     """Commit lines. All are sent again if the cluster may have lost those of an earlier request."""
+    # The start of a line that is too long is rejected too, and is within the gateway's limit on a body in parts.
+    lines = [line if len(line) <= MAX_LINE_BYTES + 2 else line[: MAX_LINE_BYTES + 1] + b"\n" for line in lines]
     backoff = Backoff(transport.retry_timeout_seconds)
     while True:
         try:

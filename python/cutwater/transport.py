@@ -1,19 +1,21 @@
 """HTTP requests, their errors and their retries."""
 
 import contextlib
+import functools
 import io
 import json
 import os
 import random
 import ssl
 import time
+import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
 import urllib3
 
-RETRYABLE_STATUSES = (429, 502, 503, 504)
+RETRYABLE_STATUSES = (408, 429, 502, 503, 504)
 RETRYABLE_CODES = ("overloaded", "unavailable", "timeout", "unreachable")
 # Half of nginx's default limit on a request line.
 MAX_INLINE_QUERY_LENGTH = 4096
@@ -24,6 +26,11 @@ SERVER_TIMEOUT = "30s"
 SOCKET_TIMEOUT = urllib3.Timeout(connect=10, read=90)
 # The timeout of a socket applies to one write, so an upload of small parts may take any time while it progresses.
 UPLOAD_PART_BYTES = 16 << 10
+# The responses to a request with one part of a body. The second comes from a gateway that lacks the earlier parts.
+STATUS_PART_STORED, STATUS_PART_MISDIRECTED = 202, 416
+# These bound the attempts to reach the gateway that has the earlier parts, and those of them that the proxy answers.
+MAX_PART_ATTEMPTS, MAX_PART_FAILURES = 64, 8
+CRC32C_POLYNOMIAL = 0x82F63B78
 MIN_RETRY_DELAY_SECONDS, MAX_RETRY_DELAY_SECONDS = 0.1, 2.0
 
 
@@ -69,6 +76,21 @@ def split_requests(item_sizes: Sequence[int], max_item_count: int) -> Iterator[r
             start_index, byte_count = index, 0
         byte_count += size
     yield range(start_index, len(item_sizes))
+
+
+@functools.cache
+def build_crc32c_table() -> list[int]:
+    table = list(range(256))
+    for _ in range(8):
+        table = [value >> 1 ^ (CRC32C_POLYNOMIAL if value & 1 else 0) for value in table]
+    return table
+
+
+def compute_crc32c(content: bytes) -> int:
+    table, checksum = build_crc32c_table(), 0xFFFFFFFF
+    for byte in content:
+        checksum = table[checksum & 0xFF ^ byte] ^ checksum >> 8
+    return checksum ^ 0xFFFFFFFF
 
 
 def parse_error(body: bytes, status: int) -> CutwaterError:
@@ -119,20 +141,52 @@ class Transport:
             parts = (body[offset : offset + UPLOAD_PART_BYTES] for offset in range(0, len(body), UPLOAD_PART_BYTES))
         try:
             with self.pool.request(method, f"{self._endpoint}/v1/{path}?{query}", body=parts, headers=headers, preload_content=False) as response:
-                if response.status != 200:
+                if response.status != 200 and not (response.status == STATUS_PART_STORED and "Cutwater-Upload-Part" in headers):
                     raise parse_error(response.read(), response.status)
                 yield response
         except (urllib3.exceptions.HTTPError, json.JSONDecodeError) as error:
             is_untrusted = any(isinstance(argument, ssl.SSLCertVerificationError) for argument in error.args)
             raise CutwaterError("tls_error" if is_untrusted else "unreachable", f"{self._endpoint}/v1/{path}: {error}") from error
 
+    def _send_part(self, method: str, path: str, parameters: Mapping[str, object], part: bytes, headers: Mapping[str, str]) -> Any:
+        """Return the JSON response to the last part, and None for any other. Repeat part until it reaches the gateway that has the earlier ones."""
+        failure_count = 0
+        for _ in range(MAX_PART_ATTEMPTS):
+            try:
+                with self._open_response(method, path, parameters, part, headers) as response:
+                    return None if response.status == STATUS_PART_STORED else json.loads(response.read())
+            except CutwaterError as error:
+                if error.code == "http_error" and error.is_retryable and failure_count < MAX_PART_FAILURES:
+                    failure_count += 1
+                elif error.status != STATUS_PART_MISDIRECTED:
+                    raise
+        raise CutwaterError("unreachable", f"none of {MAX_PART_ATTEMPTS} requests reached the gateway that has the earlier parts of the body")
+
+    def _send_parts(self, method: str, path: str, parameters: Mapping[str, object], body: bytes, headers: Mapping[str, str]) -> Any:
+        """Send body in several requests, by the protocol of internal/gateway/transfer."""
+        upload_id, checksum = uuid.uuid4().hex, compute_crc32c(body)
+        for offset in range(0, len(body), MAX_REQUEST_BYTES):
+            part_headers = {**headers, "Cutwater-Upload-Length": str(len(body)), "Cutwater-Upload-Part": f"{upload_id} {offset} {checksum:x}"}
+            if (result := self._send_part(method, path, parameters, body[offset : offset + MAX_REQUEST_BYTES], part_headers)) is not None:
+                return result
+        raise CutwaterError("unreachable", f"the gateway expects another part after all {len(body)} bytes of the body")
+
+    def _send_request(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None, headers: Mapping[str, str]) -> Any:
+        """Return the JSON response. A body that a proxy rejects as too large is sent in parts."""
+        try:
+            with self._open_response(method, path, parameters, body, headers) as response:
+                return json.loads(response.read())
+        except CutwaterError as error:
+            if (error.code, error.status) != ("http_error", 413) or body is None or len(body) <= MAX_REQUEST_BYTES:
+                raise
+        return self._send_parts(method, path, parameters, body, headers)
+
     def fetch_json(self, method: str, path: str, parameters: Mapping[str, object], body: bytes | None = None, headers: Mapping[str, str] | None = None) -> Any:
         """Send a request that is safe to repeat, with retries."""
         backoff = Backoff(self.retry_timeout_seconds)
         while True:
             try:
-                with self._open_response(method, path, {"timeout": SERVER_TIMEOUT, **parameters}, body, headers) as response:
-                    return json.loads(response.read())
+                return self._send_request(method, path, {"timeout": SERVER_TIMEOUT, **parameters}, body, headers or {})
             except CutwaterError as error:
                 backoff.wait_or_raise(error)
 

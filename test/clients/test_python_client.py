@@ -1,6 +1,7 @@
 """Test the installed package cutwater, and examples/search, against a local cluster."""
 
 import contextlib
+import http.client
 import http.server
 import json
 import multiprocessing
@@ -42,6 +43,16 @@ def wait_until(condition: Callable[[], bool]) -> None:
 
 
 @contextlib.contextmanager
+def serve_requests(handler_class: type[http.server.BaseHTTPRequestHandler]) -> Iterator[str]:
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), handler_class) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+@contextlib.contextmanager
 def run_faulty_proxy(endpoint: str, byte_limits: list[int]) -> Iterator[str]:
     """Yield the endpoint of a proxy that pops one of byte_limits for each response, and cuts it there. Zero selects status 502."""
 
@@ -54,12 +65,8 @@ def run_faulty_proxy(endpoint: str, byte_limits: list[int]) -> Iterator[str]:
                 while chunk := response.read1(min(remaining_bytes, 1 << 16)):
                     remaining_bytes -= self.wfile.write(chunk)
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+    with serve_requests(Handler) as proxy_endpoint:
+        yield proxy_endpoint
 
 
 @contextlib.contextmanager
@@ -76,12 +83,34 @@ def run_recording_proxy(endpoint: str, respond: Callable[[str, bytes], tuple[int
             self.end_headers()
             self.wfile.write(json.dumps(response[1]).encode())
 
-    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
-        threading.Thread(target=server.serve_forever).start()
-        try:
-            yield f"http://127.0.0.1:{server.server_port}"
-        finally:
-            server.shutdown()
+    with serve_requests(Handler) as proxy_endpoint:
+        yield proxy_endpoint
+
+
+@contextlib.contextmanager
+def run_limiting_proxy(endpoint: str, part_statuses: list[int]) -> Iterator[str]:
+    """Yield the endpoint of a proxy with nginx's limit on a body. It answers parts at an offset above zero with part_statuses first."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if len(body) > 1 << 20:
+                self.send_error(413)
+            elif part_statuses and self.headers.get("Cutwater-Upload-Part", "- 0").split()[1] != "0":
+                self.send_error(part_statuses.pop())
+            else:
+                with contextlib.closing(http.client.HTTPConnection(endpoint.removeprefix("http://"))) as connection:
+                    connection.request("POST", self.path, body, dict(self.headers))
+                    response = connection.getresponse()
+                    self.send_response_only(response.status)
+                    self.end_headers()
+                    self.wfile.write(response.read())
+
+        def log_message(self, *arguments: object) -> None:
+            pass
+
+    with serve_requests(Handler) as proxy_endpoint:
+        yield proxy_endpoint
 
 
 class ClientTest(unittest.TestCase):
@@ -169,6 +198,34 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.get_count("http://large.org/", indexed_through=result["commit_timestamp"]), 399)
         self.assertLess(max(ingest_sizes), 1 << 20)
         self.assertGreater(sum(ingest_sizes), 2 * 399 * 4000, "the changes are sent again after a rollback")
+
+    def test_page_above_limit_of_proxy_is_sent_in_parts(self) -> None:
+        html = "<p>" + "\u0436" * 400_000 + '<a href="http://parts.org/">link</a>'
+        pages = [{"url": "http://parts.com/large", "fetched_at": "2020-01-01T00:00:00Z", "html": html}, build_page("http://parts.com/small", "http://parts.org/")]
+        # Other gateways lack the first part, or are down.
+        part_statuses = [416, 502, 416]
+        with run_limiting_proxy(self.cluster.endpoint, part_statuses) as endpoint:
+            result = Client(endpoint, retry_timeout_seconds=0).ingest_changes(pages)
+        self.assertEqual(part_statuses, [])
+        self.assertEqual(self.client.get_count("http://parts.org/", indexed_through=result["commit_timestamp"]), 2)
+
+    def test_upload_restarts_if_no_gateway_has_its_earlier_parts(self) -> None:
+        part_statuses = [416] * 100
+        with run_limiting_proxy(self.cluster.endpoint, part_statuses) as endpoint:
+            result = Client(endpoint).ingest_changes([build_page("http://restart.com/") | {"unknown": "x" * (1 << 20)}])
+        self.assertEqual((result["committed"], part_statuses), (1, []))
+
+    def test_change_above_limit_of_gateway_is_rejected_alone_through_proxy(self) -> None:
+        pages = [build_page("http://limit.com/large") | {"unknown": "x" * (65 << 20)}, build_page("http://limit.com/small")]
+        with run_limiting_proxy(self.cluster.endpoint, []) as endpoint, self.assertRaisesRegex(RejectedRecordsError, "number 1: .*the limit is") as rejection:
+            Client(endpoint).ingest_changes(pages)
+        self.assertEqual(rejection.exception.result["committed"], 1)
+
+    def test_request_timeout_of_proxy_is_retried(self) -> None:
+        responses = [(408, "Request Time-out")]
+        with run_recording_proxy(self.cluster.endpoint, lambda *_: responses.pop() if responses else None) as endpoint:
+            result = Client(endpoint).ingest_changes([build_page("http://timeout.com/")])
+        self.assertEqual((result["committed"], responses), (1, []))
 
     def test_lookup_of_long_urls_is_sent_in_small_requests(self) -> None:
         body_sizes: list[int] = []
