@@ -60,6 +60,8 @@ from scrapy import Request, Spider, signals
 from scrapy.core.downloader.handlers import http11
 from scrapy.crawler import Crawler
 from scrapy.downloadermiddlewares.httpcache import HttpCacheMiddleware
+from scrapy.downloadermiddlewares.redirect import RedirectMiddleware
+from scrapy.downloadermiddlewares.robotstxt import RobotsTxtMiddleware
 from scrapy.exceptions import DropItem
 from scrapy.extensions.httpcache import DbmCacheStorage, FilesystemCacheStorage
 from scrapy.http import Response
@@ -167,6 +169,21 @@ class ExactURLFingerprinter:
     def fingerprint(self, request: Request) -> bytes:
         exact_request = request.replace(url=normalize_url(request.url), meta=request.meta | {"verbatim_url": True})
         return fingerprint(exact_request, include_headers=FORWARDED_REQUEST_HEADERS)
+
+
+class RobotsRedirectMiddleware(RedirectMiddleware):
+    """Follows only the redirects of robots.txt, whose 301 Scrapy would parse as empty rules. Its order must be below 100."""
+
+    enabled_setting = "ROBOTSTXT_OBEY"
+
+    async def process_request(self, request: Request) -> None:
+        # Without rules for the host, Scrapy would take them from the response to this request, which stays a redirect.
+        if not request.meta.get("dont_obey_robotstxt") and urlsplit(request.url).path == "/robots.txt":
+            if robots_middleware := self.crawler.get_downloader_middleware(RobotsTxtMiddleware):
+                await robots_middleware.robot_parser(request)
+
+    def process_response(self, request: Request, response: Response) -> Request | Response:  # type: ignore[override]
+        return super().process_response(request, response) if request.meta.get("is_robotstxt_request") else response
 
 
 def strip_complete_tls_records(data: bytes) -> bytes:

@@ -7,17 +7,17 @@ import codecs
 import contextlib
 import math
 import re
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterator, Mapping
 from pathlib import Path
 from typing import Any
-from urllib.parse import quote, unquote, urljoin, urlsplit
+from urllib.parse import quote, unquote, urlsplit
 
 import scrapy
-from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage
+from cutwater_pipeline import CutwaterPipeline, ExactURLFingerprinter, FetchedPage, RobotsRedirectMiddleware
+from lxml import etree  # type: ignore[import-untyped]
 from scrapy.exceptions import StopDownload
 from scrapy.http import Headers, HtmlResponse, Response
 from scrapy.linkextractors import IGNORED_EXTENSIONS
-from w3lib.html import strip_html5_whitespace
 
 DEFAULT_PORT_BY_SCHEME = {"http": 80, "https": 443}
 FILE_SUFFIXES = tuple(f".{extension}" for extension in IGNORED_EXTENSIONS)
@@ -27,7 +27,10 @@ MAX_FILE_BYTES = 64 << 10
 REFRESH_HEADER_PATTERN = re.compile(rb"""\s*[\d.]+[\s;,]+(?:url\s*=\s*)?(["'])?(.+?)(?(1)\1|$)""", re.IGNORECASE)
 ASCII_BYTES = bytes(range(128))
 UNESCAPED_CHARACTERS = "!$%&'()*+,/:;=?@[\\]^`{|}"
-# urljoin and Request omit an empty segment, and a ';' or '?' that nothing follows. This text fills those while they run.
+CONTROLS_AND_SPACE = bytes(range(33)).decode()
+# The groups are the scheme, the leading slashes and the rest of a reference without its query.
+REFERENCE_PATTERN = re.compile(r"(?:([A-Za-z][A-Za-z0-9+.-]*):)?(/*)(.*)")
+# Request omits an empty segment, and a ';' or '?' that nothing follows. This text fills those while it runs.
 PLACEHOLDER = "cutwater-placeholder-5f0c1e9a"
 EMPTY_PATH_COMPONENT_PATTERN = re.compile(r"(?P<authority>^(?:[A-Za-z][\w+.-]*:)?//[^/]*)|/(?=/)|;$")
 
@@ -66,6 +69,9 @@ def encode_query(url: str, encoding: str) -> str:
         encoding = "utf-8"
 
     def encode_characters(match: re.Match[str]) -> str:
+        # The GBK of browsers has a byte that Python's lacks.
+        if "€" in match[0] and codecs.lookup(encoding).name == "gbk":
+            return "%80".join(re.sub(".+", encode_characters, text) for text in match[0].split("€"))
         encoded = quote(match[0], safe=UNESCAPED_CHARACTERS, encoding=encoding, errors="xmlcharrefreplace")
         return re.sub(r"&%23(\d+);", r"%26%23\1%3B", encoded)
 
@@ -73,8 +79,50 @@ def encode_query(url: str, encoding: str) -> str:
     return path + separator + re.sub(r"[^\x00-\x7f]+", encode_characters, query)
 
 
+def remove_dot_segments(path: str) -> str:
+    """Return path, which has no leading slash, without its '.' and '..' segments."""
+    segments: list[str] = []
+    for segment in path.split("/"):
+        dots = segment.lower().replace("%2e", ".")
+        if dots == "..":
+            del segments[-1:]
+        elif dots != ".":
+            segments.append(segment)
+    return "/".join([*segments, ""] if dots in (".", "..") else segments)
+
+
 def join_url(base_url: str, reference: str) -> str:
-    return urljoin(fill_empty_components(base_url), fill_empty_components(reference)).replace(PLACEHOLDER, "")
+    """Resolve reference by the WHATWG URL Standard, as the index does and urljoin does not. Raise ValueError unless the result is for HTTP."""
+    reference = re.sub(r"[\t\r\n]", "", reference.strip(CONTROLS_AND_SPACE)).replace(" ", "%20")
+    path, separator, query = reference.partition("#")[0].partition("?")
+    scheme, slashes, path = REFERENCE_PATTERN.findall(path.replace("\\", "/"))[0]
+    base = urlsplit(base_url)
+    scheme, authority = scheme.lower() or base.scheme, base.netloc
+    if scheme not in DEFAULT_PORT_BY_SCHEME:
+        raise ValueError(f"the scheme is {scheme!r}, expected http or https")
+    if len(slashes) > 1 or scheme != base.scheme:
+        authority, _, path = path.partition("/")
+    elif path and not slashes:
+        path = base.path[1 : base.path.rfind("/") + 1] + path
+    elif not slashes:
+        path = base.path[1:]
+        if not separator:
+            _, separator, query = base_url.partition("#")[0].partition("?")
+    return f"{scheme}://{authority}/{remove_dot_segments(path)}{separator}{query}"
+
+
+class ReferenceCollector:
+    """A target of lxml's parser. The tree of response.xpath would lack deeply nested elements and all that follow them."""
+
+    def __init__(self) -> None:
+        self.references: list[str] = []
+
+    def start(self, tag: str, attributes: Mapping[str, str]) -> None:
+        if tag in ("a", "area") and "href" in attributes:
+            self.references.append(attributes["href"])
+
+    def close(self) -> list[str]:
+        return list(dict.fromkeys(self.references))
 
 
 def create_request(url: str, query_encoding: str = "utf-8") -> scrapy.Request:
@@ -101,6 +149,7 @@ class SiteSpider(scrapy.Spider):
     name = "site"
     custom_settings = {
         "ITEM_PIPELINES": {CutwaterPipeline: 900},
+        "DOWNLOADER_MIDDLEWARES": {RobotsRedirectMiddleware: 99},
         "REQUEST_FINGERPRINTER_CLASS": ExactURLFingerprinter,
         # Redirects and 404s are page changes, so they must reach parse.
         "HTTPERROR_ALLOW_ALL": True,
@@ -154,7 +203,8 @@ class SiteSpider(scrapy.Spider):
         if response.meta_refresh:
             targets.append(response.meta_refresh.url)
         # Scrapy's LinkExtractor would escape the targets.
-        for reference in dict.fromkeys(response.xpath("//a/@href | //area/@href").getall()):
+        parser = etree.HTMLParser(target=ReferenceCollector(), encoding="utf-8", huge_tree=True)
+        for reference in etree.fromstring(b"<html>" + response.text.replace("\0", "\ufffd").encode(errors="replace"), parser):
             with contextlib.suppress(ValueError):
-                targets.append(join_url(response.base_url, strip_html5_whitespace(reference)))
+                targets.append(join_url(response.base_url, reference))
         return targets

@@ -233,6 +233,51 @@ class SiteSpiderTest(unittest.TestCase):
         self.run_spider(self.site_url)
         self.assert_live_pages("/from-utf-16?q=%C3%A9%E4%B8%AD", "/from-latin-1?q=%E9%26%2320013%3B")
 
+    def test_euro_sign_in_query_of_gbk_page_is_crawled(self) -> None:
+        self.server.responses["/"] = 200, {"Content-Type": "text/html; charset=gb2312"}, format_links("/price?q=&euro;&#20013;")
+        self.run_spider(self.site_url)
+        self.assert_live_pages("/price?q=%80%D6%D0")
+
+    def test_references_are_resolved_as_in_index(self) -> None:
+        host = self.site_url.removeprefix("http://")
+        path_by_reference = {
+            "\\news\\a": "/news/a",
+            f"\\\\{host}\\news\\b": "/news/b",
+            f"http:///{host}/news/c": "/news/c",
+            "/news/d/..;x": "/news/d/..;x",
+            f"{self.site_url}/x/../news/e": "/news/e",
+            "%2E%2e/news/f/.": "/news/f/",
+            "HTTP:g?q=\\": "/section/g?q=\\",
+            f"/\n/{host}/h": "/h",
+            "/based": "/based",
+        }
+        self.server.responses["/section/index"] = 200, {}, format_links(*path_by_reference)
+        self.server.responses["/based"] = 200, {}, b'<base href="\\base\\">' + format_links("i")
+        self.run_spider(self.site_url + "/section/index")
+        self.assertCountEqual(self.server.requested_paths, ["/section/index", "/base/i", *path_by_reference.values()])
+        self.assert_live_pages(*path_by_reference.values())
+
+    def test_deeply_nested_link_is_crawled(self) -> None:
+        self.server.responses["/"] = 200, {}, b"<div>" * 3000 + format_links("/nested")
+        self.run_spider(self.site_url)
+        self.assert_live_pages("/nested")
+
+    def test_redirected_robots_txt_is_obeyed(self) -> None:
+        self.server.responses = {
+            "/robots.txt": (301, {"Location": "/moved.txt"}, b""),
+            "/moved.txt": (302, {"Location": "/rules.txt"}, b""),
+            "/rules.txt": (200, {"Content-Type": "text/plain"}, b"User-agent: *\nDisallow: /private\n"),
+            "/": (301, {"Location": "/index"}, b""),
+            "/index": (200, {}, format_links("/public", "/private")),
+        }
+        # Scrapy takes the rules from the response to the first request for a host if that is for /robots.txt.
+        for url_file_text in (self.site_url, f"{self.site_url}/robots.txt\n{self.site_url}"):
+            with self.subTest(url_file_text):
+                self.server.requested_paths.clear()
+                self.run_spider(url_file_text, "-s", "ROBOTSTXT_OBEY=True")
+                self.assertNotIn("/private", self.server.requested_paths)
+                self.assert_page_states({"/": "redirect", "/public": "live"})
+
     def test_job_is_resumed_only_after_clean_end(self):
         job_arguments = ["-s", "JOBDIR=job"]
         self.run_spider(self.site_url + "/first", *job_arguments)
