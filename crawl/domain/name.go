@@ -24,7 +24,18 @@ var (
 // hosts have in normalized URLs: lower case, Punycode, no port and no trailing
 // dot. name may be a host, an IPv6 address with or without brackets, or an http
 // or https URL. Pass the result to Resolver.GetDomain for its registrable domain.
+// Unlike NormalizeHost, it rejects punctuation in a name that is not a URL.
 func NormalizeName(name string) (string, error) {
+	host, err := NormalizeHost(name)
+	if err == nil && !schemePattern.MatchString(strings.TrimSpace(name)) && !plainHostPattern.MatchString(host) {
+		return "", fmt.Errorf("domain name %.120q has punctuation; remove it, or pass %.120q if it is part of the host", name, "http://"+host+"/")
+	}
+	return host, err
+}
+
+// NormalizeHost is NormalizeName for a name that a program may have read from the
+// views. It accepts every host of a normalized URL, such as "www.example,org".
+func NormalizeHost(name string) (string, error) {
 	host, err := parseHost(strings.TrimSpace(name))
 	if err != nil {
 		return "", fmt.Errorf("domain name %.120q: %w", name, err)
@@ -49,9 +60,5 @@ func parseHost(name string) (string, error) {
 	if isRelativePath || strings.Contains(authority, "@") {
 		return "", errNoHost
 	}
-	host, err := parseHost("http://" + authority)
-	if err == nil && !plainHostPattern.MatchString(host) {
-		return "", errNoHost
-	}
-	return host, err
+	return parseHost("http://" + authority)
 }

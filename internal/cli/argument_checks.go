@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/cutwater/cutwater/crawl/domain"
 	"github.com/cutwater/cutwater/internal/location"
 )
 
@@ -73,6 +74,9 @@ func checkArguments(command *cobra.Command, arguments []string) (err error) {
 			err = errors.Join(err, fmt.Errorf("--%s: %w", flag.Name, flagErr))
 		}
 	})
+	if name := command.Name(); (name == "domain" || name == "referrers") && len(arguments) == 1 {
+		err = errors.Join(err, checkDomainName(arguments[0]))
+	}
 	if strings.Contains(command.Use, " FILE") {
 		for _, path := range arguments {
 			if pathErr := checkLocation(path); pathErr != nil {
@@ -93,12 +97,21 @@ func checkFlag(flag *pflag.Flag) error {
 	if strings.Join(values, "") == "" && slices.Contains(nonzeroFlagNames, flag.Name) {
 		return errors.New("the value is empty or zero; omit the flag to use its default")
 	}
+	if (flag.Name == "domain" || flag.Name == "source-domain") && flag.Value.Type() != "bool" {
+		return checkDomainName(values[0])
+	}
 	for _, value := range values {
 		if err := checkPathValue(value, valueName); isPath && err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkDomainName rejects a quoted name or a list, which the gateway would take for an unknown host.
+func checkDomainName(name string) error {
+	_, err := domain.NormalizeName(name)
+	return err
 }
 
 func checkPathValue(value, valueName string) error {

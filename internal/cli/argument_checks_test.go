@@ -83,3 +83,13 @@ func TestZeroPaddedNumbersAreDecimal(t *testing.T) {
 	expected := runCommand(t, "generate", "--seed", "10", "--start", "20", "--changes", "10").requireExitCode(t, exitSuccess)
 	require.Equal(t, expected.stdout, runCommand(t, "generate", "--seed", "010", "--start", "020", "--changes", "010").stdout)
 }
+
+func TestDomainArgumentWithPunctuationMustBeURL(t *testing.T) {
+	t.Parallel()
+	for _, prefix := range []string{"domain ", "referrers ", "top urls --domain=", "export --domain=", "watch --domain=", "inlinks u --source-domain="} {
+		require.ErrorContains(t, parseCommandLine(t, prefix+"a.com,b.com"), `pass "http://a.com,b.com/"`, prefix)
+		require.NoError(t, parseCommandLine(t, prefix+"http://a.com,b.com/"), prefix)
+		require.NoError(t, parseCommandLine(t, prefix+"a.com"), prefix)
+	}
+	require.NoError(t, parseCommandLine(t, "block --domain a.com"))
+}

@@ -59,6 +59,29 @@ func TestPrefixThatEndsInsideEscapeIsRejected(t *testing.T) {
 	gateway.requireRefusal(api.CodeInvalidRequest, http.MethodGet, "/v1/export"+query, "")
 }
 
+func TestHostWithPunctuationIsQueriedByNameAndBlockedByURL(t *testing.T) {
+	t.Parallel()
+	gateway, _ := startSystem(t)
+	gateway.indexLines(formatLine("https://a.com/", 1, `"links":["http://example.org,/x"]`), formatLine("http://example.org,/", 1, `"links":["https://a.com/"]`))
+	name := url.QueryEscape("example.org,")
+	for target, expected := range map[string]string{
+		"/v1/domain?name=":                              `"inlinks":1`,
+		"/v1/export/inlinks.jsonl?domain=":              `"http://example.org,/x"`,
+		"/v1/inlinks?url=https://a.com/&source_domain=": `"http://example.org,/"`,
+	} {
+		statusCode, body := gateway.sendRaw(http.MethodGet, target+name, "")
+		require.Equal(t, http.StatusOK, statusCode, body)
+		require.Contains(t, body, expected)
+	}
+	token := gateway.getCount("https://a.com/", api.ReadOptions{}).Token.String()
+	for _, target := range []string{"/v1/block?domain=", "/v1/revert?dry_run=true&to=" + token + "&domain="} {
+		require.Contains(t, gateway.requireRefusal(api.CodeInvalidRequest, http.MethodPost, target+name, "").Message, `pass "http://example.org,/"`)
+	}
+	response, err := gateway.AddBlock(t.Context(), api.Block{Kind: "domain", Pattern: "http://example.org,/"})
+	require.NoError(t, err)
+	require.Equal(t, "example.org,", response.Pattern)
+}
+
 func TestBlockedURLGetsNoLinksThroughRedirects(t *testing.T) {
 	t.Parallel()
 	const blockedURL, redirectURL = "https://spam.com/", "https://short.com/a"

@@ -84,7 +84,7 @@ func (r *request) getOptionalHost(name string) (string, error) {
 	if !r.parameters.Has(name) {
 		return "", nil
 	}
-	host, err := domain.NormalizeName(r.parameters.Get(name))
+	host, err := domain.NormalizeHost(r.parameters.Get(name))
 	if err != nil {
 		return "", newInvalidRequestError("parameter %s is %.200q: %v", name, r.parameters.Get(name), err)
 	}
