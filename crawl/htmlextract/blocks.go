@@ -40,12 +40,21 @@ func (s *blockStack) pushElement(element atom.Atom) (outerCount int) {
 // popElement takes the end tag of a block, and ignores it if no such block is open. It reports
 // whether the tag closes a table cell among the first outerCount blocks.
 func (s *blockStack) popElement(element atom.Atom, outerCount int) (closesCell bool) {
+	index := s.findElement(element)
+	if index < 0 {
+		return false
+	}
+	closed := (*s)[index:max(index, min(outerCount, len(*s)))]
+	*s = (*s)[:index]
+	return slices.ContainsFunc(closed, func(block atom.Atom) bool { return block == atom.Td || block == atom.Th || block == atom.Caption })
+}
+
+// findElement returns the index of the innermost block that the end tag of element closes, or -1.
+func (s *blockStack) findElement(element atom.Atom) int {
 	for index := len(*s) - 1; index >= max(0, len(*s)-maxBlockSearchDepth); index-- {
 		if (*s)[index] == getBlockKind(element) {
-			closed := (*s)[index:max(index, min(outerCount, len(*s)))]
-			*s = (*s)[:index]
-			return slices.ContainsFunc(closed, func(block atom.Atom) bool { return block == atom.Td || block == atom.Th || block == atom.Caption })
+			return index
 		}
 	}
-	return false
+	return -1
 }

@@ -2,6 +2,7 @@ package htmlextract
 
 import (
 	"bytes"
+	"slices"
 
 	"golang.org/x/net/html/atom"
 	"golang.org/x/text/encoding"
@@ -150,6 +151,9 @@ func (e *extractor) addText(text []byte) {
 
 func (e *extractor) handleStartTag(isSelfClosing bool) {
 	name, element := e.tokenizer.name, e.tokenizer.element
+	if element == atom.Font && e.foreign.isInForeignContent() && slices.ContainsFunc([]string{"color", "face", "size"}, e.hasAttribute) {
+		e.foreign.leaveForeignContent()
+	}
 	isForeign := e.foreign.pushElement(element, name, isSelfClosing)
 	isEmpty := isSelfClosing && (isForeign || e.options.XHTML)
 	containsMarkup := isForeign || isEmpty || element == atom.Noscript
@@ -165,6 +169,11 @@ func (e *extractor) handleStartTag(isSelfClosing bool) {
 	if !isForeign {
 		e.handleHTMLElement(element, isEmpty)
 	}
+}
+
+func (e *extractor) hasAttribute(name string) bool {
+	_, isPresent := e.tokenizer.readAttributes(name)
+	return isPresent
 }
 
 func (e *extractor) handleHTMLElement(element atom.Atom, isEmpty bool) {
@@ -217,7 +226,7 @@ func (e *extractor) handleBlockStart(element atom.Atom) {
 
 func (e *extractor) handleEndTag() {
 	name, element := e.tokenizer.name, e.tokenizer.element
-	e.foreign.popElement(element, name)
+	e.foreign.popElement(element, name, e.blocks)
 	switch {
 	case element == atom.A:
 		e.closeLink()

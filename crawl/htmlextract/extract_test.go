@@ -13,6 +13,7 @@ import (
 
 	"github.com/cutwater/cutwater/crawl"
 	"github.com/cutwater/cutwater/crawl/urlnorm"
+	"github.com/cutwater/cutwater/test/knownbug"
 )
 
 const pageURL = "https://example.com/a/b"
@@ -32,6 +33,14 @@ func describeLinks(change crawl.Change) string {
 		links = append(links, strings.TrimRight(target+"|"+link.Anchor+"|"+strings.Join(link.Rel.ListNames(), ","), "|"))
 	}
 	return strings.Join(links, " ")
+}
+
+func TestInlineEndTagEndsSVGOnlyIfItsElementIsOpen(t *testing.T) {
+	linksAfterAncestor := describeLinks(extractBody(`<label><svg></label><script>"<a href=/1>"</script>`, "text/html"))
+	linksAfterStrayTag := describeLinks(extractBody(`<svg></span><style/></svg><a href=/1>`, "text/html"))
+	knownbug.ExpectFailure(t, "inline-end-tag-misplaces-end-of-svg", func(t require.TestingT) {
+		require.Equal(t, []string{"", "/1"}, []string{linksAfterAncestor, linksAfterStrayTag})
+	})
 }
 
 func TestExtractLinks(t *testing.T) {
@@ -58,6 +67,11 @@ func TestExtractLinks(t *testing.T) {
 		{`<svg><style/><script/><a href=/1><text>x</text></a></svg><math><style/></math><a href=/2>`, "/1|x /2"},
 		{`<svg><![CDATA[ > <a href=/1> ]]></svg><a href=/2>`, "/2"},
 		{`<svg><foreignObject><style><a href=/1></style></foreignObject><p><script>"<a href=/2>"</script>`, ""},
+		{`<nav><svg><path></nav><script>"<a href=/1>"</script><area href=/2>`, "/2"},
+		{`<table><tr><td><math></td><td><textarea><a href=/1></textarea>`, ""},
+		{`<svg></div><style/></svg><a href=/1>`, "/1"},
+		{`<svg></p><style><a href=/1></style><svg></br><style><a href=/2></style>`, ""},
+		{`<svg><font size=2><script>"<a href=/1>"</script><svg><font><style/><a href=/2>`, "/2"},
 		{`<title><a href=/1></title><textarea><a href=/2></textarea><iframe><a href=/3></iframe><script/><a href=/4>`, ""},
 		// Anchors.
 		{`<a href=/1><img alt=image></a><a href=/1></a><a href=/1>one</a><a href=/1>two</a>`, "/1|one"},

@@ -48,17 +48,25 @@ func (s *foreignStack) pushElement(element atom.Atom, name []byte, isSelfClosing
 }
 
 // popElement handles an end tag.
-func (s *foreignStack) popElement(element atom.Atom, name []byte) {
+func (s *foreignStack) popElement(element atom.Atom, name []byte, blocks blockStack) {
 	for index := len(*s) - 1; index >= 0; index-- {
 		if (*s)[index].name == string(name) {
 			*s = (*s)[:index]
 			return
 		}
 	}
-	// The tag closes an HTML ancestor, and with it an unclosed svg element.
-	if element == atom.A || element == atom.Button || endsForeignContent(element) {
+	if s.isInForeignContent() && closesHTMLAncestor(element, blocks) {
 		s.leaveForeignContent()
 	}
+}
+
+// closesHTMLAncestor reports whether the end tag of element also closes an unclosed svg element.
+// No stack has the open inline elements, so the common ones count as open.
+func closesHTMLAncestor(element atom.Atom, blocks blockStack) bool {
+	if isBlock(element) && element != atom.P && element != atom.Br {
+		return blocks.findElement(element) >= 0
+	}
+	return element == atom.A || element == atom.Button || endsForeignContent(element)
 }
 
 func (s *foreignStack) leaveForeignContent() {
