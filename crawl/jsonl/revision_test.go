@@ -40,6 +40,9 @@ func TestExportedRevisionIsRejectedOnlyIfItWasRounded(t *testing.T) {
 			_, err := parseWithNumber(rounded)
 			require.ErrorContains(t, err, fieldName+"_digits")
 		}
+		// pandas keeps 11 digits, which many revisions share.
+		_, err := parseWithNumber("1.7672256001e+18")
+		require.Equal(t, crawl.ReasonInvalidField, crawl.GetReason(err))
 		for number, expected := range map[string]int64{digits: revision, "null": revision, "1767225600123456790": revision + 1, "0": 0} {
 			actual, err := parseWithNumber(number)
 			require.NoError(t, err)

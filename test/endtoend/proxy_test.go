@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cutwater/cutwater/internal/launcher"
 	"github.com/cutwater/cutwater/test/reference"
 )
 
@@ -64,15 +66,47 @@ func listenOnLoopback(t *testing.T) net.Listener {
 
 // startProxy makes a proxy the endpoint of d. It balances over the first gateway and secondAddress.
 func (d *deployment) startProxy(proxy reverseProxy, secondAddress string) {
-	t, address, path := d.t, fmt.Sprint("127.0.0.1:", d.nextPort), filepath.Join(d.t.TempDir(), "proxy.conf")
+	address := fmt.Sprint("127.0.0.1:", d.nextPort)
 	d.nextPort++
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, proxy.configuration, address, d.gateways[0].address, secondAddress), 0o600))
+	d.endpoint = proxy.startProcess(d.t, d.t.TempDir(), address, d.gateways[0].address, secondAddress)
+}
+
+// startProcess runs proxy in directory until the test ends, and returns its endpoint.
+func (proxy reverseProxy) startProcess(t *testing.T, directory, address, firstAddress, secondAddress string) string {
+	path := filepath.Join(directory, "proxy.conf")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, proxy.configuration, address, firstAddress, secondAddress), 0o600))
 	command := exec.CommandContext(t.Context(), os.Getenv(proxy.executableVariable), append(proxy.arguments, path)...)
 	command.Dir, command.Stderr = filepath.Dir(path), t.Output()
 	require.NoError(t, command.Start())
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context has killed it.
-	d.endpoint = "http://" + address
-	waitUntil(t, "the proxy is ready", func() bool { return isAnswering(t.Context(), d.endpoint+"/v1/ready") })
+	endpoint := "http://" + address
+	waitUntil(t, "the proxy is ready", func() bool { return isAnswering(t.Context(), endpoint+"/v1/ready") })
+	return endpoint
+}
+
+func TestProxyReachesGatewayWithTLSByDirectivesOfManual(t *testing.T) {
+	t.Parallel()
+	proxy := reverseProxyByName["nginx"]
+	if os.Getenv(proxy.executableVariable) == "" {
+		t.Skipf(`%s is not set; run "make check-proxies"`, proxy.executableVariable)
+	}
+	manual, err := os.ReadFile("../../docs/operations/deployment.md")
+	require.NoError(t, err)
+	directives := regexp.MustCompile("proxy_pass https://[^`]*").Find(manual)
+	require.NotEmpty(t, directives, "the manual has no nginx directives for TLS")
+	proxy.configuration = strings.Replace(proxy.configuration, "proxy_pass http://gateways; proxy_set_header Host localhost;", string(directives), 1)
+
+	c := startClusterWithTLS(t, true)
+	directory, gatewayAddress := t.TempDir(), strings.TrimPrefix(c.endpoint, "https://")
+	require.NoError(t, os.Symlink(c.readManifest(t).TLSDirectory, filepath.Join(directory, "tls")))
+	freePort, err := launcher.FindFreeBasePort(launcher.Config{})
+	require.NoError(t, err)
+	endpoint := proxy.startProcess(t, directory, fmt.Sprint("127.0.0.1:", freePort), gatewayAddress, gatewayAddress)
+	connectionFlags := []string{"--endpoint", endpoint, "--token-file", filepath.Join(directory, "tls", "client", "admin.token")}
+	for _, arguments := range [][]string{{"ingest", "-"}, {"wait"}, {"export", "--output-dir", t.TempDir()}} {
+		_, err := runCommand(t.Context(), strings.NewReader(formatIncompressiblePage()), append(arguments, connectionFlags...)...)
+		require.NoError(t, err, arguments)
+	}
 }
 
 // killingRelay forwards TCP connections to a gateway. If victim is set, it kills that
