@@ -64,6 +64,16 @@ func TestLargePageIsDeletedWithinTheHeadroom(t *testing.T) {
 		}
 		require.NoError(t, deleteLargePage("a.com", 128), "the headroom of a store with 1 GiB of files")
 		err := deleteLargePage("b.com", 64)
+		if err != nil {
+			require.ErrorContains(t, err, "add space or stores")
+			setAvailableMebibytes(nodes, 128)
+			through, allocationError := f.cluster.AllocateTimestamp(t.Context())
+			require.NoError(t, allocationError)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			_, errorWithSpace := observer.Wait(ctx, f.cluster, f.index.Observer(), through)
+			require.NoError(t, errorWithSpace)
+		}
 		knownbug.ExpectFailure(t, "large-page-waits-on-small-full-disk", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }

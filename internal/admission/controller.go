@@ -96,6 +96,7 @@ type Controller struct {
 	diskQuota                               atomic.Pointer[pb.DiskQuota]
 	diskReservations                        diskReservations
 	backlogs                                backlogs
+	backlogReservation                      backlogReservation
 	lockBudget                              lockBudget
 	writeBytes, unsentBytes                 atomic.Int64
 	queryRequestBytes, indexingRequestBytes atomic.Int64

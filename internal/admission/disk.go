@@ -46,10 +46,19 @@ func (c *Controller) getFlushBytes() int64 {
 
 // getLocalSpareBytes returns the space of the store's own disk for class. Memtables count as written.
 func (c *Controller) getLocalSpareBytes(class Class) int64 {
-	if class == Reclaim {
+	switch {
+	case class == Reclaim:
 		return c.Disk.GetSpareBytes(diskspace.Deletion) - observerDeletionBytes - c.getFlushBytes()
+	case class == Indexing && c.isDiskFull():
+		// The disk admits no new backlog, so the accepted one may take all space above the headroom.
+		return c.Disk.GetAvailableBytes() - c.Disk.GetHeadroomBytes() - c.getFlushBytes()
+	default:
+		return c.Disk.GetSpareBytes(diskspace.Background) - c.getFlushBytes()
 	}
-	return c.Disk.GetSpareBytes(diskspace.Background) - c.getFlushBytes()
+}
+
+func (c *Controller) isDiskFull() bool {
+	return c.Disk.GetSpareBytes(diskspace.ClientWrite) < c.getFlushBytes()
 }
 
 // GetDiskStatus returns the status of the store's disk, without LogBytes.
@@ -58,7 +67,7 @@ func (c *Controller) GetDiskStatus() *pb.DiskStatus {
 		StoreName: c.StoreName, AvailableBytes: c.Disk.GetAvailableBytes(), ReserveBytes: c.Disk.GetReserveBytes(), IsOverheadUnknown: !c.Engine.IsOpen(),
 		Shortage:           c.Disk.GetShortage(),
 		SpareBytes:         c.Disk.GetSpareBytes(diskspace.Rebalance) - c.getFlushBytes(),
-		IndexingSpareBytes: c.getLocalSpareBytes(Indexing), DeletionSpareBytes: c.getLocalSpareBytes(Reclaim),
+		IndexingSpareBytes: c.getLocalSpareBytes(Indexing), DeletionSpareBytes: c.getLocalSpareBytes(Reclaim), BacklogBytes: c.estimateBacklogBytes(),
 	}
 	status.DataBytes, status.RunFileCount = c.Engine.GetFileUsage()
 	if !status.IsOverheadUnknown {
@@ -66,7 +75,7 @@ func (c *Controller) GetDiskStatus() *pb.DiskStatus {
 		status.OverheadBytes, status.AvailableBytes = c.Engine.GetOverheadBytes(), c.Disk.GetAvailableBytes()
 		status.OverheadBytes = max(status.OverheadBytes, c.Engine.GetOverheadBytes())
 	}
-	if c.Disk.GetSpareBytes(diskspace.ClientWrite) < c.getFlushBytes() {
+	if c.isDiskFull() {
 		status.Level = pb.DiskStatus_FULL
 	} else if status.SpareBytes < 0 {
 		status.Level = pb.DiskStatus_LOW
@@ -91,13 +100,14 @@ func CompareFullness(first, second *pb.DiskStatus) int {
 
 // CanLead returns false if the store's own disk rejects writes that another leader would admit.
 func (c *Controller) CanLead() bool {
-	return c.getLocalSpareBytes(Indexing) >= 0 || CompareFullness(c.GetDiskStatus(), c.diskQuota.Load().GetLimitingDisk()) <= 0
+	return c.getLocalSpareBytes(Normal) >= 0 || CompareFullness(c.GetDiskStatus(), c.diskQuota.Load().GetLimitingDisk()) <= 0
 }
 
 // SetDiskQuota takes the quota of a heartbeat response, which is nil if the coordinators have none yet.
 func (c *Controller) SetDiskQuota(quota *pb.DiskQuota) {
 	if quota != nil {
 		c.diskQuota.Store(quota)
+		c.Disk.ReserveForBacklog(c.backlogReservation.updateBytes(quota.BacklogBytes, c.Disk.GetReserveBytes()/2))
 	}
 	c.diskReservations.expireReleased()
 }

@@ -17,6 +17,8 @@ const (
 	indexingFactor = 8
 	// minBacklogRowBytes is also the size of a row that another leader has admitted.
 	minBacklogRowBytes = 256
+	// backlogReservationPeriod is how long the space for a backlog stays preallocated after its peak.
+	backlogReservationPeriod = 30 * time.Second
 )
 
 // diskReservations is the disk space of the writes that the last quota does not reflect. All
@@ -52,6 +54,40 @@ type backlogs struct {
 
 type backlog struct{ rowCount, byteCount int64 }
 
+func (b backlog) estimateOutputBytes() int64 {
+	return indexingFactor * max(b.byteCount, b.rowCount*minBacklogRowBytes)
+}
+
+// backlogReservation is the preallocated space for the runs of accepted rows. It follows the peak of
+// their estimate, so that the ballast does not change with each heartbeat. It belongs to the caller of SetDiskQuota.
+type backlogReservation struct {
+	byteCount int64
+	peakTime  time.Time
+}
+
+// updateBytes returns the new size. growthLimitBytes does not lower it, since that limit falls
+// when another program fills the disk.
+func (r *backlogReservation) updateBytes(estimatedBytes, growthLimitBytes int64) int64 {
+	if byteCount := min(estimatedBytes, max(growthLimitBytes, r.byteCount)); byteCount >= r.byteCount || time.Since(r.peakTime) >= backlogReservationPeriod {
+		r.byteCount, r.peakTime = byteCount, time.Now()
+	}
+	return r.byteCount
+}
+
+// estimateBacklogBytes returns pb.DiskStatus.BacklogBytes. The recent writes stand for those that
+// the store accepts before a quota shows that a disk has filled.
+func (c *Controller) estimateBacklogBytes() (byteCount int64) {
+	c.backlogs.mutex.Lock()
+	defer c.backlogs.mutex.Unlock()
+	for _, rows := range c.backlogs.byObserver {
+		byteCount += rows.estimateOutputBytes()
+	}
+	if byteCount == 0 {
+		return 0
+	}
+	return byteCount + c.diskReservations.getReservedBytes()
+}
+
 func (b *backlogs) addRows(rowCounts map[string]int64, byteCount int64) {
 	for observer, rowCount := range rowCounts {
 		b.mutex.Lock()
@@ -68,7 +104,7 @@ func (b *backlogs) estimateIndexingBytes(observer string, shareBytes int64) (ind
 	defer b.mutex.Unlock()
 	limitBytes = shareBytes
 	for name, rows := range b.byObserver {
-		if byteCount := indexingFactor * max(rows.byteCount, rows.rowCount*minBacklogRowBytes); name == observer {
+		if byteCount := rows.estimateOutputBytes(); name == observer {
 			indexingBytes = byteCount
 		} else {
 			limitBytes -= byteCount

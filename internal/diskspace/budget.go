@@ -25,7 +25,7 @@ const (
 	// ClientWrite leaves the reserve.
 	ClientWrite
 	// Background is the work that accepted writes cause: observers' runs, compactions and repairs.
-	// It leaves the headroom.
+	// It leaves half of the reserve.
 	Background
 	// Deletion leaves the space to rewrite any one file.
 	Deletion
@@ -86,8 +86,8 @@ type Budget struct {
 	closed chan struct{}
 
 	availableBytes, capacityBytes, headroomBytes, largestFileBytes atomic.Int64
-	// flushBytes is the last argument of ReserveForFlushes.
-	flushBytes atomic.Int64
+	// These are the last arguments of ReserveForFlushes and ReserveForBacklog.
+	flushBytes, backlogBytes atomic.Int64
 	// unmeasuredBytes have been written since availableBytes was read.
 	unmeasuredBytes atomic.Int64
 	// totalsByPath is replaced by each walk of the directory.
@@ -146,6 +146,12 @@ func (b *Budget) GetCapacityBytes() int64 { return b.capacityBytes.Load() }
 
 // ReserveForFlushes has byteCount preallocated beside the headroom, in place of the last call's.
 func (b *Budget) ReserveForFlushes(byteCount int64) { b.flushBytes.Store(byteCount) }
+
+// ReserveForBacklog is ReserveForFlushes for the output of accepted writes.
+func (b *Budget) ReserveForBacklog(byteCount int64) { b.backlogBytes.Store(byteCount) }
+
+// GetHeadroomBytes returns the space that the node needs to free space by itself.
+func (b *Budget) GetHeadroomBytes() int64 { return b.headroomBytes.Load() }
 
 // GetReserveBytes returns the available space below which clients' writes are rejected.
 func (b *Budget) GetReserveBytes() int64 {
@@ -221,7 +227,7 @@ func (b *Budget) adjustBallast(minFreeBytes int64) {
 		b.availableBytes.Store(max(b.GetAvailableBytes()-writtenBytes, b.ballast.allocatedBytes))
 		return
 	}
-	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()
+	availableBytes, headroomBytes := int64(min(usage.AvailBytes, unknownBytes))+b.ballast.allocatedBytes, b.headroomBytes.Load()+b.flushBytes.Load()+b.backlogBytes.Load()
 	b.availableBytes.Store(availableBytes)
 	if targetBytes := min(headroomBytes, availableBytes-minFreeBytes); targetBytes >= b.ballast.allocatedBytes+stepBytes {
 		err = b.ballast.growTo(targetBytes)

@@ -3,6 +3,7 @@
 // The headroom is what a node needs to free space by itself: log entries for deletions, a flush,
 // and the rewrite of its largest file. It is preallocated, and a write takes from it only what the
 // file system lacks. The reserve, which includes the headroom, is the space that clients cannot fill.
+// The estimated output of the memtables and of the observers' backlog is preallocated too.
 //
 // If another program takes all free space, each write releases from the file BALLAST what it needs,
 // and each deleted file refills it. A program that keeps taking all that is freed can shrink the

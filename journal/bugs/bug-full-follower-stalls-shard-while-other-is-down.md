@@ -47,7 +47,7 @@ If the stopped store was the leader, its successor served no read while the full
 
 **Fix:** the third option, as a *seal* (`internal/multiraft/replica/log_seal.go`). A leader whose first entry has no quorum after 2 s registers the next term for no candidate. The registry then rejects each candidate with an entry of an earlier term after the registered position. A rejected candidate replaces those entries by an empty entry of the sealed term, and campaigns again. The leader of the term after the seal serves once it has applied the registered position.
 
-**Why that is safe:** no discarded entry was registered, so none was committed. The sealed term has no leader, so its one entry is equal on all replicas. Every later leader's log is the registered prefix, followed only by entries of the sealed term or later ones. The position and its holders do not change, so any replica that could lead before still can. A leader without a commit checks the seal at each confirmation, since a rebuild loses it. Spin checks the rules without rollbacks (`-DWITH_SEAL`), and finds the wrong read with `-DIGNORE_SEAL`.
+**Why that is safe:** no discarded entry was registered, so none was committed. The sealed term has no leader, so its one entry is equal on all replicas. Every later leader's log is the registered prefix, followed only by entries of the sealed term or later ones. The position and its holders do not change, so any replica that could lead before still can. A leader without a commit checks the seal at each confirmation, since a rebuild loses it. Spin checks the rules without rollbacks (`-DWITH_SEAL`), and finds the wrong read with `-DIGNORE_SEAL`. With the delay cut to one tick, eight runs of the random fault simulations of `internal/multiraft` requested 242 seals, and passed.
 
 A voter that cannot apply a split has no replica of the new shard, and so could not confirm its reads. The balancer now splits no shard with an exhausted voter, as it splits none with a stopped one.
 

@@ -19,3 +19,5 @@
 | Reserve three copies of such a run instead of four | It only moves the limit to about 14 MiB, and no longer covers two checkpoints and the run. |
 | A headroom that follows the largest applied run | It must be stored, and never shrinks. The reserve is twice the headroom, so one large page would leave a minimum disk almost no space for data. |
 | Delete the page in several transactions | The views would be torn between them. |
+
+**Why no small disk can promise it:** P6 needs one transaction, which may have 160 MiB. Its rows are in the log and in a run at one time, before it frees anything. That is 320 MiB if they do not compress, and the reserve of a minimum disk is 128 MiB. A limit on pages by the disk's size would reject valid pages, and still fail once another program shrinks the disk. So the run is rejected, `wait` names its size and the remedy, and it commits once there is space. The test now asserts both.

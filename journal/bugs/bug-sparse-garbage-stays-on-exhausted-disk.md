@@ -27,3 +27,5 @@
 **Cost:** such a disk rewrites whole files for little garbage, and may release its ballast for that.
 
 **Closed later** by [the admission controller](../decisions/admission.md). The headroom holds the largest file, and deletions leave that much: `TestDisksFilledByAnotherProgramFreeSpaceWhileStoreIsDown`.
+
+**Still open** for a store that has lost its headroom, to [another program](bug-external-writer-shrinks-headroom.md) or to its lag. A crash must leave one whole copy of the live rows, so their new copy precedes the deletion of the old. With less space than the live part of any file, only hole punching could free garbage, and the table above still holds against it. Such a store rejects deletions with the remedy, and collects once it has space.

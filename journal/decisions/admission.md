@@ -64,7 +64,7 @@ Both need a cluster without a spare store, or a second fault within one move. Wi
 
 `external-writer-shrinks-headroom` was the exception to those five runs: it showed with `GOMAXPROCS=6`, and in none of eight runs with 1 or 2. A store now refills its ballast right after each deletion of a file, so a program that polls every 50 ms rarely wins that race. The test therefore gives the program the space of every deleted file. `admitted-write-beyond-headroom-stalls-shard` is a regression, since e3957db withdrew such an entry.
 
-The third and the fourth row are fixed: see [the follower](../bugs/bug-exhausted-follower-keeps-deleted-data.md) and [the entry](../bugs/bug-admitted-write-beyond-headroom-stalls-shard.md).
+Reads [continue](../bugs/bug-full-follower-stalls-shard-while-other-is-down.md) in the first row, and the fifth is [mostly fixed](../bugs/bug-backlog-stalls-on-externally-filled-disk.md). The third and the fourth row are fixed: see [the follower](../bugs/bug-exhausted-follower-keeps-deleted-data.md) and [the entry](../bugs/bug-admitted-write-beyond-headroom-stalls-shard.md).
 
 ## Two stalls that had no test
 

@@ -346,6 +346,7 @@ func (m *DiskStatus) CloneVT() *DiskStatus {
 	r.IndexingSpareBytes = m.IndexingSpareBytes
 	r.DeletionSpareBytes = m.DeletionSpareBytes
 	r.Shortage = m.Shortage
+	r.BacklogBytes = m.BacklogBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +367,7 @@ func (m *DiskQuota) CloneVT() *DiskQuota {
 	r.IndexingSpareBytes = m.IndexingSpareBytes
 	r.DeletionSpareBytes = m.DeletionSpareBytes
 	r.LeaderCount = m.LeaderCount
+	r.BacklogBytes = m.BacklogBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1917,6 +1919,9 @@ func (this *DiskStatus) EqualVT(that *DiskStatus) bool {
 	if this.Shortage != that.Shortage {
 		return false
 	}
+	if this.BacklogBytes != that.BacklogBytes {
+		return false
+	}
 	if this.OverheadBytes != that.OverheadBytes {
 		return false
 	}
@@ -1955,6 +1960,9 @@ func (this *DiskQuota) EqualVT(that *DiskQuota) bool {
 		return false
 	}
 	if this.LeaderCount != that.LeaderCount {
+		return false
+	}
+	if this.BacklogBytes != that.BacklogBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4664,6 +4672,11 @@ func (m *DiskStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.BacklogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogBytes))
+		i--
+		dAtA[i] = 0x60
+	}
 	if len(m.Shortage) > 0 {
 		i -= len(m.Shortage)
 		copy(dAtA[i:], m.Shortage)
@@ -4755,6 +4768,11 @@ func (m *DiskQuota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BacklogBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BacklogBytes))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LeaderCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCount))
@@ -8247,6 +8265,9 @@ func (m *DiskStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BacklogBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogBytes))
+	}
 	if m.OverheadBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverheadBytes))
 	}
@@ -8281,6 +8302,9 @@ func (m *DiskQuota) SizeVT() (n int) {
 	}
 	if m.LeaderCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderCount))
+	}
+	if m.BacklogBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BacklogBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12076,6 +12100,25 @@ func (m *DiskStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Shortage = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
+			}
+			m.BacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverheadBytes", wireType)
@@ -12293,6 +12336,25 @@ func (m *DiskQuota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
+			}
+			m.BacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23093,6 +23155,25 @@ func (m *DiskStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Shortage = stringValue
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
+			}
+			m.BacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverheadBytes", wireType)
@@ -23310,6 +23391,25 @@ func (m *DiskQuota) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LeaderCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BacklogBytes", wireType)
+			}
+			m.BacklogBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BacklogBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

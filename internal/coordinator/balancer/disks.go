@@ -90,9 +90,22 @@ func computeDiskQuota(disks map[uint64]*pb.DiskStatus, shards []placement.Shard)
 		return nil
 	}
 	return &pb.DiskQuota{
-		LimitingDisk: findLimitingDisk(disks, shards), LeaderCount: countLeadersPerDisk(shards),
+		LimitingDisk: findLimitingDisk(disks, shards), LeaderCount: countLeadersPerDisk(shards), BacklogBytes: computeBacklogShare(disks, shards),
 		IndexingSpareBytes: indexingBytes, DeletionSpareBytes: findLeastBytes((*pb.DiskStatus).GetDeletionSpareBytes),
 	}
+}
+
+// computeBacklogShare returns pb.DiskQuota.BacklogBytes. It assumes that observers write evenly to all of disks.
+func computeBacklogShare(disks map[uint64]*pb.DiskStatus, shards []placement.Shard) int64 {
+	var totalBytes int64
+	for _, disk := range disks {
+		totalBytes += disk.GetBacklogBytes()
+	}
+	var copyCount int
+	for _, shard := range shards {
+		copyCount = max(copyCount, len(shard.Replicas))
+	}
+	return totalBytes * int64(min(copyCount, len(disks))) / int64(len(disks))
 }
 
 // countLeadersPerDisk returns pb.DiskQuota.LeaderCount.

@@ -98,28 +98,56 @@ func TestShardCommitsAfterAdmittedEntryExceedsHeadroomOfBothFollowers(t *testing
 	})
 }
 
+// waitForBacklogAfterFill accepts a backlog, and after fillDelay fills the disks. It returns
+// the result of a wait on those disks, and requires that one succeeds with more space.
+func waitForBacklogAfterFill(f *fixture.Fixture, fillDelay time.Duration) (errorWhileFull error) {
+	disks, derived := attachMinimumDisks(f), []byte(fixture.NewIncompressibleValue(256<<10))
+	o := newWeakObserver(func(transaction client.ReadWriter, key client.Key) { transaction.Set(key, derived) })
+	o.ThrottlesWrites, o.MaxBatchRows = true, 1
+	require.NoError(f.T, observer.Register(f.Ctx, f.Client, o))
+	for index := range 8 {
+		f.SetCell(newNumberedKey(index).Row, string(derived[:128<<10]))
+	}
+	through := client.Timestamp(f.AllocateTimestamp())
+	time.Sleep(fillDelay)
+	setFreeBytes(disks, 0)
+	time.Sleep(5 * time.Second)
+	f.StartTask(func(ctx context.Context) { _ = observer.Run(ctx, f.Client, observer.Options{}, o) })
+	_, errorWhileFull = observer.Wait(f.NewDeadline(30*time.Second), f.Client, o, through)
+
+	setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
+	_, err := observer.Wait(f.NewDeadline(time.Minute), f.Client, o, through)
+	require.NoError(f.T, err)
+	return errorWhileFull
+}
+
 // Failure: the space for the runs of accepted rows is not preallocated, and they may not use the headroom.
+func TestBacklogIsProcessedAfterAnotherProgramFillsDisks(t *testing.T) {
+	for _, storeCount := range []int{1, 3} {
+		t.Run(fmt.Sprint("storeCount=", storeCount), func(t *testing.T) {
+			clustertest.RunInVirtualTime(t, func(t *testing.T) {
+				require.NoError(t, waitForBacklogAfterFill(fixture.Start(t, clustertest.Options{StoreCount: storeCount}), 5*time.Second))
+			})
+		})
+	}
+}
+
+// Failure: the disk fills before a heartbeat has had the space for the backlog preallocated.
 func TestAcceptedBacklogIsProcessedAfterAnotherProgramFillsDisk(t *testing.T) {
 	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{StoreCount: 1})
-		disks, derived := attachMinimumDisks(f), []byte(fixture.NewIncompressibleValue(256<<10))
-		o := newWeakObserver(func(transaction client.ReadWriter, key client.Key) { transaction.Set(key, derived) })
-		o.ThrottlesWrites, o.MaxBatchRows = true, 1
-		require.NoError(t, observer.Register(f.Ctx, f.Client, o))
-		for index := range 8 {
-			f.SetCell(newNumberedKey(index).Row, string(derived[:128<<10]))
-		}
-		through := client.Timestamp(f.AllocateTimestamp())
-		setFreeBytes(disks, 0)
-		time.Sleep(5 * time.Second)
-		f.StartTask(func(ctx context.Context) { _ = observer.Run(ctx, f.Client, observer.Options{}, o) })
-		_, errorWhileFull := observer.Wait(f.NewDeadline(30*time.Second), f.Client, o, through)
-
-		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
-		_, err := observer.Wait(f.NewDeadline(time.Minute), f.Client, o, through)
-		require.NoError(t, err)
+		errorWhileFull := waitForBacklogAfterFill(fixture.Start(t, clustertest.Options{StoreCount: 1}), 0)
+		requireRemedyUnlessNil(t, errorWhileFull)
 		knownbug.ExpectFailure(t, "backlog-stalls-on-externally-filled-disk", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
+}
+
+// requireRemedyUnlessNil requires that err names the full disks and the remedy.
+func requireRemedyUnlessNil(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		require.ErrorContains(t, err, client.ErrDiskFull.Error())
+		require.ErrorContains(t, err, "add space")
+	}
 }
 
 // deleteWithRetries repeats the deletion of rows for up to 30 s, and returns its last error.
@@ -188,6 +216,7 @@ func TestDeletionsCommitWhileAnotherProgramKeepsDiskFull(t *testing.T) {
 		disks[0].LosesDeletedSpace.Store(false)
 		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
 		require.NoError(t, deleteWithRetries(f, fixture.LeftRow))
+		requireRemedyUnlessNil(t, errorWhileFull)
 		knownbug.ExpectFailure(t, "external-writer-shrinks-headroom", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
@@ -320,6 +349,7 @@ func TestAcceptedBacklogIsProcessedIfObserverWritesManyTimesItsSize(t *testing.T
 		setFreeBytes(disks, diskspace.MinStoreCapacityBytes)
 		_, err := observer.Wait(f.NewDeadline(time.Minute), f.Client, o, through)
 		require.NoError(t, err)
+		requireRemedyUnlessNil(t, errorWhileFull)
 		knownbug.ExpectFailure(t, "observer-output-exceeds-disk-reserve", func(t require.TestingT) { require.NoError(t, errorWhileFull) })
 	})
 }
