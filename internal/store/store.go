@@ -121,7 +121,7 @@ func (s *store) run() (err error) {
 	if _, err := heartbeats.exchange(); err != nil {
 		return err
 	}
-	if err := s.node.OpenRaftLog(); err != nil {
+	if err := heartbeats.openRaftLog(); err != nil {
 		return err
 	}
 	startServer := s.registerServices()
@@ -170,6 +170,7 @@ func (s *store) run() (err error) {
 	}
 
 	<-s.ctx.Done()
+	s.node.SuspectLog(context.Cause(s.ctx))
 	s.replicas.StopGroups()
 	s.node.Server.Stop()
 	s.replicas.CloseStorage(!node.HasFailed(s.ctx))

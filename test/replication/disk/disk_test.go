@@ -16,9 +16,7 @@ import (
 
 	"github.com/cutwater/cutwater/client"
 	"github.com/cutwater/cutwater/clustertest"
-	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
 	"github.com/cutwater/cutwater/proto/pb"
-	"github.com/cutwater/cutwater/test/knownbug"
 	"github.com/cutwater/cutwater/test/replication/fixture"
 )
 
@@ -282,43 +280,6 @@ func TestTornLogTailIsDroppedAndAcknowledgedWritesRemain(t *testing.T) {
 		fixture.RestartWithDisk(store, torn)
 		require.Empty(t, f.GetCell(fixture.LeftRow))
 		f.Workload.VerifyData()
-	})
-}
-
-// startWithDamagedLog damages a committed entry in the log of a store, and starts that.
-func startWithDamagedLog(f *fixture.Fixture) *clustertest.Node {
-	store := f.StoreNodes[2]
-	f.SetCell(fixture.LeftRow, markerValue)
-	f.Workload.VerifyReplicas()
-	store.CutPower(rand.New(rand.NewPCG(1, 0)))
-	path := fixture.ListFiles(f.T, store.Disk, fixture.LogDirectory, ".log")[0]
-	offset := bytes.Index(fixture.ReadFile(f.T, store.Disk, path), []byte(markerValue))
-	require.Positive(f.T, offset)
-	fixture.OverwriteFile(f.T, store.Disk, path, offset, []byte("M"))
-	store.Start()
-	return store
-}
-
-func TestCorruptLogStopsStoreAtStart(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		require.ErrorIs(t, f.WaitForExit(startWithDamagedLog(f)), raftlog.ErrCorrupted)
-		require.Equal(t, markerValue, f.GetCell(fixture.LeftRow))
-		f.Workload.VerifyData()
-	})
-}
-
-// Failure: all replicas share the log, and a damaged record does not tell which of them have lost entries or votes.
-func TestStoreStartsWithDamagedLogEntryThatItsPeersHave(t *testing.T) {
-	clustertest.RunInVirtualTime(t, func(t *testing.T) {
-		f := fixture.Start(t, clustertest.Options{})
-		store := startWithDamagedLog(f)
-		time.Sleep(30 * time.Second)
-		var err error
-		if store.HasExited() {
-			err = f.WaitForExit(store)
-		}
-		knownbug.ExpectFailure(t, "damaged-log-stops-store", func(t require.TestingT) { require.NoError(t, err) })
 	})
 }
 

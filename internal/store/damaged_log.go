@@ -1,0 +1,75 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cutwater/cutwater/internal/multiraft/raftlog"
+	"github.com/cutwater/cutwater/internal/rowcodec"
+	"github.com/cutwater/cutwater/internal/store/reshard"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// All replicas share the Raft log, and a damaged record does not tell which of them have lost entries or votes.
+// So the store deletes the whole log, once the other stores have shown that they need none of it. Its replicas
+// then continue from their checkpoints, and recover their bounds like those of an old disk.
+
+// logReplacementTimeout allows for the elections, and for peers that start at the same time.
+const logReplacementTimeout = 20 * time.Second
+
+// openRaftLog replaces a damaged log, unless that may hold a needed copy of a commit.
+func (h *heartbeater) openRaftLog() error {
+	damage := h.node.OpenRaftLog()
+	if damage == nil {
+		damage = h.node.VerifySuspectedLog()
+	}
+	if !errors.Is(damage, raftlog.ErrCorrupted) {
+		return damage
+	}
+	h.node.Logger.Warn("the Raft log is damaged; it is replaced if all shards of this store commit without it", "error", damage)
+	if refusal := h.repeatDuring(h.checkQuorumsWithoutStore); refusal != nil {
+		// A log that opens may never be read where it is damaged.
+		if err := h.node.OpenRaftLog(); err != nil {
+			return fmt.Errorf("%w; it cannot be replaced: %w", err, refusal)
+		}
+		return nil
+	}
+	if err := h.node.DeleteRaftLog(damage); err != nil {
+		return err
+	}
+	h.node.Logger.Warn("the damaged Raft log is deleted, and the replicas will catch up from other stores")
+	return h.node.OpenRaftLog()
+}
+
+// checkQuorumsWithoutStore has each shard that may count on this store commit an entry. No replica of the
+// store runs, so a quorum of the others then has every earlier commit.
+func (s *store) checkQuorumsWithoutStore() error {
+	ctx, cancel := context.WithTimeout(s.ctx, logReplacementTimeout)
+	defer cancel()
+	shards, err := s.router.ListShards(ctx, nil, rowcodec.MaxRow)
+	if err != nil {
+		return fmt.Errorf("list the shards: %w", err)
+	}
+	// The shard map may lack the move that made this store a member.
+	held, err := s.router.RegisterCommits(ctx, &pb.RegisterCommitsRequest{HolderNodeId: s.node.GetID()})
+	if isAccepted, readError := s.node.HasAcceptedLoss(); err != nil || readError != nil || isAccepted {
+		return cmp.Or(err, readError, errors.New("the store has accepted a loss"))
+	}
+	for _, shard := range fillGaps(shards, &pb.ShardDescriptor{End: rowcodec.MaxRow}) {
+		isHeld := slices.ContainsFunc(held.Commits, func(commit *pb.ShardCommit) bool { return commit.ShardId == shard.Id })
+		if shard.Id != 0 && !isHeld && shard.Membership.FindNode(s.node.GetID()) == nil {
+			continue
+		}
+		if shard.Id != 0 && !shard.Membership.HasQuorum(s.isSurvivingPeer) {
+			return fmt.Errorf("shard %d has no quorum without this store", shard.Id)
+		}
+		if err := s.router.CallSpan(ctx, shard.Start, shard.End, reshard.NewEmptyCommandRequest(), nil); err != nil {
+			return fmt.Errorf("the shard of row %q has not committed without this store; start its other stores, and then this one: %w", pb.FormatRowKey(shard.Start), err)
+		}
+	}
+	return nil
+}
