@@ -50,7 +50,8 @@ func (c *Client) GetUpgradeStatus(ctx context.Context) (*UpgradeStatus, error) {
 }
 
 // FinalizeUpgrade raises the cluster version to that of the coordinators and the running stores, which
-// rules out a rollback. It fails with ErrRefused while one of them or a gateway lacks that version.
+// rules out a rollback. It fails with ErrRefused while one of them or a gateway lacks that version,
+// or every worker of the link index would be left idle for the lack of it.
 // It returns once each shard with a running quorum has activated that version.
 func (c *Client) FinalizeUpgrade(ctx context.Context) (*UpgradeStatus, error) {
 	if _, err := routing.CallCoordinator(ctx, c.router, pb.CoordinatorClient.FinalizeUpgrade, &pb.Empty{}); err != nil {

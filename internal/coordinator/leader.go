@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/cutwater/cutwater/internal/coordinator/assignment"
@@ -38,6 +39,8 @@ type leader struct {
 	recorder     *recorder.Recorder
 	// operatorMutex serializes the calls of callWithCompleteStatus.
 	operatorMutex queue.LongMutex
+	// outdatedWorkerLogTime is when AssignStores last logged an outdated worker.
+	outdatedWorkerLogTime atomic.Pointer[time.Time]
 }
 
 // startLeader runs the background work of a term until leader.cancel is called.

@@ -9,8 +9,31 @@ import (
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
-// maxNamedNodeCount bounds the nodes that an error names.
-const maxNamedNodeCount = 10
+const (
+	// maxNamedNodeCount bounds the nodes that an error names.
+	maxNamedNodeCount = 10
+	// linkObserverName is linkindex.ObserverName. From digestVersion on, its workers must write
+	// the digest of each page that a block erases.
+	linkObserverName = "links"
+	digestVersion    = 8
+)
+
+// IsWorkerOutdated reports whether a worker with usage must not run observer at clusterVersion.
+func IsWorkerOutdated(observer string, usage *pb.ProcessUsage, clusterVersion uint32) bool {
+	return observer == linkObserverName && getMaxVersion(usage) < min(clusterVersion, digestVersion)
+}
+
+// listOutdatedWorkers returns the workers of the link index if none of them may run it at clusterVersion.
+func listOutdatedWorkers(workers []*pb.WorkerStatus, clusterVersion uint32) (outdatedWorkers []*pb.WorkerStatus) {
+	for _, worker := range workers {
+		if IsWorkerOutdated(worker.Observer, worker.Usage, clusterVersion) {
+			outdatedWorkers = append(outdatedWorkers, worker)
+		} else if worker.Observer == linkObserverName {
+			return nil
+		}
+	}
+	return outdatedWorkers
+}
 
 // SelectInitialVersion returns the version of a new cluster: the greatest that all coordinators support.
 func SelectInitialVersion(coordinators []*pb.CoordinatorStatus) uint32 {
@@ -22,8 +45,9 @@ func SelectInitialVersion(coordinators []*pb.CoordinatorStatus) uint32 {
 }
 
 // SelectFinalVersion returns the greatest version of the coordinators and the running stores. It
-// fails if one of them or a gateway lacks that version, or a coordinator is down. A store
-// that is down is not waited for: it exits at its return until it is upgraded.
+// fails if one of them or a gateway lacks that version, or a coordinator is down, or if that version
+// would leave the link index without any of its workers. A store that is down is not waited for: it
+// exits at its return until it is upgraded.
 func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 	type node struct {
 		name       string
@@ -54,6 +78,9 @@ func SelectFinalVersion(cluster *pb.ClusterStatus) (uint32, error) {
 		if n.maxVersion < version {
 			obstacles = append(obstacles, fmt.Sprintf("%s supports only version %d", n.name, n.maxVersion))
 		}
+	}
+	for _, worker := range listOutdatedWorkers(cluster.Workers, version) {
+		obstacles = append(obstacles, fmt.Sprintf("worker %s supports only version %d and would stop indexing (upgrade or add one worker)", worker.Name, getMaxVersion(worker.Usage)))
 	}
 	if len(obstacles) == 0 {
 		return version, nil

@@ -57,3 +57,19 @@ func TestFinalVersionNeedsGatewaysButNoWorkers(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 7, version)
 }
+
+func TestFinalVersionLeavesAWorkerOfTheLinkIndex(t *testing.T) {
+	newUsage := &pb.ProcessUsage{Build: &pb.Build{MaxClusterVersion: 8}}
+	cluster := &pb.ClusterStatus{
+		History:      &pb.History{ClusterVersion: 7},
+		Coordinators: []*pb.CoordinatorStatus{{Address: "c", State: "leader", Usage: newUsage}},
+		Workers:      []*pb.WorkerStatus{{Name: "old", Observer: "links"}, {Name: "old", Observer: "application"}, {Name: "new", Observer: "application", Usage: newUsage}},
+	}
+	_, err := SelectFinalVersion(cluster)
+	require.ErrorContains(t, err, "worker old supports only version 7")
+
+	cluster.Workers = append(cluster.Workers, &pb.WorkerStatus{Name: "new", Observer: "links", Usage: newUsage})
+	version, err := SelectFinalVersion(cluster)
+	require.NoError(t, err)
+	require.EqualValues(t, 8, version)
+}

@@ -1,0 +1,40 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cutwater/cutwater/client/admin"
+	"github.com/cutwater/cutwater/clustertest"
+	"github.com/cutwater/cutwater/internal/migration"
+	"github.com/cutwater/cutwater/internal/routing"
+	"github.com/cutwater/cutwater/linkindex"
+	"github.com/cutwater/cutwater/proto/pb"
+)
+
+// Failure: the worker writes block tombstones without a digest, or status counts it although it indexes nothing.
+func TestFinalizedClusterAssignsNoPagesToWorkerOfEarlierRelease(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t, clustertest.Options{})
+		requestStores := func(workerID uint64, observer string, maxVersion uint32) *pb.AssignmentResponse {
+			response, err := routing.CallCoordinator(f.ctx, f.router, pb.CoordinatorClient.AssignStores, &pb.AssignmentRequest{
+				WorkerId: workerID, Observer: observer, Usage: &pb.ProcessUsage{Build: &pb.Build{MaxClusterVersion: maxVersion}},
+			})
+			require.NoError(t, err)
+			return response
+		}
+		_, err := admin.New(f.client).FinalizeUpgrade(f.ctx)
+		require.NoError(t, err)
+
+		response := requestStores(1, linkindex.ObserverName, migration.FirstClusterVersion)
+		require.Empty(t, response.StoreNodeIds)
+		require.Positive(t, response.DelayMilliseconds)
+		status, err := admin.New(f.client).GetStatus(f.ctx)
+		require.NoError(t, err)
+		require.Empty(t, status.Workers)
+
+		require.NotEmpty(t, requestStores(1, "application", migration.FirstClusterVersion).StoreNodeIds)
+		require.NotEmpty(t, requestStores(2, linkindex.ObserverName, migration.MaxClusterVersion).StoreNodeIds)
+	})
+}
