@@ -26,6 +26,15 @@ groups:
           summary: "No coordinator leads, so no transaction can start."
           runbook: docs/operations/alerts.md#cutwaternocoordinatorleader
 
+      # CutwaterNodeDown misses a coordinator that Prometheus reaches, but its leader does not.
+      - alert: CutwaterCoordinatorMissing
+        expr: sum by (job) (max by (job, state) (cutwater_cluster_coordinators{state=~"down|learner"})) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} coordinators are down, cut off or not voters."
+          runbook: docs/operations/alerts.md#cutwatercoordinatormissing
+
       - alert: CutwaterShardsLeaderless
         expr: |
           max by (job) (cutwater_cluster_leaderless_shards) > 0

@@ -112,6 +112,23 @@ tests:
               summary: No coordinator leads, so no transaction can start.
               runbook: docs/operations/alerts.md#cutwaternocoordinatorleader
 
+  # A restart raises no alert. A coordinator that is cut off, and then stays a learner, does.
+  - interval: 1m
+    input_series:
+      - {series: 'cutwater_cluster_coordinators{job="cutwater", instance="a", state="follower"}', values: 1 2 1 1 1 1 2}
+      - {series: 'cutwater_cluster_coordinators{job="cutwater", instance="a", state="down"}', values: 1 0 1 1 0 0 0}
+      - {series: 'cutwater_cluster_coordinators{job="cutwater", instance="a", state="learner"}', values: 0 0 0 0 1 1 0}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: CutwaterCoordinatorMissing}
+      - eval_time: 4m
+        alertname: CutwaterCoordinatorMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, job: cutwater}
+            exp_annotations:
+              summary: 1 coordinators are down, cut off or not voters.
+              runbook: docs/operations/alerts.md#cutwatercoordinatormissing
+      - {eval_time: 6m, alertname: CutwaterCoordinatorMissing}
+
   # The coordinator and the stores each suffice; one election does not.
   - interval: 1m
     input_series:
