@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/cutwater/cutwater/clustertest/memnet"
+	"github.com/cutwater/cutwater/internal/monitor"
 	"github.com/cutwater/cutwater/internal/node"
 	"github.com/cutwater/cutwater/internal/tunnel"
 )
@@ -32,6 +34,8 @@ type Node struct {
 	Memory *vfs.MemFS
 	// WrapDisk, if set, is applied to Disk at each start, to inject I/O errors.
 	WrapDisk func(vfs.FS) vfs.FS
+	// MonitorRoutes, if set, gets the routes of --monitor-listen at a start. Each start needs an empty one.
+	MonitorRoutes *http.ServeMux
 
 	cluster *Cluster
 	run     func(context.Context, node.Config) error
@@ -85,6 +89,10 @@ func (n *Node) Start() {
 		config.DialOptions = append([]grpc.DialOption{tunnel.WithDialer(n.host.Dial)}, config.DialOptions...)
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
+	if n.MonitorRoutes != nil {
+		config.Monitor = monitor.New(ctx)
+		config.Monitor.AddRoutes(n.MonitorRoutes, config.Logger)
+	}
 	result := make(chan error, 1)
 	n.cancel, n.result = cancel, result
 	go func() { result <- n.run(ctx, config) }()

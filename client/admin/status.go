@@ -159,10 +159,11 @@ func (c *Client) readStatus(ctx, coordinatorContext context.Context) (*Status, e
 		return nil, fmt.Errorf("check that the coordinators have a leader: %w", err)
 	}
 	status, health := newStatus(cluster), pb.NewReplicaHealth(cluster)
+	isRegistryStalled := pb.HasStalledCoordinatorQuorum(cluster.CoordinatorMembership, cluster.Coordinators)
 	runProbes(len(cluster.Shards), func(index int) {
 		target, shard := &status.Shards[index], cluster.Shards[index]
 		progress, err := c.probeShard(ctx, shard.Report.Shard.Start, coordinatorDelay)
-		target.Available = err == nil && !health.HasStalledQuorum(shard.Report.Shard)
+		target.Available = err == nil && !isRegistryStalled && !health.HasStalledQuorum(shard.Report.Shard)
 		target.LockCount = int(progress.GetLockedRowCount())
 		target.StableTimestamp = client.Timestamp(progress.GetStableTimestamp())
 	})

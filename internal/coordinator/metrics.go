@@ -108,6 +108,7 @@ func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underRep
 	for _, store := range cluster.Stores {
 		isUp[store.Store.NodeId] = store.IsRunning()
 	}
+	isRegistryStalled := pb.HasStalledCoordinatorQuorum(cluster.CoordinatorMembership, cluster.Coordinators)
 	for _, shard := range cluster.Shards {
 		membership, upVoterCount := shard.Report.Shard.Membership, 0
 		for _, member := range membership.Members {
@@ -118,7 +119,7 @@ func countUnhealthyShards(cluster *pb.ClusterStatus, replicaCount int) (underRep
 		if upVoterCount < replicaCount {
 			underReplicatedCount++
 		}
-		if !isUp[shard.LeaderNodeId] || !membership.HasQuorum(func(nodeID uint64) bool { return health.CanCommit(shard.Report.Shard.Id, nodeID) }) {
+		if isRegistryStalled || !isUp[shard.LeaderNodeId] || !membership.HasQuorum(func(nodeID uint64) bool { return health.CanCommit(shard.Report.Shard.Id, nodeID) }) {
 			leaderlessCount++
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"github.com/cutwater/cutwater/proto/pb"
 )
 
 var errLagging = errors.New("the coordinator lacks entries that its leader committed seconds ago")
@@ -30,7 +32,8 @@ func (c *coordinator) checkServing() error {
 	if err := cmp.Or(c.node.CheckReadiness(), c.host.CheckProgress()); err != nil {
 		return err
 	}
-	if r := c.replica.Load(); r == nil || r.Group.GetLeaderNodeID() == 0 {
+	r := c.replica.Load()
+	if r == nil || r.Group.GetLeaderNodeID() == 0 {
 		if waits := c.node.ListRecoveryWaits(); len(waits) > 0 {
 			return errors.New(waits[0].Describe())
 		}
@@ -40,6 +43,9 @@ func (c *coordinator) checkServing() error {
 		if p.IsUp && slices.Contains(p.Identity.LaggingNodeIds, c.node.GetID()) {
 			return errLagging
 		}
+	}
+	if members := r.State.GetMembership(); pb.HasStalledCoordinatorQuorum(members, c.listCoordinators(r.Group, members)) {
+		return errors.New("the coordinators cannot commit, because their quorum needs a stalled voter")
 	}
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cutwater/cutwater/internal/coordinator/membership"
 	"github.com/cutwater/cutwater/internal/coordinator/metadata"
 	"github.com/cutwater/cutwater/internal/coordinator/placement"
+	"github.com/cutwater/cutwater/internal/multiraft"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -74,16 +75,22 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 		}
 		cluster.Stores = append(cluster.Stores, status)
 	}
+	cluster.Coordinators = c.listCoordinators(l.term.Group, cluster.CoordinatorMembership)
+	return cluster
+}
+
+// listCoordinators describes the peers as their leader sees them, which it takes this node to be.
+func (c *coordinator) listCoordinators(group *multiraft.Group, members *pb.Membership) (statuses []*pb.CoordinatorStatus) {
 	peers := c.peers.ListPeers()
 	for _, p := range peers {
 		status := &pb.CoordinatorStatus{NodeId: p.Identity.GetNodeId(), Address: p.Address, State: "follower", Usage: p.Identity.GetUsage(), FailureDomain: p.Identity.GetFailureDomain()}
 		if p.IsUp {
 			status.StallCause, status.DiskWarning = p.Identity.StallCause, p.Identity.DiskWarning
-			if status.StallCause == "" && slices.Contains(l.term.Group.ListLaggingVoters(), status.NodeId) {
+			if status.StallCause == "" && slices.Contains(group.ListLaggingVoters(), status.NodeId) {
 				status.StallCause = errLagging.Error()
 			}
 		}
-		switch member := l.term.State.GetMembership().FindNode(status.NodeId); {
+		switch member := members.FindNode(status.NodeId); {
 		case status.NodeId == c.node.GetID():
 			status.State = "leader"
 		case !p.IsUp || p.Identity.ClusterId != c.node.GetClusterID():
@@ -91,12 +98,12 @@ func (c *coordinator) buildStatus(l *leader) *pb.ClusterStatus {
 		case member == nil || member.IsLearner:
 			status.State = "learner"
 		}
-		cluster.Coordinators = append(cluster.Coordinators, status)
+		statuses = append(statuses, status)
 	}
-	for _, nodeID := range membership.ListSurplusVoters(l.term.State.GetMembership(), peers) {
-		cluster.Coordinators = append(cluster.Coordinators, &pb.CoordinatorStatus{NodeId: nodeID, State: "down"})
+	for _, nodeID := range membership.ListSurplusVoters(members, peers) {
+		statuses = append(statuses, &pb.CoordinatorStatus{NodeId: nodeID, State: "down"})
 	}
-	return cluster
+	return statuses
 }
 
 // listUnknownStores describes the members of shards that have not reported since a rebuild.

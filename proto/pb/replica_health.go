@@ -45,3 +45,16 @@ func (h ReplicaHealth) HasStalledQuorum(shard *ShardDescriptor) bool {
 	return slices.ContainsFunc(shard.Membership.Members, func(member *Member) bool { return !member.IsLearner && h.isStalled(shard.Id, member.NodeId) }) &&
 		!shard.Membership.HasQuorum(func(nodeID uint64) bool { return h.CanCommit(shard.Id, nodeID) })
 }
+
+// HasStalledCoordinatorQuorum reports whether membership needs a running voter that cannot commit. Its
+// leader keeps its term, since a follower acknowledges heartbeats without its disk, but no shard can commit.
+func HasStalledCoordinatorQuorum(membership *Membership, coordinators []*CoordinatorStatus) bool {
+	hasStalledVoter, canCommit := false, map[uint64]bool{}
+	for _, coordinator := range coordinators {
+		if member := membership.FindNode(coordinator.NodeId); member != nil && !member.IsLearner && coordinator.IsRunning() {
+			hasStalledVoter = hasStalledVoter || coordinator.StallCause != ""
+			canCommit[coordinator.NodeId] = coordinator.StallCause == ""
+		}
+	}
+	return hasStalledVoter && !membership.HasQuorum(func(nodeID uint64) bool { return canCommit[nodeID] })
+}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/cutwater/cutwater/internal/queue"
+	"github.com/cutwater/cutwater/internal/timing"
 	"github.com/cutwater/cutwater/proto/pb"
 )
 
@@ -37,14 +38,20 @@ const (
 var errTimestampLimit = status.Error(codes.Unavailable, "the oracle is waiting for a majority of any shard's stores to raise its timestamp limit")
 
 // RenewRequestedLimit returns the value of pb.HeartbeatResponse.TimestampLimit after any rebuild.
-// It waits for a commit only if the timestamps or the clock have reached the previous value.
+// It waits for a commit only if the timestamps or the clock have reached the previous value, and
+// no such commit is overdue: a store whose heartbeat waits for one becomes suspect.
 func (o *Oracle) RenewRequestedLimit() uint64 {
-	if requested := o.term.State.GetRequestedTimestampLimit(); requested <= max(o.GetLastTimestamp(), o.getClockTimestamp()) {
+	if requested := o.term.State.GetRequestedTimestampLimit(); requested <= max(o.GetLastTimestamp(), o.getClockTimestamp()) && !o.isLimitCommitOverdue() {
 		o.commitLimits()
 	} else if requested < o.computeRequestedLimit() {
 		queue.Signal(o.limitSignal)
 	}
 	return o.term.State.GetRequestedTimestampLimit()
+}
+
+func (o *Oracle) isLimitCommitOverdue() bool {
+	proposalTime := o.limitProposalTime.Load()
+	return proposalTime != nil && time.Since(*proposalTime) >= timing.StallTimeout
 }
 
 func (o *Oracle) computeRequestedLimit() uint64 {
@@ -89,7 +96,9 @@ func (o *Oracle) RunLimitCommits() {
 func (o *Oracle) commitLimits() {
 	state, command := o.term.State, &pb.CoordinatorCommand{TimestampLimit: o.computeStoredLimit(), RequestedTimestampLimit: o.computeRequestedLimit()}
 	if command.TimestampLimit > state.GetTimestampLimit() || command.RequestedTimestampLimit > state.GetRequestedTimestampLimit() {
+		o.limitProposalTime.CompareAndSwap(nil, new(time.Now()))
 		_ = o.term.Propose(command) // An error ends the term.
+		o.limitProposalTime.Store(nil)
 	}
 }
 

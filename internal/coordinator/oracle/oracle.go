@@ -29,8 +29,10 @@ type Oracle struct {
 	waitUntilServing func() error
 	// limitSignal is signalled when commitLimits may have a higher limit to commit.
 	limitSignal chan struct{}
-	isRaising   atomic.Bool
-	relays      relayPlanner
+	// limitProposalTime is that of the first proposal of limits since the last commit of any, or nil.
+	limitProposalTime atomic.Pointer[time.Time]
+	isRaising         atomic.Bool
+	relays            relayPlanner
 	// initialCeiling is that of the previous term.
 	initialCeiling uint64
 

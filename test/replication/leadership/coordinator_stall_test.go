@@ -1,6 +1,9 @@
 package leadership
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,5 +37,45 @@ func TestStatusNamesStalledCoordinator(t *testing.T) {
 			require.Equal(t, []string{stalled.Address}, listStalledAddresses())
 		}()
 		require.Empty(t, listStalledAddresses())
+	})
+}
+
+// Failure: the leader is ready, calls the stores suspect, and at times counts no shard as leaderless.
+func TestLeaderReportsStalledQuorumOfCoordinators(t *testing.T) {
+	clustertest.RunInVirtualTime(t, func(t *testing.T) {
+		f := fixture.Start(t, clustertest.Options{CoordinatorCount: 3})
+		for _, node := range f.CoordinatorNodes {
+			node.MonitorRoutes = http.NewServeMux()
+		}
+		faults := f.AttachDiskFaults(f.CoordinatorNodes) // It restarts them.
+		leader := f.FindLeader(fixture.CoordinatorGroupID, f.CoordinatorNodes)
+		followers := fixture.ExcludeNode(f.CoordinatorNodes, leader)
+		readRoute := func(path string) *httptest.ResponseRecorder {
+			response := httptest.NewRecorder()
+			leader.MonitorRoutes.ServeHTTP(response, httptest.NewRequestWithContext(f.Ctx, http.MethodGet, path, nil))
+			return response
+		}
+		requireHealth := func(canCommit bool) {
+			time.Sleep(15 * time.Second)
+			for range 20 {
+				time.Sleep(time.Second)
+				status := readStatus(f)
+				for _, store := range status.Stores {
+					require.Equal(t, "live", store.State)
+				}
+				require.Equal(t, canCommit, status.Shards[0].Available)
+				require.Equal(t, canCommit, readRoute("/readyz").Code == http.StatusOK)
+				require.Equal(t, canCommit, strings.Contains(readRoute("/metrics").Body.String(), "cutwater_cluster_leaderless_shards 0\n"))
+			}
+		}
+		func() {
+			_, unblockFirst := faults[followers[0]].BlockOperations(fixture.IsLogSync)
+			defer unblockFirst()
+			requireHealth(true)
+			_, unblockSecond := faults[followers[1]].BlockOperations(fixture.IsLogSync)
+			defer unblockSecond()
+			requireHealth(false)
+		}()
+		requireHealth(true)
 	})
 }
